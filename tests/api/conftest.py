@@ -1,6 +1,7 @@
 import pytest
 import uvloop
 
+from lanternfall.api.request_log import writer
 from tests.api.rig import Rig
 
 
@@ -10,7 +11,8 @@ def pytest_asyncio_loop_factories(config, item):
 
 
 @pytest.fixture
-async def rig(tmp_path):
+async def rig(tmp_path, monkeypatch):
+    monkeypatch.setattr(writer, "fleet_schedulers", lambda node: set())  # The rig's have other names.
     rig = Rig(tmp_path)
     yield rig
     await rig.close()

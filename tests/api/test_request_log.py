@@ -49,7 +49,6 @@ class Store:
 
 @pytest.fixture(autouse=True)
 async def store(rig, tmp_path, monkeypatch, request):
-    monkeypatch.setattr(writer, "fleet_schedulers", lambda node: set())  # The rig's have other names.
     monkeypatch.setattr(writer, "REPORT_S", 0.05)
     monkeypatch.setattr(writer, "CACHED_S", 0)
     monkeypatch.setattr(FleetClock, "has_heard_most", True)

@@ -1,6 +1,6 @@
 import pytest
 
-from lanternfall.protocol.messages import Blocks, Cancel, Granted, Offer, TokenFrame
+from lanternfall.protocol.messages import Attach, Blocks, Cancel, Granted, Offer, TokenFrame
 from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 
@@ -203,6 +203,20 @@ def test_a_resume_claims_the_running_stream_rather_than_starting_again(event):
     assert rig.clients.seen["resumes"] > 0
     assert rig.sent["Offer"] == offers
     assert {client.outcome for client in clients} == {"length"}
+
+
+def test_a_reply_is_not_made_again_for_a_connection_that_its_client_left_in_silence():
+    rig = Rig(schedulers=2)
+    client = rig.ask(500, 400)
+    rig.run_for(1)
+    (api_server, request), offers = client.connection, rig.sent["Offer"]
+    first = api_server.host.node
+    (second,) = (each for each in rig.schedulers() if each is not first)
+    client.connection = None
+    rig.clients.open.clear()  # It resumes at the second, and then hangs up there.
+    second.io.send(pod_of(client), Attach(1 << 32, request.id, 0, claim=True))
+    rig.run_for(3)
+    assert (first.open_streams, rig.sent["Offer"]) == (0, offers)
 
 
 def test_a_resume_that_does_not_match_is_an_error_and_no_token():

@@ -140,4 +140,4 @@ def test_a_pod_is_not_blamed_for_a_stream_that_its_client_also_resumed_elsewhere
     rig.tamper = lambda sender, to, message: None if to == second.io.me.name else message
     second.io.send(pod_of(client), claim)
     rig.finish()
-    assert client.outcome == "length" and (first.counters.failovers, first.counters.ejections) == (1, 0)
+    assert client.outcome == "length" and (first.counters.failovers, first.counters.ejections) == (0, 0)

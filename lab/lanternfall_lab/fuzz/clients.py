@@ -241,7 +241,7 @@ class StrictApiServer(request_model.ApiServerInterface):
             self._clients.seen["placed again" if client.placements else placement.transport] += 1
             client.placements.append(placement)
 
-    def let_go(self, request: Request) -> None:
+    def let_go(self, request: Request, why: str = "") -> None:
         if client := self._listener(request):
             client.connection = None  # The watch connects it again.
         self.cancel(request)

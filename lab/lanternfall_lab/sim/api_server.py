@@ -125,7 +125,7 @@ class VirtualApiServer(ApiServerInterface):
         else:
             client.move_to = move_to
 
-    def let_go(self, request: Request) -> None:
+    def let_go(self, request: Request, why: str = "") -> None:
         self._scheduler.cancel(request)
         client = self._hang_up(request)
         self._clock.call_at(self._clock.now_s + client.delay_s, self._on_broken, client)

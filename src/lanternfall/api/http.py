@@ -182,7 +182,7 @@ class HttpConnection(asyncio.Protocol):
 
     def __init__(self, listener: Listener) -> None:
         self.responder: Responder | None = None
-        self.busy = self.congested = self.closing = False
+        self.busy = self.congested = self.closing = self.is_unheard = self._is_full = False
         self.chunked = True
         self.responses = 0  # How many responses have been started.
         self.expires_s = time.monotonic() + IDLE_S
@@ -210,6 +210,19 @@ class HttpConnection(asyncio.Protocol):
             return False
         info = self.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
         return bool(info[0] != _TCP_ESTABLISHED)
+
+    def check_path(self) -> bool:
+        """Counts it as congested while the client's machine acknowledges nothing. True if that has changed.
+
+        A slow reader's machine still answers the kernel's probes. And a path may come back, so nothing is closed.
+        """
+        if sys.platform != "linux" or self.transport.is_closing():
+            return False
+        info = self.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
+        _, _, retransmits, unanswered_probes = info
+        was_unheard, self.is_unheard = self.is_unheard, retransmits > 0 or unanswered_probes > 1
+        self.congested = self._is_full or self.is_unheard
+        return self.is_unheard is not was_unheard
 
     @property
     def is_idle(self) -> bool:
@@ -323,6 +336,7 @@ class HttpConnection(asyncio.Protocol):
             self.transport.write(data)
 
     def _finish(self) -> None:
+        self.is_unheard, self.congested = False, self._is_full
         self.busy, self.responder, self._serving = False, None, None
         if self._unread and self.transport.get_write_buffer_size():
             self.transport.set_write_buffer_limits(0)  # All of it is held until its last byte has gone.
@@ -516,12 +530,12 @@ class HttpConnection(asyncio.Protocol):
             self._give_up(_HEAD_TOO_LARGE)
 
     def pause_writing(self) -> None:
-        self.congested = True
+        self.congested = self._is_full = True
         if self.responder:
             self.responder.on_flow()
 
     def resume_writing(self) -> None:
-        self.congested = False
+        self.congested, self._is_full = self.is_unheard, False
         if self._unread:
             self._release_unread()
             self.transport.set_write_buffer_limits(CONGESTED_BYTES)

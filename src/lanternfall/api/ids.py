@@ -10,6 +10,7 @@ A deadline in an id is read by other schedulers, so it is written in the time of
 """
 
 import asyncio
+import logging
 import os
 import re
 import struct
@@ -18,13 +19,16 @@ from base64 import urlsafe_b64decode, urlsafe_b64encode
 from dataclasses import dataclass
 from hashlib import blake2s
 from hmac import compare_digest
-from statistics import median_low
+from math import copysign
+from statistics import median_high, median_low
 
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.request_log.records import Outline
 from lanternfall.native.events import unseal
 from lanternfall.protocol.messages import AskTime, TellTime
 from lanternfall.protocol.node import Node
+
+log = logging.getLogger(__name__)
 
 _REQUEST_ID_FIELDS = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
 _ARRIVAL_BITS = 48  # The other 16 bits of that field are the high bits of the time allowed.
@@ -169,37 +173,53 @@ def _foreign_event_id() -> ApiError:
 ASK_EVERY_S = 5.0
 _LONGEST_TRIP_S = 1.0  # An answer that took longer is too imprecise to use.
 _STEP_S = 0.01  # A larger jump means that our own wall clock has been set.
-_REMEMBERED = 256  # Departed schedulers still count, so that losing some does not move the median.
+_REMEMBERED = (
+    256  # Departed schedulers' wall clocks still count, so that losing some does not move the median.
+)
+_SETTLE_S = 10.0  # How long a new fleet waits for the last of its clocks.
+_SLEW = 0.001  # Seconds a second: twice the most that NTP corrects a clock's rate by.
+_FAR_OFF_S = 5.0
+_UPTIME = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)  # It runs on while the machine is suspended.
 
 
 class FleetClock:
-    """The time that deadlines are written in: the median of the schedulers' wall clocks.
+    """The time that deadlines are written in. It starts at the median of the schedulers' wall clocks, and runs on.
 
     A deadline travels in a request's id, and is read by whichever scheduler resumes the stream or writes its
-    final record. By its own clock, one that ran fast would fail a stream with time to spare, and one that ran
-    slow would end it late. They need only agree, so each asks the others, and all take the middle answer.
+    final record. So they must agree, and the time must not jump: forwards would fail streams with time to spare,
+    and backwards would reopen requests that are final. No vote of wall clocks can ensure that, since of two
+    nobody knows which is wrong. So once the time is settled, schedulers take it from each other, a newcomer too,
+    and the wall clocks only draw it very slowly towards where most of them are.
     """
 
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._epochs_s: dict[str, float] = {}  # What each other clock read when our monotonic one read 0.
-        self._choose()
+        # An epoch is what another clock read when our uptime was 0.
+        self._wall_epochs_s: dict[str, float] = {}
+        # How far each other's settled time is ahead of ours, and when that was heard.
+        self._leads_s: dict[str, tuple[float, float]] = {}
+        self._slew = 0.0
+        self._started_s = self._chosen_s = _uptime_s()
+        self._epoch_s = self._own_epoch_s = _own_epoch_s()
+        self._is_settled = self._is_far_off = False
         node.handlers |= {AskTime: self._on_ask, TellTime: self._on_tell}
 
     def now_s(self) -> float:
-        if abs(_own_epoch_s() - self._own_epoch_s) > _STEP_S:
+        if not self._is_settled and abs(_own_epoch_s() - self._own_epoch_s) > _STEP_S:
             self._choose()
-        return self._epoch_s + time.monotonic()
+        uptime_s = _uptime_s()
+        return self._epoch_s + uptime_s + self._slew * (uptime_s - self._chosen_s)
 
     @property
     def has_heard_most(self) -> bool:
         others = len(self._others())
         if not others:  # This node may just not have read the membership yet.
-            return sum(region.schedulers for region in self._node.config.fleet.regions) <= 1
-        return 2 * len(self._epochs_s) > others
+            return self._in_fleet() <= 1
+        return 2 * len(self._wall_epochs_s) > others
 
     def ask(self) -> None:
-        self._node.io.broadcast(self._others(), AskTime(time.monotonic()))
+        self._choose()
+        self._node.io.broadcast(self._others(), AskTime(_uptime_s()))
 
     async def keep_asking(self) -> None:
         while True:
@@ -209,25 +229,54 @@ class FleetClock:
     def _others(self) -> list[str]:
         return [name for name in self._node.names_of("scheduler") if name != self._node.io.me.name]
 
+    def _in_fleet(self) -> int:
+        return sum(region.schedulers for region in self._node.config.fleet.regions)
+
     def _on_ask(self, sender: str, ask: AskTime) -> None:
-        self._node.io.send(sender, TellTime(ask.asked_s, time.time()))
+        self._node.io.send(sender, TellTime(ask.asked_s, time.time(), self.now_s() * self._is_settled))
 
     def _on_tell(self, sender: str, tell: TellTime) -> None:
-        trip_s, own_s = time.monotonic() - tell.asked_s, _own_epoch_s()
+        trip_s = _uptime_s() - tell.asked_s
         if not 0 <= trip_s <= _LONGEST_TRIP_S:
             return
-        epoch_s = tell.wall_s - (tell.asked_s + trip_s / 2)
-        self._epochs_s.pop(sender, None)
-        # A clock that is within the measurement's error of ours is taken to agree with it.
-        self._epochs_s[sender] = own_s if abs(epoch_s - own_s) <= trip_s / 2 else epoch_s
-        if len(self._epochs_s) > _REMEMBERED:
-            del self._epochs_s[next(iter(self._epochs_s))]
+
+        def lead_s(read_s: float, ours_s: float) -> float:
+            """A clock that is within the measurement's error of ours is taken to agree with it."""
+            ahead_s = read_s + trip_s / 2 - ours_s
+            return ahead_s if abs(ahead_s) > trip_s / 2 else 0.0
+
+        own_s = _own_epoch_s()
+        self._wall_epochs_s.pop(sender, None)
+        self._wall_epochs_s[sender] = own_s + lead_s(tell.wall_s, own_s + _uptime_s())
+        if len(self._wall_epochs_s) > _REMEMBERED:
+            del self._wall_epochs_s[next(iter(self._wall_epochs_s))]
+        if tell.fleet_s:
+            ours_s = self.now_s()
+            self._leads_s[sender] = lead_s(tell.fleet_s, ours_s), _uptime_s()
         self._choose()
 
     def _choose(self) -> None:
-        self._own_epoch_s = _own_epoch_s()
-        self._epoch_s = median_low([self._own_epoch_s, *self._epochs_s.values()])
+        now_s, self._own_epoch_s = _uptime_s(), _own_epoch_s()
+        self._epoch_s, self._chosen_s = self._epoch_s + self._slew * (now_s - self._chosen_s), now_s
+        walls_s = [self._own_epoch_s, *self._wall_epochs_s.values()]
+        fresh = {name: each for name, each in self._leads_s.items() if now_s < each[1] + 3 * ASK_EVERY_S}
+        leads_s = [lead_s for lead_s, _ in fresh.values()] + [0.0] * self._is_settled
+        # The higher of two, since a machine that was stopped has lost time, and none gains it.
+        step_s = median_high(leads_s) if leads_s else median_low(walls_s) - self._epoch_s
+        self._epoch_s += step_s
+        self._leads_s = {name: (lead_s - step_s, heard_s) for name, (lead_s, heard_s) in fresh.items()}
+        off_s = min(max(self._epoch_s, median_low(walls_s)), median_high(walls_s)) - self._epoch_s
+        self._slew = copysign(_SLEW, off_s) if abs(off_s) > _STEP_S else 0.0
+        if abs(off_s) > _FAR_OFF_S and not self._is_far_off:
+            log.warning("most wall clocks are %+.0f s from the fleet's time, which keeps its pace", off_s)
+        self._is_far_off = abs(off_s) > _FAR_OFF_S
+        if leads_s or len(walls_s) >= self._in_fleet() or now_s > self._started_s + _SETTLE_S:
+            self._is_settled |= self.has_heard_most
+
+
+def _uptime_s() -> float:
+    return time.clock_gettime(_UPTIME)
 
 
 def _own_epoch_s() -> float:
-    return time.time() - time.monotonic()
+    return time.time() - _uptime_s()

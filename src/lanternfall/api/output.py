@@ -21,7 +21,7 @@ from lanternfall.api.ids import IdSigner, RequestId
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.passthrough import PassthroughStream
 from lanternfall.api.preprocessor import ParsedRequest
-from lanternfall.api.request_log.records import Event, Record
+from lanternfall.api.request_log.records import SOLE, Event, Record
 from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.stream import ResponseStream, escape_vocabulary
@@ -33,6 +33,7 @@ from lanternfall.protocol.request import (
     ANY_OTHER,
     AT_LENGTH,
     COUNT,
+    CUT_OFF,
     FAST_HEARTBEAT_S,
     FAST_QUIET_S,
     QUIET_S,
@@ -55,6 +56,7 @@ log = logging.getLogger(__name__)
 ROWS_AT_ONCE = 128  # Two milliseconds of writes. A first token may wait that long at each of its hops.
 SWEEP_S = 0.05
 _SCAN_S = 1.3 * SWEEP_S
+_CHECK_PATHS_S, _PATHS_AT_ONCE = 0.5, 50
 # Resumes are never refused, so this is what stops one request from becoming many.
 MAX_CONNECTIONS_PER_REQUEST = 4
 # HTTP/1.0 comes from an nginx at its defaults, which takes a scheduler for dead after 60 s without a status line.
@@ -171,7 +173,8 @@ class OutputProcessor:
         # Keyed by SSE encoder, since for most streams a sweep reads nothing else.
         self.open: dict[SseEncoder, ResponseStream] = {}
         self._nearly_quiet: list[SseEncoder] = []
-        self._scan_at_s = 0.0
+        self._unchecked: list[SseEncoder] = []
+        self._scan_at_s = self._check_at_s = 0.0
         self._fast_heartbeats: set[SseEncoder] = set()  # The streams that were promised the fast heartbeat.
         self._scheduler, self._metrics, self._tracer = scheduler, metrics, tracer
         self.limits = StreamLimits(scheduler)
@@ -288,13 +291,14 @@ class OutputProcessor:
 
     def progress(self, request_id: str) -> list[Record]:
         return self.records.unwritten(request_id) + [
-            stream.record("progress")
+            stream.record("progress", "" if stream.parsed.is_resumable else SOLE)
             for stream in self._streams_by_request.get(request_id, ())
-            if stream.accepted
+            if stream.accepted and not stream.connection.is_unheard
         ]
 
     def sweep(self, now_s: float) -> None:
         """A stream past its deadline has no tokens coming, so it is soon among the quiet ones."""
+        self._check_paths(now_s)
         quiet_since_s = now_s - QUIET_S
         # Reading every SSE encoder is most of a sweep's cost, so only every second sweep does it.
         if now_s >= self._scan_at_s:
@@ -322,6 +326,17 @@ class OutputProcessor:
             elif stream.accepted and stream.parsed.has_events and not stream.connection.congested:
                 stream.sse_encoder.written_s = now_s
                 stream.send_keep_alive()
+            elif stream.connection.is_unheard and stream.connection.check_path():
+                stream.on_flow()
+
+    def _check_paths(self, now_s: float) -> None:
+        """Stops writing, and so billing, to connections that have died in silence. Each takes a system call."""
+        if not self._unchecked and now_s > self._check_at_s:
+            self._unchecked, self._check_at_s = list(self.open), now_s + _CHECK_PATHS_S
+        for sse_encoder in self._unchecked[-_PATHS_AT_ONCE:]:
+            if (stream := self.open.get(sse_encoder)) and stream.accepted and stream.connection.check_path():
+                stream.on_flow()
+        del self._unchecked[-_PATHS_AT_ONCE:]
 
     def end_all_for_drain(self) -> None:
         """Ends every stream with an error that asks its client to resume elsewhere."""
@@ -343,11 +358,11 @@ class OutputProcessor:
         elif stream.parsed.is_resumable and not stream.connection.congested:
             stream.connection.send(b": move-to %b\n" % move_to.encode())
 
-    def let_go(self, request: Request) -> None:
+    def let_go(self, request: Request, why: str = CUT_OFF) -> None:
         """Any client that can resume takes a broken connection for its cue, whereas an error would end its call."""
         stream: ResponseStream = request.client
         if stream.parsed.is_resumable:
-            stream.break_off("scheduler_cut_off")
+            stream.break_off(why)
 
     def set_degraded(self, is_degraded: bool) -> None:
         log.warning(

@@ -168,7 +168,7 @@ class PassthroughStream(ResponseStream):
                 self._write_events()
             except Diverged:
                 self.fail(MISMATCH)
-        elif self.end:
+        elif self.end and not self.connection.is_unheard:
             self._answer_whole()
 
     def _write_events(self) -> None:

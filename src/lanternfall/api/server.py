@@ -30,6 +30,7 @@ from lanternfall.api.metrics import Metrics
 from lanternfall.api.output import SWEEP_S, OutputProcessor
 from lanternfall.api.preprocessor import ParsedRequest, Preprocessor
 from lanternfall.api.request_log.archive import Archive
+from lanternfall.api.request_log.guard import ResumeGuard
 from lanternfall.api.request_log.reader import NOT_FOUND, Reader
 from lanternfall.api.request_log.records import LongHistory
 from lanternfall.api.request_log.writer import WatermarkReader, Writer
@@ -192,10 +193,10 @@ class ApiServer:
         self.streams = scheduler.api_server = OutputProcessor(
             scheduler, name, fleet.model, *parts, self._tracer, Calls(scheduler)
         )
-        self._reader = Reader(
-            scheduler, archive, WatermarkReader(scheduler, archive), self.streams, self._clock
-        )
+        watermarks = WatermarkReader(scheduler, archive, self._clock, self._writer.watermark)
+        self._reader = Reader(scheduler, archive, watermarks, self.streams, self._clock)
         self.streams.find_completion = self._reader.find_completion
+        self._guard = ResumeGuard(scheduler, archive, self._writer.watermark, self._clock)
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())
@@ -394,7 +395,13 @@ class ApiServer:
 
     def _begin(self, connection: HttpConnection, http: HttpRequest, parsed: ParsedRequest) -> None:
         self._check_key_again(parsed.account, http)  # It may have waited for a thread, or for an engine.
-        self.streams.begin(connection, parsed)
+        if parsed.resume_token and self._guard.has_doubt(parsed.signed_id):
+            check = partial(self._guard.check, parsed.signed_id)
+            self._task_pool.finish(
+                connection, len(http.body), check, lambda _: self.streams.begin(connection, parsed)
+            )
+        else:
+            self.streams.begin(connection, parsed)
 
     def _complete(
         self, account: Account | None, connection: HttpConnection, http: HttpRequest, chat: bool

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from functools import partial
 from itertools import accumulate
 from itertools import count as numbers
-from typing import Any, Protocol
+from typing import Any, Protocol, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -22,7 +22,7 @@ from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, UNREAD, ApiError
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.ids import IdSigner, event_stem
 from lanternfall.api.preprocessor import ParsedRequest
-from lanternfall.api.request_log.records import Event, Outline, Record
+from lanternfall.api.request_log.records import ENDINGS, Event, Outline, Record, Status
 from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.tokenizer import IncrementalDetokenizer, Tokenizer
@@ -209,6 +209,7 @@ class ResponseStream:
             True  # Until it is placed. A pod that a resume attaches to tells of no other.
         )
         self._owner, self._number = owner, next(_connection_numbers)
+        self._epoch_s = time.time() - time.monotonic()  # Its records stay in order if the clock is set.
         self._formatter = ResponseFormatter(parsed, owner.model)
         self._detokenizer = owner.tokenizer.detokenizer
         self._stop_tokens = owner.tokenizer.stop_tokens
@@ -338,6 +339,8 @@ class ResponseStream:
         if self.closed or not self.accepted:
             return
         try:
+            if self.end:  # A reply is not completed into a connection that has died.
+                self.connection.check_path()
             self._write_backlog()
         except Exception:
             self.fail_for_a_bug()
@@ -355,23 +358,27 @@ class ResponseStream:
             self._close("cancelled", "client_disconnected")
 
     def record(self, event: Event, reason: str = "", placement: Placement | None = None) -> Record:
-        now_ms = int(time.time() * 1000)
-        since_first_ms = int((time.monotonic() - self.first_token_s) * 1000)
+        resumed, first_token_s = self.parsed.resume_token, self.first_token_s
+        if resumed and resumed.position:
+            first_token_s = 0.0  # Its client had the first from another connection.
+        is_ending = event in ENDINGS
+        # So that an answer names the right pods even if the record of a move is lost.
+        shows_plan = event == "resumed" or (is_ending and (resumed or len(self.plans) > 1))
         return Record(
             id=self.parsed.signed_id.id,
             page=self.parsed.signed_id.page,
             event=event,
-            at_ms=now_ms,
+            at_ms=int(1000 * (self._epoch_s + time.monotonic())),
             scheduler=self._owner.name,
             connection_number=self.connection_number,
             prompt_tokens=self.prompt_tokens,
             cached_tokens=self.cached_tokens,
             completion_tokens=self.sse_encoder.position,
-            first_token_ms=now_ms - since_first_ms if self.first_token_s else 0,
+            first_token_ms=int(1000 * (self._epoch_s + first_token_s)) if first_token_s else 0,
             reason=reason,
             placement=placement,
-            verdict=event if event in ("failed", "cancelled") and not self.parsed.is_resumable else None,
-            inherited=self._outline if event == "resumed" else None,
+            verdict=cast(Status, event) if is_ending and not self.parsed.is_resumable else None,
+            inherited=self._outline if shows_plan else None,
             connection=self._number,
         )
 
@@ -382,7 +389,7 @@ class ResponseStream:
             self.fail(HUNG_UP, "cancelled")
             return
         if not self.parsed.streamed:
-            if self.end:
+            if self.end and not connection.is_unheard:
                 self._answer_whole()
             return
         while len(self._backlog) >= 2 * _EVENT_TOKENS and not connection.congested:

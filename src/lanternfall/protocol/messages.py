@@ -358,16 +358,28 @@ def passthrough_messages(
 class AskOutcome(Message):
     question: Id
     request_id: Annotated[str, Meta(max_length=64)]
-    from_disk: bool  # Fields go by position. Only earlier releases, which synced on demand, heed this.
-    from_ms: Id = 0  # From then to `until_ms` is when the request could have been served.
-    until_ms: Id = 0
+    from_ms: Id  # From then to `until_ms` is when the request could have been served.
+    until_ms: Id
 
 
 class TellOutcome(Message):
     question: Id
     records: bytes  # Empty if the request was never here.
-    unused: Quantity = 0.0  # Fields go by position, and earlier releases send a number here.
-    is_complete: bool = False  # All that the sender wrote in that time is here, or in the store.
+    is_complete: bool  # All that the sender wrote in that time is here, or in the store.
+    is_whole: bool  # All that it wrote of this request is here, so the store has nothing more from it.
+
+
+class AskWitness(Message):
+    """The store lists the sender as stopped, and it is about to serve a resume."""
+
+    question: Id
+    deadline_ms: Id
+
+
+class Witnessed(Message):
+    """The sender's watermark will have a gap at this moment."""
+
+    question: Id
 
 
 class KeepRecords(Message):
@@ -410,3 +422,4 @@ class AskTime(Message):
 class TellTime(Message):
     asked_s: Quantity
     wall_s: Quantity
+    fleet_s: Quantity = 0.0  # The fleet's time, if the sender has settled on it.

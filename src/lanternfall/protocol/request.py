@@ -468,6 +468,9 @@ class Ending(Enum):
     MISMATCH = "resume_mismatch"
 
 
+CUT_OFF, TAKEN_OVER = "scheduler_cut_off", "superseded"
+
+
 class ApiServerInterface(Protocol):
     """The API server, as the scheduler core sees it.
 
@@ -500,8 +503,8 @@ class ApiServerInterface(Protocol):
         """
         return
 
-    def let_go(self, request: Request) -> None:
-        """This scheduler is cut off, and another may not be. A stream that can be resumed should be cancelled."""
+    def let_go(self, request: Request, why: str = CUT_OFF) -> None:
+        """Its client is better off elsewhere, or is there already. A resumable stream should be cancelled."""
         return
 
     def set_degraded(self, is_degraded: bool) -> None:

@@ -51,6 +51,7 @@ from lanternfall.protocol.request import (
     GOES_ON,
     ROW_BYTES,
     ROW_TOKENS,
+    TAKEN_OVER,
     TOKEN_BYTES,
     TOKENS,
     ApiServerInterface,
@@ -402,10 +403,11 @@ class Scheduler(Node):
             self.dispatcher.fail_over(stream, None)
 
     def _on_claimed(self, _: str, claimed: Claimed) -> None:
-        """The silence that follows is not the pod's fault. The client may yet hang up, so a new attempt waits."""
+        """Its client has resumed on another connection. A new attempt would be billed, and read by nobody."""
         if (stream := self.sequencer.find(claimed.attempt)) and stream.live == claimed.attempt:
             self.dispatcher.abandon(stream)
             self.sequencer.expect_by(stream, self.io.now_s() + self.dispatcher.timeout_s(stream))
+            self.api_server.let_go(stream.request, TAKEN_OVER)
 
     def _on_declined(self, sender: str, declined: Declined) -> None:
         stream = self.sequencer.find(declined.attempt)

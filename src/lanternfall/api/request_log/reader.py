@@ -4,11 +4,11 @@ If the store has no final outcome yet, the other schedulers are asked, since one
 shipped. An answer is called final only after it has been read back from the store, so two readers that race
 with each other, or with a scheduler's late return, agree.
 
-A completion, or an open stream, needs only one scheduler to report it. `failed` and `cancelled` need every
-scheduler, since any might have taken a resume. While one is silent, or may have lost records, the answer is
-`unknown`. Those two become final when no resume can add anything, and every scheduler's watermark shows that the
-store has all that it wrote. The first reader to find that writes the final record, so nothing has to watch for
-it.
+A completion needs only one scheduler to report it. Anything else about a resumable stream needs every scheduler,
+since any might have taken a resume: even an open connection may be one that its client has left. While one is
+silent, or may have lost records, the answer is `unknown`. `failed` and `cancelled` become final when no resume can
+add anything, and every scheduler's watermark shows that the store has all that it wrote. The first reader to find
+that writes the final record, so nothing has to watch for it.
 """
 
 import asyncio
@@ -24,6 +24,7 @@ from lanternfall.api.ids import FleetClock, RequestId
 from lanternfall.api.output import OutputProcessor
 from lanternfall.api.request_log.archive import RETENTION_S, Archive
 from lanternfall.api.request_log.records import (
+    SOLE,
     LongHistory,
     Outline,
     Record,
@@ -66,6 +67,9 @@ class Question:
 
     silent: set[str]
     records: list[Record]
+    needs_all: bool  # Even once a completion is known.
+    # By each that has answered: whether it recalls all that it wrote of the request.
+    recalls_whole: dict[str, bool] = field(default_factory=dict)
     # The schedulers that have reported, or stored, all that they wrote.
     complete: set[str] = field(default_factory=set)
     settled: asyncio.Event = field(default_factory=asyncio.Event)
@@ -73,9 +77,10 @@ class Question:
     def hear(self, scheduler: str, tell: TellOutcome) -> None:
         self.records += unpack(tell.records)
         self.silent.discard(scheduler)
+        self.recalls_whole[scheduler] = tell.is_whole
         if tell.is_complete:
             self.complete.add(scheduler)
-        if not self.silent or final_prefix(self.records):
+        if not self.silent or _is_sole(self.records) or (final_prefix(self.records) and not self.needs_all):
             self.settled.set()
 
 
@@ -145,6 +150,10 @@ class Reader:
         if outcome := decisive(stored + told):
             return await self._finalize(signed_id, told, outcome)
         if _is_open(told):
+            if not _is_sole(told):
+                unaccounted_for = await self._watermarks.unaccounted_for(*_lifetime_ms(signed_id))
+                if silent := unaccounted_for - question.recalls_whole.keys():
+                    return _unknown(signed_id, stored + told, silent)
             return _response(signed_id, stored + told)
         unaccounted_for, may_have_discarded = await asyncio.gather(
             self._watermarks.unaccounted_for(*_lifetime_ms(signed_id)),
@@ -181,18 +190,20 @@ class Reader:
         stored = self._archive.known(signed_id.page, signed_id.id)
         if prefix := final_prefix(stored):
             return _response(signed_id, prefix, is_final=_has_acceptance(prefix))
-        records = stored + (await self._ask(signed_id)).records
-        if decisive(records) or _is_open(records):
+        question = await self._ask(signed_id, needs_all=True)
+        records = stored + question.records
+        has_all = all(map(question.recalls_whole.get, self._watermarks.may_be_serving()))
+        if (decisive(records) or _is_open(records)) and (_is_sole(records) or (has_all and _agree(records))):
             return _response(signed_id, records)
-        # The store may hold a final record, or a completion that schedulers have forgotten.
+        # The store may hold a final record that says otherwise.
         raise replace(_UNKNOWN)
 
-    async def _ask(self, signed_id: RequestId) -> Question:
+    async def _ask(self, signed_id: RequestId, needs_all: bool = False) -> Question:
         """What the schedulers know of the request."""
         io, number = self._node.io, random.getrandbits(63)
         others = set(self._node.names_of("scheduler")) - {io.me.name}
-        ask = AskOutcome(number, signed_id.id, False, *_lifetime_ms(signed_id))
-        question = Question(set(others), [])
+        ask = AskOutcome(number, signed_id.id, *_lifetime_ms(signed_id))
+        question = Question(set(others), [], needs_all)
         question.hear(io.me.name, self._answer(ask))
         if question.settled.is_set():
             return question
@@ -211,7 +222,9 @@ class Reader:
             map(pack, self._streams.progress(ask.request_id))
         )
         is_complete = request_log.recalls_all_unstored(ask.from_ms, ask.until_ms)
-        return TellOutcome(ask.question, packed, is_complete=is_complete)
+        return TellOutcome(
+            ask.question, packed, is_complete, request_log.recalls_whole(ask.request_id, ask.from_ms)
+        )
 
     def _on_ask(self, sender: str, ask: AskOutcome) -> None:
         self._node.io.send(sender, self._answer(ask))
@@ -233,6 +246,18 @@ def _has_acceptance(records: list[Record]) -> bool:
 
 def _is_open(records: list[Record]) -> bool:
     return any(record.event == "progress" for record in records)
+
+
+def _is_sole(records: list[Record]) -> bool:
+    """Whether they show that the request cannot be resumed, so that its one scheduler knows all."""
+    return any(record.verdict or record.reason == SOLE for record in records)
+
+
+def _agree(records: list[Record]) -> bool:
+    """Whether the final answer is the same, whichever of these were in the store by the time that it was given."""
+    completed = {(r.scheduler, r.connection): r.connection_number for r in records if r.event == "completed"}
+    others = {r.connection_number for r in records if (r.scheduler, r.connection) not in completed}
+    return len(completed) <= 1 and all(other < number for number in completed.values() for other in others)
 
 
 def _unknown(signed_id: RequestId, records: list[Record], unaccounted_for: set[str]) -> dict[str, Any]:
@@ -257,13 +282,21 @@ def _plans(in_order: list[Record]) -> list[Placement]:
 
 
 def _unrecorded_plan(in_order: list[Record], plans: list[Placement]) -> Outline | None:
-    """The latest plan, if only a resume shows it, because the scheduler that made it has not shipped its record."""
-    recorded = {(plan.prefill_pod, plan.decode_pod) for plan in plans}
+    """The latest plan, if only a resume or an ending shows it, because its own record is not in the store.
+
+    Pods that an earlier plan had may come from an old event id, or the stream may have moved back to them. It has,
+    if that connection got beyond the place where the last plan on record began.
+    """
+    recorded = [(plan.prefill_pod, plan.decode_pod) for plan in plans]
+    began_tokens = next((record.completion_tokens for record in reversed(in_order) if record.placement), 0)
+    furthest = {(record.scheduler, record.connection): record.completion_tokens for record in in_order}
     for record in reversed(in_order):
         if record.placement:
             break
-        if (outline := record.inherited) and (outline.prefill_pod, outline.decode_pod) not in recorded:
-            return outline
+        if outline := record.inherited:
+            pods = outline.prefill_pod, outline.decode_pod
+            if pods not in recorded or furthest[record.scheduler, record.connection] > began_tokens:
+                return None if [pods] == recorded[-1:] else outline
     return None
 
 

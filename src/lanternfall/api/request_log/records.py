@@ -23,6 +23,7 @@ Event = Literal[
     "accepted", "resumed", "moved", "measured", "progress", "completed", "failed", "cancelled", "verdict"
 ]
 Status = Literal["running", "completed", "failed", "cancelled"]
+SOLE = "sole"  # The reason in the `progress` of a stream that cannot be resumed.
 ENDINGS = ("completed", "failed", "cancelled")
 
 
@@ -49,7 +50,8 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     reason: str = ""
     placement: Placement | None = None
     verdict: Status | None = None  # The final status. It is also set on an ending that no resume can follow.
-    inherited: Outline | None = None  # For a resume: the plan that its event id carried.
+    # The plan that a resume's event id carried, or that an ending came under if it was not the first.
+    inherited: Outline | None = None
     # Unique in its scheduler, whereas two resumes from one event have the same `connection_number`.
     connection: int = 0
 

@@ -25,7 +25,7 @@ from lanternfall.api.request_log.copies import CopyHolder, CopySender
 from lanternfall.api.request_log.records import Record, pack, split, unpack
 from lanternfall.api.request_log.wal import HOLD_S, Safeguard, WriteAheadLog, read
 from lanternfall.protocol.node import Node, starting_nodes
-from lanternfall.runtime.process import rest
+from lanternfall.runtime.process import DiskThread, rest, write_atomically
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 
 log = logging.getLogger(__name__)
@@ -45,8 +45,10 @@ class Watermark(Struct, frozen=True, array_like=True):
     except in these gaps". Only when every entry covers a request's whole life does the absence of a record mean
     anything.
 
-    Every restart leaves a gap, back to the last report. A process cannot tell whether its disk lost power or was
-    rolled back, so it vouches only for what it wrote itself. Whatever the disk still holds is shipped all the same.
+    A process cannot tell whether its disk lost power or was rolled back, so a restart leaves a gap, back to the
+    last report. Whatever the disk still holds is shipped all the same. Only an orderly stop leaves none. It is
+    noted both in the entry and on the disk, and no process that finds the note serves a resume without a trace
+    elsewhere (see `guard`). So if the two still match, nothing can have been lost since.
 
     The entries and the records are in different streams, so a store that loses disks can keep an entry and lose
     what it vouches for. Each entry therefore names its scheduler's last message in every shard, and a reader
@@ -59,6 +61,12 @@ class Watermark(Struct, frozen=True, array_like=True):
     gaps_ms: tuple[tuple[int, int], ...] = ()  # In which records may have been lost. The oldest comes first.
     has_stopped: bool = False  # It shut down in good order, after shipping everything.
     last_confirmed: dict[int, Confirmed] = {}  # By shard. The entry holds only while the store has these.
+    highest_ms: int = (
+        0  # The most that `through_ms` has been. It differs only if the fleet's clock went back.
+    )
+    reported_ms: int = 0
+    # When the process started, if its fleet file names it. One that is named serves without registering.
+    named_since_ms: int = 0
 
     def has_gap(self, from_ms: int, until_ms: int) -> bool:
         return any(start <= until_ms and from_ms <= end + _CLOCK_ERROR_MS for start, end in self.gaps_ms)
@@ -91,7 +99,12 @@ class WatermarkReporter:
     """Publishes this scheduler's watermark. Its own times are monotonic until they are reported."""
 
     def __init__(
-        self, node: Node, archive: Archive, clock: FleetClock, shipped_through_s: Callable[[], float]
+        self,
+        node: Node,
+        archive: Archive,
+        clock: FleetClock,
+        folder: Path,
+        shipped_through_s: Callable[[], float],
     ) -> None:
         self._name, self._table, self._clock = node.io.me.name, _table(archive.connection), clock
         self._archive, self._shipped_through_s = archive, shipped_through_s
@@ -100,6 +113,19 @@ class WatermarkReporter:
         self._reported: Watermark | None = None
         self._losses_s: list[tuple[float, float]] = []  # Not yet reported.
         self.is_reporting = False  # The store took the latest report.
+        self._stop_file, self._disk = folder / "stopped", DiskThread()
+        self._stop_note = _read_stop_note(self._stop_file)
+        self.is_listed_as_stopped = self._stop_note is not None  # As far as this process knows.
+        self._has_no_gap = self._is_stopping = False
+        self.started_ms = 0  # Known once the clock has been checked.
+        self.through_ms = self.highest_ms = 0  # Of what the store may have, confirmed or not.
+
+    def try_to_leave_gap(self, before_ms: int) -> bool:
+        """For another scheduler. False if readers might not come to see the gap before that time is vouched for."""
+        is_possible = not (self.is_listed_as_stopped or self._is_stopping) and self.highest_ms < before_ms
+        if is_possible:
+            self.note_loss(since_s=time.monotonic())
+        return is_possible
 
     def note_loss(self, since_s: float) -> None:
         """Some record that was written between then and now will never reach the store."""
@@ -116,6 +142,10 @@ class WatermarkReporter:
 
     async def register(self) -> None:
         """A scheduler that was added to the fleet must not serve until readers know to wait for it."""
+        if self.is_listed_as_stopped:  # Otherwise its first resumes would need a witness.
+            with suppress(StoreAway, TimeoutError):
+                async with asyncio.timeout(1):
+                    await self._report()
         while self._is_added and not self.is_reporting:
             try:
                 await self._report()
@@ -128,42 +158,69 @@ class WatermarkReporter:
                 await self._report()
             except StoreAway:
                 self.is_reporting = False
+            if self._stop_note is not None and not self.is_listed_as_stopped:
+                self._stop_note = None
+                with suppress(OSError):  # Left there, it no longer matches the entry.
+                    async with asyncio.timeout(REPORT_S):
+                        await self._disk.run(self._stop_file.unlink)
             await rest(REPORT_S if self._reported and self.is_reporting else REPORT_S / 4)
 
     async def report_stop(self) -> None:
         """Only once the store has every record, and no more will be written."""
+        self._is_stopping = True
         await self._report(has_stopped=True)
+        if self._reported and self._reported.has_stopped:
+            await self._disk.run(_write_stop_note, self._stop_file, self._reported)
 
     async def _report(self, has_stopped: bool = False) -> None:
         # Read before the entry is: a store that has lost these records will then be seen to have lost that too.
         through_s = self._shipped_through_s()
         entry = await self._table.get(self._name)
         stored = _decode(entry.value) if entry.value else None
+        if self._reported is None:
+            self._has_no_gap |= self._was_idle_since(stored)
         is_dated = self._clock.has_heard_most
         if is_dated and stored and self._reported is None:
             await self._archive.inherit(stored.last_confirmed)
         losses_s = list(self._losses_s)
         if is_dated:
+            self.started_ms = self.started_ms or self._fleet_ms(self._started_s)
             watermark = self._with_losses(self._continued(stored))
-            last_confirmed = self._archive.last_confirmed
-            watermark = Watermark(self._fleet_ms(through_s), watermark.gaps_ms, has_stopped, last_confirmed)
+            watermark = replace(
+                watermark,
+                through_ms=self._fleet_ms(through_s),
+                has_stopped=has_stopped,
+                last_confirmed=self._archive.last_confirmed,
+                named_since_ms=0 if self._is_added else self.started_ms,
+            )
         else:  # A clock that nobody has checked must not vouch for any time.
             watermark = replace(stored or Watermark(), has_stopped=False)
-        packed = msgspec.msgpack.encode(watermark)
-        if not await self._table.put(self._name, packed, revision=entry.revision, keep_s=RETENTION_S):
+        self.through_ms = max(self.through_ms, watermark.through_ms, stored.through_ms if stored else 0)
+        self.highest_ms = max(self.highest_ms, self.through_ms, watermark.highest_ms)
+        watermark = replace(
+            watermark, highest_ms=self.highest_ms, reported_ms=self._fleet_ms(time.monotonic())
+        )
+        if not await self._table.put(self._name, msgspec.msgpack.encode(watermark), revision=entry.revision):
             raise StoreAway  # An earlier report, which had timed out, has just arrived.
-        self.is_reporting = True
+        self.is_reporting, self.is_listed_as_stopped, self.through_ms = True, False, watermark.through_ms
         if is_dated:
             self._reported = watermark
             self._losses_s = [loss for loss in self._losses_s if loss not in losses_s]
 
+    def _was_idle_since(self, stored: Watermark | None) -> bool:
+        """Whether any earlier process that served a resume since that entry would have left a trace."""
+        if stored is None:
+            return self._is_added  # It would have registered.
+        must_register = self._is_added and not stored.named_since_ms
+        return stored.has_stopped and (must_register or self._stop_note == _stop_note_for(stored))
+
     def _continued(self, stored: Watermark | None) -> Watermark:
         """The stored entry, with a gap for any time since that this process cannot vouch for."""
         if self._reported is None:
-            if self._is_added and (stored is None or stored.has_stopped):
-                return stored or Watermark()  # It cannot have served since, or it would have registered.
             stored = stored or Watermark()
-            return stored.with_gap(stored.through_ms, self._fleet_ms(self._started_s))
+            # The fleet's clock may have gone back across the restart.
+            gap_ms = sorted([stored.through_ms, self._fleet_ms(self._started_s)])
+            return stored if self._has_no_gap else stored.with_gap(*gap_ms)
         if stored is None or stored.through_ms < self._reported.through_ms - _CLOCK_ERROR_MS:
             # The store has lost its disks, or was restored from a backup.
             stored = stored or Watermark()
@@ -179,10 +236,29 @@ class WatermarkReporter:
         return int(1000 * (self._clock.now_s() - (time.monotonic() - monotonic_s)))
 
 
+def _stop_note_for(entry: Watermark) -> bytes:
+    return b"%d\n" % entry.reported_ms
+
+
+def _read_stop_note(path: Path) -> bytes | None:
+    try:
+        return path.read_bytes()
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except OSError:
+        return b""  # A later process might be able to read it.
+
+
+def _write_stop_note(path: Path, entry: Watermark) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    write_atomically(path, _stop_note_for(entry))
+
+
 class WatermarkReader:
     """Reads every scheduler's watermark."""
 
-    def __init__(self, node: Node, archive: Archive) -> None:
+    def __init__(self, node: Node, archive: Archive, clock: FleetClock, own: WatermarkReporter) -> None:
+        self._clock, self._own = clock, own
         self._node, self._archive, self._in_fleet = node, archive, fleet_schedulers(node)
         self._table = _table(archive.connection)
         self._entries: dict[str, Watermark] = {}
@@ -195,11 +271,25 @@ class WatermarkReader:
 
         def vouches(name: str) -> bool:
             entry = self._entries.get(name, Watermark())
-            is_gone = entry.has_stopped and name not in self._in_fleet
-            return (is_gone or entry.through_ms > until_ms) and not entry.has_gap(from_ms, until_ms)
+            is_past = self._is_gone(name) or entry.through_ms > until_ms
+            return is_past and not entry.has_gap(from_ms, until_ms)
 
         names = {*self._in_fleet, *self._entries, *self._node.names_of("scheduler")}
         return {name for name in names if not vouches(name)}
+
+    def may_be_serving(self) -> set[str]:
+        """As far as can be told without the store."""
+        listed = {name for name in self._entries if not self._is_gone(name)}
+        return {*self._in_fleet, *listed, *self._node.names_of("scheduler")}
+
+    def _is_gone(self, name: str) -> bool:
+        """Whether it has stopped, and would register before it served again.
+
+        One that its own fleet file names would not. That ours does not name it counts only if ours is the newer.
+        """
+        entry = self._entries.get(name, Watermark())
+        is_left_out = name not in self._in_fleet and entry.named_since_ms <= self._own.started_ms
+        return entry.has_stopped and is_left_out
 
     async def with_lost_records(self, page: int, from_ms: int) -> set[str]:
         """The schedulers whose entries vouch for records since that time which the store may no longer have."""
@@ -220,6 +310,11 @@ class WatermarkReader:
                 entries = await asyncio.gather(*map(self._table.get, names))
                 self._entries = {n: _decode(e.value) for n, e in zip(names, entries, strict=True) if e.value}
                 self._read_s, self._unbacked = time.monotonic(), {}
+                # By the fleet's clock. A store node's might be wrong, and erase one that must be waited for.
+                expired_ms = 1000 * (self._clock.now_s() - RETENTION_S)
+                for name, entry in zip(names, entries, strict=True):
+                    if entry.value and 0 < self._entries[name].reported_ms < expired_ms:
+                        await self._table.put(name, b"", revision=entry.revision, keep_s=1)
 
 
 SHIP_S = 0.5
@@ -297,12 +392,13 @@ class Writer:
         self.safekeeping = self.wal.keep_writing, self.wal.keep_syncing, self._copies.keep_sending
         self.pages = Pages(node.config.fleet, archive)
         self._recent: OrderedDict[str, tuple[float, bytes]] = OrderedDict()  # By when last written.
-        self._archive, self._metrics = archive, metrics
+        self._archive, self._metrics, self._clock = archive, metrics, clock
+        self._recalls_since_s = time.monotonic()  # `_recent` has all that was written after then.
         self._written_s = 0.0  # When the latest record was.
         self._caught_up_s = time.monotonic()  # The store has all that this process wrote before then.
         self._is_shipping = True  # The latest attempt did not fail.
         self._forgotten_s = 0.0  # When the newest record that `_recent` had no room for was written.
-        self.watermark = WatermarkReporter(node, archive, clock, lambda: self._caught_up_s)
+        self.watermark = WatermarkReporter(node, archive, clock, folder, lambda: self._caught_up_s)
         archive.on_lost_writes = self.watermark.note_loss_at_any_time
         metrics.store_writable = lambda: self.store_is_writable
         metrics.unlogged_records = lambda: self.wal.unlogged_records
@@ -336,6 +432,13 @@ class Writer:
     def recalls_all_unstored(self, from_ms: int, until_ms: int) -> bool:
         """Whether each record written between those times is in the store, or can be recalled."""
         return self._forgotten_s < self._caught_up_s and not self.watermark.may_have_lost(from_ms, until_ms)
+
+    def recalls_whole(self, request_id: str, arrived_ms: int) -> bool:
+        """Whether `recall` gives all that this scheduler has written of the request, stored or not."""
+        since_s = self._clock.now_s() - (time.monotonic() - self._recalls_since_s)
+        return int(1000 * since_s) <= arrived_ms or any(
+            record.event == "accepted" for record in unpack(self.recall(request_id))
+        )
 
     def newest(self, requests: int) -> list[bytes]:
         return [packed for _, packed in islice(reversed(self._recent.values()), requests)]
@@ -391,7 +494,7 @@ class Writer:
         while (
             len(self._recent) > KEPT_REQUESTS and next(iter(self._recent.values()))[0] < started_s - RECENT_S
         ):
-            self._recent.popitem(last=False)
+            _, (self._recalls_since_s, _) = self._recent.popitem(last=False)
 
     async def _ship_closed(self) -> None:
         while self.wal.closed:
@@ -422,3 +525,4 @@ class Writer:
         self._recent[request_id] = time.monotonic(), self._recent.pop(request_id, _NOTHING)[1] + packed
         if len(self._recent) > RECENT_REQUESTS:
             _, (self._forgotten_s, _) = self._recent.popitem(last=False)
+            self._recalls_since_s = self._forgotten_s

@@ -1,0 +1,294 @@
+"""No answer about a request contradicts its client, or an answer that was final. Against a real NATS server."""
+
+import asyncio
+import ctypes
+import json
+import shutil
+import socket
+import struct
+import sys
+import time
+from base64 import b64decode
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.api.ids import FleetClock
+from lanternfall.api.request_log import writer
+from lanternfall.api.request_log.archive import RETENTION_S
+from lanternfall.runtime.store import StoreConnection, Table
+from tests.api import test_request_log
+from tests.api.rig import PLACEMENT, completion, eventually
+from tests.api.test_request_log import (
+    UNKNOWN,
+    begun,
+    cut_off,
+    hang_up,
+    let_deadlines_pass,
+    outcome,
+    registered,
+    shipped,
+    vouched,
+)
+
+pytestmark = pytest.mark.live
+store = test_request_log.store
+
+
+def watermark_of(site):
+    return site.api_server.streams.request_log.watermark
+
+
+def name_in_fleet(monkeypatch, *names):
+    """For the schedulers that start from now on."""
+    monkeypatch.setattr(writer, "fleet_schedulers", lambda node: set(names))
+
+
+async def stop(rig, site):
+    await site.api_server.drain(0)
+    rig.kill(site)
+
+
+async def start_without_store(rig, name):
+    connection, rig.store = rig.store, StoreConnection([], b"", 1)
+    site, rig.store = await rig.start(name), connection
+    return site
+
+
+@pytest.fixture
+async def hung_up(rig, monkeypatch):
+    """Two schedulers of the fleet file, and a stream of the first whose client has left."""
+    monkeypatch.setattr("lanternfall.api.server._FLUSH_LOG_S", 30)
+    name_in_fleet(monkeypatch, "a", "b")
+    await registered(rig, "a", "b")
+    await asyncio.sleep(0.3)  # Past the gap that a first start leaves.
+    first, second = rig._sites.values()
+    heard = await begun(first, 5)
+    await hang_up(first, heard)
+    return first, second, heard
+
+
+@pytest.mark.parametrize("names", ["a", "b", "ab", "bb"])
+async def test_an_orderly_restart_loses_no_outcome(rig, hung_up, monkeypatch, names):
+    for name in names:
+        await stop(rig, rig._sites[name])
+        await registered(rig, name)
+    await let_deadlines_pass(monkeypatch, *rig._sites.values())
+    assert await outcome(rig._sites["a"], hung_up[2]) == ("cancelled", True, 5)
+
+
+@pytest.mark.parametrize("meanwhile", ["registers", "finds a witness", "is alone"])
+async def test_a_disk_rolled_back_to_an_orderly_stop_hides_no_resume(
+    rig, hung_up, tmp_path, monkeypatch, meanwhile
+):
+    first, second, heard = hung_up
+    await stop(rig, second)
+    shutil.copytree(tmp_path / "b", tmp_path / "backup")
+    if meanwhile == "registers":
+        (second,) = await registered(rig, "b")
+        second.api_server._background_tasks[1].cancel()
+        second.core.stepping = False
+    else:
+        second = await start_without_store(rig, "b")
+    if meanwhile == "is alone":
+        second.core.on_members({"b": second.core.me})
+    resumed = await second.run(completion(), last_event_id=heard.marks[-1][0])
+    rig.kill(second)
+    await vouched(time.time(), first)
+    shutil.rmtree(tmp_path / "b")
+    shutil.copytree(tmp_path / "backup", tmp_path / "b")
+    await let_deadlines_pass(monkeypatch, first, *await registered(rig, "b"))
+    if meanwhile == "is alone":
+        assert (resumed.response.status_code, await outcome(first, heard)) == (503, ("cancelled", True, 5))
+    else:
+        assert (resumed.ending, await outcome(first, heard)) == ("length", UNKNOWN)
+
+
+async def test_two_schedulers_that_are_listed_as_stopped_are_no_witness_for_each_other(rig, hung_up):
+    for site in hung_up[:2]:
+        await stop(rig, site)
+    first, _ = [await start_without_store(rig, name) for name in "ab"]
+    assert (await first.run(completion(), last_event_id=hung_up[2].marks[-1][0])).response.status_code == 503
+    assert (await first.run(completion())).ending == "length"
+
+
+async def test_a_stopped_scheduler_of_a_newer_fleet_file_is_still_waited_for(rig, monkeypatch, tmp_path):
+    (old,) = await registered(rig, "a")
+    name_in_fleet(monkeypatch, "a", "b")
+    await stop(rig, *await registered(rig, "b"))
+    await asyncio.sleep(0.3)  # Past the gap that its first start left.
+    shutil.rmtree(tmp_path / "b", ignore_errors=True)
+    new, heard = await start_without_store(rig, "b"), await begun(old, 5)
+    await hang_up(old, heard)
+    await new.run(completion(), last_event_id=heard.marks[-1][0])
+    rig.kill(new)
+    old.core.on_members({"a": old.core.me})
+    await let_deadlines_pass(monkeypatch, old)
+    assert await outcome(old, heard) == UNKNOWN
+    await shipped(await rig.start("b"))
+    assert await outcome(old, heard) == ("completed", True, 20)
+
+
+async def test_a_stopped_scheduler_that_a_newer_fleet_file_leaves_out_is_not_waited_for(
+    rig, hung_up, monkeypatch
+):
+    first, second, heard = hung_up
+    await stop(rig, first)
+    name_in_fleet(monkeypatch, "a")
+    (first,) = await registered(rig, "a")
+    await stop(rig, second)
+    first.core.on_members({"a": first.core.me})
+    await let_deadlines_pass(monkeypatch, first)
+    assert await outcome(first, heard) == ("cancelled", True, 5)
+
+
+async def test_a_lost_scheduler_is_forgotten_by_the_fleets_clock_and_not_by_the_stores(rig, monkeypatch):
+    staying, lost = await registered(rig, "a", "b")
+    rig.kill(lost)
+    staying.core.on_members({"a": staying.core.me})
+    query = json.dumps({"last_by_subj": "coverage.b"}).encode()
+    message = (await rig.store.ask("$JS.API.STREAM.MSG.GET.coverage", query))["message"]
+    assert b"TTL" not in b64decode(message.get("hdrs", ""))
+    monkeypatch.setattr(FleetClock, "ahead_s", RETENTION_S + 60)
+    await vouched(time.time() + RETENTION_S, staying)
+    await staying.api_server._reader._watermarks.unaccounted_for(0, 0)
+    assert not (await Table(rig.store, "coverage").get("b")).value
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+async def test_a_clock_that_goes_back_reopens_no_final_request(rig, hung_up, monkeypatch, restarts):
+    first, second, heard = hung_up
+    await let_deadlines_pass(monkeypatch, first, second)
+    assert await outcome(first, heard) == ("cancelled", True, 5)
+    monkeypatch.setattr("lanternfall.api.request_log.guard._ASK_S", 30)
+    monkeypatch.setattr(FleetClock, "ahead_s", 0)
+    await eventually(lambda: watermark_of(second)._reported.through_ms < 1000 * time.time())
+    if restarts:
+        rig.kill(second)
+        (second,) = await registered(rig, "b")
+    second.core.stepping = False
+    assert (await second.run(completion(), last_event_id=heard.marks[-1][0])).ending == "resume_timed_out"
+    later = await begun(first, 5)
+    assert (await second.run(completion(), last_event_id=later.marks[-1][0])).ending == "length"
+
+
+async def test_an_open_connection_is_not_called_running_while_another_scheduler_is_silent(rig):
+    first, second = await registered(rig, "a", "b")
+    heard, sole = await begun(first, 5), await first.open(completion(), x_resumable="0")
+    assert await outcome(first, heard) == ("running", False, 5)
+    second.api_server._background_tasks[1].cancel()
+    second.core.stepping = False
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    rig.kill(second)
+    assert await outcome(first, heard) == UNKNOWN
+    assert await outcome(first, sole) == ("running", False, 0)
+
+
+async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(rig, hung_up):
+    near, far, _ = hung_up
+    heard, sole = await begun(near, 5), await near.open(completion(), x_resumable="0")
+    heal = cut_off(rig, near)
+    near.core.on_members({"a": near.core.me})
+    far.core.stepping = False
+    await far.run(completion(), last_event_id=heard.marks[-1][0])
+    assert await outcome(far, heard) == ("completed", True, 20)
+    statuses = [(await near.look_up(heard.id)).status_code]
+    assert await outcome(near, sole) == ("running", False, 0)
+    near.core.emit(11)
+    near.core.emit(11)
+    statuses.append((await near.look_up(heard.id)).status_code)
+    assert await outcome(near, sole) == ("completed", False, 20)
+    heal()
+    assert statuses == [503, 503]
+
+
+async def test_without_the_store_a_scheduler_that_has_forgotten_a_resume_does_not_rule_it_out(
+    rig, store, monkeypatch
+):
+    first, second = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await begun(first, 5)
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    monkeypatch.setattr(writer, "RECENT_S", 0)
+    monkeypatch.setattr(writer, "KEPT_REQUESTS", 0)
+    await eventually(lambda: not second.api_server.streams.request_log.recall(heard.id))
+    await store.kill()
+    later = await begun(first)
+    assert (await first.look_up(heard.id)).status_code == 503
+    assert await outcome(second, later) == ("running", False, 0)
+
+
+@pytest.mark.parametrize(("is_rewound", "pod"), [(False, PLACEMENT.decode_pod), (True, "other")])
+async def test_an_outcome_names_the_first_pods_again_only_if_the_stream_went_back_to_them(
+    rig, monkeypatch, is_rewound, pod
+):
+    first, second = await registered(rig, "a", "b")
+    heard, request = await begun(first, 2), first.core.last
+    first.core.emit(3)
+    first.api_server.streams.placed(request, replace(PLACEMENT, decode_pod="other"))
+    await shipped(first)
+    if is_rewound:
+        await hang_up(first, heard)
+        await hang_up(second, await second.open(completion(), last_event_id=heard.marks[1][0]))
+    else:
+        first.api_server._background_tasks[1].cancel()
+        first.api_server.streams.placed(request, PLACEMENT)
+        first.core.emit(2)
+        await heard.until(lambda heard: len(heard.tokens) == 7)
+        rig.kill(first)
+        second.core.stepping = False
+        await second.run(completion(), last_event_id=heard.marks[-1][0])
+    assert (await second.look_up(heard.id)).json()["decode_pod"] == pod
+
+
+async def test_an_outcome_names_the_last_pods_though_the_record_of_the_move_is_lost(rig, monkeypatch):
+    (site,) = await registered(rig, "a")
+    heard = await begun(site, 9)
+    with monkeypatch.context() as damage:
+        damage.setattr(writer.Writer, "write", lambda self, record: None)
+        site.api_server.streams.placed(site.core.last, replace(PLACEMENT, decode_pod="other"))
+    site.core.emit(11)
+    assert (await site.look_up((await heard.until()).id)).json()["decode_pod"] == "other"
+
+
+@pytest.mark.parametrize(("tokens", "first_tokens"), [(5, []), (0, ["b"])])
+async def test_a_resumes_first_token_is_the_requests_only_if_its_client_had_none(rig, tokens, first_tokens):
+    first, second = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await begun(first, tokens)
+    first.api_server.streams.request_log.write = lambda record: None  # A kill leaves no time for an ending.
+    rig.kill(first)
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    timeline = (await second.look_up(heard.id)).json()["timeline"]
+    assert [step["scheduler"] for step in timeline if step["event"] == "first_token"] == first_tokens
+
+
+_SO_ATTACH_FILTER, _SO_DETACH_FILTER, _RETURN = 26, 27, 6
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells whether data is acknowledged")
+@pytest.mark.parametrize("comes_back", [False, True])
+async def test_a_reply_is_neither_billed_nor_completed_into_a_connection_that_has_died(rig, comes_back):
+    (site,) = await registered(rig, "a")
+    body = json.dumps(completion(20)).encode()
+    head = b"POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nContent-Length: %d\r\n\r\n"
+    with socket.create_connection(("127.0.0.1", int(site.url.rpartition(":")[2]))) as client:
+        client.sendall(head % len(body) + body)
+        await eventually(lambda: site.core.jobs)
+        drop_all = ctypes.create_string_buffer(struct.pack("HBBI", _RETURN, 0, 0, 0))
+        client.setsockopt(
+            socket.SOL_SOCKET, _SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop_all))
+        )
+        site.core.emit(5)
+        (stream,) = site.api_server.streams.open.values()
+        ours = stream.connection.transport.get_extra_info("socket")
+        await eventually(lambda: ours.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 3)[2] > 1)
+        site.api_server.streams.sweep(time.monotonic() + 1)
+        site.core.emit(8)
+        site.core.emit(7)
+        assert await outcome(site, site.core.last) == UNKNOWN
+        if comes_back:
+            client.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)
+        else:
+            stream.sse_encoder.deadline_s = 0.0
+        await eventually(lambda: stream.closed)
+        expected = ("completed", True, 20) if comes_back else ("failed", True, 5)
+        assert await outcome(site, site.core.last) == expected
