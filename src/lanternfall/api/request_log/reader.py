@@ -46,6 +46,7 @@ from lanternfall.runtime.store import StoreAway
 
 GRACE_S = 5.0  # After the deadline. A scheduler whose clock is then set back might otherwise serve a resume.
 ASK_S, STORE_S = 0.75, 2.5
+_MAX_COMPARED = 4
 USUAL_RECORDS = 64  # Each connection of a request writes two. This many cost about what a look-up is charged.
 NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
@@ -57,7 +58,9 @@ _EXPIRED = ApiError(
     "id",
 )
 _UNKNOWN = ApiError(
-    503, "ledger_unavailable", "The store is unavailable, and no scheduler knows the outcome. Try again."
+    503,
+    "ledger_unavailable",
+    "The store is unavailable, and the schedulers cannot be sure of the outcome. Try again.",
 )
 
 
@@ -193,7 +196,8 @@ class Reader:
         question = await self._ask(signed_id, needs_all=True)
         records = stored + question.records
         has_all = all(map(question.recalls_whole.get, self._watermarks.may_be_serving()))
-        if (decisive(records) or _is_open(records)) and (_is_sole(records) or (has_all and _agree(records))):
+        is_sure = _is_sole(records) or (has_all and _agree(signed_id, records))
+        if is_sure and (decisive(records) or _is_open(records)):
             return _response(signed_id, records)
         # The store may hold a final record that says otherwise.
         raise replace(_UNKNOWN)
@@ -253,11 +257,21 @@ def _is_sole(records: list[Record]) -> bool:
     return any(record.verdict or record.reason == SOLE for record in records)
 
 
-def _agree(records: list[Record]) -> bool:
-    """Whether the final answer is the same, whichever of these were in the store by the time that it was given."""
-    completed = {(r.scheduler, r.connection): r.connection_number for r in records if r.event == "completed"}
-    others = {r.connection_number for r in records if (r.scheduler, r.connection) not in completed}
-    return len(completed) <= 1 and all(other < number for number in completed.values() for other in others)
+def _agree(signed_id: RequestId, records: list[Record]) -> bool:
+    """Whether a final answer says what these add up to, whichever completion was the first to be stored."""
+
+    def facts(some: list[Record]) -> list[Any]:
+        answer = _response(signed_id, some)
+        return [answer[name] for name in ("usage", "prefill_pod", "decode_pod", "transport")]
+
+    def leading_to(last: Record) -> list[Record]:
+        own = [r for r in records if (r.scheduler, r.connection) == (last.scheduler, last.connection)]
+        return own + [record for record in records if record.connection_number < last.connection_number]
+
+    completions = {record for record in records if record.event == "completed"}
+    return len(completions) <= _MAX_COMPARED and all(
+        facts(leading_to(c)) == facts(records) for c in completions
+    )
 
 
 def _unknown(signed_id: RequestId, records: list[Record], unaccounted_for: set[str]) -> dict[str, Any]:

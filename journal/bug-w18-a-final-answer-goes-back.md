@@ -1,0 +1,18 @@
+# W18: A scheduler that was cut off contradicted a final answer
+
+**Status:** fixed
+
+**How it showed.** After `completed`, final, a scheduler without the store said `running`, and later named other pods.
+
+**Cause.** Without the store it answered from whatever records it could reach.
+
+**Fix.** It does so only if they must be all: the request cannot be resumed, or every scheduler answers and still
+remembers the time since it arrived. If several connections completed, they must also agree. Otherwise the answer is
+`503`.
+
+**Test.** `tests/api/test_true_outcomes.py::test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer` and
+`test_without_the_store_a_scheduler_that_has_forgotten_a_resume_does_not_rule_it_out`. `final_answer_goes_back` exits
+with 0.
+
+**Cost.** While the store is away, a resumable request gets `503` if any scheduler is silent or has restarted since, or
+if it arrived over 90 s before the outage at a busy fleet. `TellOutcome` has changed.
