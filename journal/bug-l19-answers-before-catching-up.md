@@ -16,4 +16,4 @@ The audit now judges reads under faults.
 script.
 
 **Cost.** A single node is back a second or two later, plus its copying. After a restart of several, direct reads wait until every stream has a
-leader.
+leader. When they are allowed again, NATS 2.15.1 sends its peers a malformed subscription, and its routes drop for a second.

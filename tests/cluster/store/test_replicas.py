@@ -153,3 +153,17 @@ def test_a_byte_that_flips_before_a_keeper_has_seen_it_is_outvoted(tmp_path):
     for keeper, own in zip(keepers, disks, strict=True):
         keeper._reports = [Report(disk.name, Reader(disk).read()) for disk in disks if disk != own]
     assert [keeper.look() for keeper in keepers] == [{"log"}, set(), set()]
+
+
+def test_a_keeper_waits_for_a_table_to_catch_up_with_its_snapshot(tmp_path):
+    files = write(tmp_path, keys("a"), TABLE)
+    keeper = keeper_of(tmp_path)
+    (snapshots := tmp_path / "jetstream/$SYS/_js_/group/snapshots").mkdir(parents=True)
+    (snapshots.parent / "meta.inf").write_text('{"stream":"log"}')
+    (snapshots / "snap.1.1").write_bytes(struct.pack("<QQI", 1, 1, 0) + bytes([0x2A, 1, 1, 0, 12, 12]))
+    (files / "0.blk").unlink()
+    assert not keeper.look()
+    write(tmp_path, keys("a", start=12), TABLE)
+    assert not keeper.look()
+    (files / "1.blk").unlink()
+    assert keeper.look() == {"log"}

@@ -103,10 +103,19 @@ class Keeper:
             others = [report.replicas[name] for report in self._reports if name in report.replicas]
             if replica.is_outvoted(others, after_seq=self._at_start.get(name, Replica()).last_seq):
                 suspects.add(name)
-        if not suspects:
-            self._good = now
-            self._reader.accept(now)
-        return suspects
+        # To catch up, NATS first deletes what the leader has deleted, and then fetches what has replaced it.
+        behind = {name for name in suspects & now.keys() if self._is_catching_up(now[name])}
+        if suspects == behind:
+            self._good = now | {name: self._good[name] for name in behind & self._good.keys()}
+            self._reader.accept(self._good)
+        return suspects - behind
+
+    def _is_catching_up(self, replica: Replica) -> bool:
+        reached_seq = max(replica.last_seq, self._good.get(replica.name, replica).last_seq)
+        groups = disk.groups_in(self._site.disk).items()
+        return any(
+            stream == replica.name and disk.snapshot_seq(group) > reached_seq for group, stream in groups
+        )
 
     async def _keep(self, may_be_behind: bool) -> None:
         while os.getppid() == self._server_pid and not await ask_status(self._site.own_address):

@@ -84,8 +84,8 @@ class Replica(Struct):
         return list(_gaps(self.runs, self.last_seq))
 
     def up_to_snapshot(self) -> "Replica":
-        """The part that NATS cannot mend from its Raft log."""
-        last_seq = min(self.last_seq, self.snapshot_seq)
+        """The part that NATS cannot mend from its Raft log. None, if it has yet to catch up with the snapshot."""
+        last_seq = self.snapshot_seq if self.last_seq >= self.snapshot_seq else 0
         return msgspec.structs.replace(self, last_seq=last_seq)
 
     def lacks_any(self, other: "Replica") -> bool:
