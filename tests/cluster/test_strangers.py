@@ -1,6 +1,8 @@
 """What a caller with no key can make a node's own ports hold or do, with and without TLS."""
 
 import asyncio
+import socket
+import ssl
 import time
 from contextlib import suppress
 from types import SimpleNamespace
@@ -11,6 +13,8 @@ import uvloop
 from lanternfall.cluster import admin
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.launch import tls_from
+from lanternfall.cluster.store import rejoin
+from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime import tls as listening
 from tests.runtime.test_rpc import PORTS, member, start
 
@@ -132,3 +136,31 @@ async def test_a_stranger_may_not_spend_a_nodes_time_on_tiny_records(call, tmp_p
         connection[1].write(b"x")
     await until_dropped(connection)
     acceptor.close()
+
+
+async def test_a_crowd_of_handshakes_does_not_stop_the_event_loop(tmp_path):
+    tls, greeted = tls_from(tmp_path / "tls", []), []
+    tls.for_http.sni_callback = lambda *_: greeted.append(time.sleep(0.02))
+    acceptor, port = await listening.listen(asyncio.Protocol, "127.0.0.1", 0, tls.for_http, 100)
+    with suppress(ssl.SSLWantReadError):
+        tls.dialling.wrap_bio(ssl.MemoryBIO(), hello := ssl.MemoryBIO(), server_hostname="a").do_handshake()
+    crowd, said = [socket.create_connection(("127.0.0.1", port)) for _ in range(20)], hello.read()
+    for caller in crowd:
+        caller.sendall(said)
+    while (before := len(greeted)) < len(crowd):
+        await asyncio.sleep(0)
+        assert len(greeted) - before <= 6
+    for each in (acceptor, *crowd):
+        each.close()
+
+
+async def test_callers_make_way_at_a_store_node_that_waits_to_be_let_in(call, tmp_path, monkeypatch):
+    monkeypatch.setattr(rejoin, "MAX_CALLERS", 3, raising=False)
+    monkeypatch.setattr(rejoin, "TIMEOUT_S", 60)
+    node = rejoin.Admission(StoreSite("store-0", 0, (), (), "127.0.0.1", 1, 1, tmp_path, b"secret"))
+    async with await asyncio.start_server(node._greet, "127.0.0.1", port := PORTS.take()):
+        callers = [await call(port) for _ in range(5)]
+        for oldest in callers[:2]:
+            await until_dropped(oldest)
+        for _, writer in callers:
+            writer.close()

@@ -11,6 +11,7 @@ import socket
 import ssl
 import struct
 import sys
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from time import monotonic
@@ -21,6 +22,7 @@ _MAX_HANDSHAKE_BYTES = 32 * 1024
 _TICK_MS = 10  # The longest that a kernel tick can be.
 # Tiny records, and those with no data, cost time. A caller's may outweigh its data by this much, and no more.
 _MAX_WASTED_BYTES = 64 * 1024
+_MIN_TURN_S, _MAX_TURN_S = 0.01, 0.05
 _NOBODY = asyncio.Protocol()
 
 
@@ -71,6 +73,33 @@ def unread_s(transport: asyncio.BaseTransport) -> float:
     return since_data_ms / 1000 if since_data_ms > _TICK_MS else 0.0
 
 
+class HandshakeQueue:
+    """Takes turns with the rest of the loop. A handshake costs milliseconds, and hundreds can come at once."""
+
+    def __init__(self) -> None:
+        self._steps: deque[Callable[[], None]] = deque()
+        self._ended_s = 0.0
+
+    def add(self, step: Callable[[], None]) -> None:
+        if not self._steps:
+            self._end_turn()
+        self._steps.append(step)
+
+    def _end_turn(self) -> None:
+        self._ended_s = monotonic()
+        asyncio.get_running_loop().call_later(0.001, self._take_turn)  # Sockets are read before that.
+
+    def _take_turn(self) -> None:
+        now_s = monotonic()
+        until_s = now_s + min(max(now_s - self._ended_s, _MIN_TURN_S), _MAX_TURN_S)
+        try:
+            while self._steps and monotonic() < until_s:
+                self._steps.popleft()()
+        finally:
+            if self._steps:
+                self._end_turn()
+
+
 class TlsInlet(Inlet, asyncio.Transport):
     """The server's end of TLS, and its protocol's transport. The protocol hears nothing before the handshake ends.
 
@@ -81,13 +110,17 @@ class TlsInlet(Inlet, asyncio.Transport):
     _tls: ssl.SSLObject
 
     def __init__(
-        self, accept: Callable[[], asyncio.Protocol], buffer: memoryview, context: ssl.SSLContext
+        self,
+        accept: Callable[[], asyncio.Protocol],
+        buffer: memoryview,
+        context: ssl.SSLContext,
+        queue: HandshakeQueue,
     ) -> None:
         self.settled = asyncio.Event()  # The handshake has ended, well or badly.
         self.is_secure = self._has_ended = False
         self.read_at_s = 0.0
         self._accept, self._buffer, self._context = accept, buffer, context
-        self._protocol = _NOBODY
+        self._protocol, self._queue = _NOBODY, queue
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._handshake_bytes = self._wasted_bytes = 0
         self._is_for_strangers = context.verify_mode != ssl.CERT_REQUIRED
@@ -101,21 +134,56 @@ class TlsInlet(Inlet, asyncio.Transport):
         return super().get_buffer(sizehint) if self.is_secure else self._buffer[:RECORD_BYTES]
 
     def buffer_updated(self, nbytes: int) -> None:
+        if self.is_secure:
+            self._decrypt(nbytes)
+            return
+        self._handshake_bytes += nbytes
+        if self._handshake_bytes > _MAX_HANDSHAKE_BYTES:
+            self._raw.abort()
+            return
+        self._incoming.write(self._buffer[:nbytes])
+        self._raw.pause_reading()
+        self._queue.add(self._shake_hands)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.settled.set()
+        protocol, self._protocol = self._protocol, _NOBODY  # It points back here.
+        protocol.connection_lost(exc)
+
+    def _shake_hands(self) -> None:
+        if self._raw.is_closing():
+            return
+        self._raw.resume_reading()
+        if not hasattr(self, "_tls"):  # A caller that says nothing needs no state.
+            self._tls = self._context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        try:
+            self._tls.do_handshake()
+        except ssl.SSLWantReadError:
+            self._flush()
+        except ssl.SSLError:
+            self._fail()
+        else:
+            self._flush()
+            self.is_secure, self._protocol = True, self._accept()
+            self.settled.set()
+            self._protocol.connection_made(self)
+            if self._incoming.pending:
+                self._decrypt(0)
+
+    def _decrypt(self, nbytes: int) -> None:
+        """What is left from the handshake, and that much of the buffer."""
         self.read_at_s = monotonic()
         pieces: list[bytes] = []
         try:
-            for at in range(0, nbytes, RECORD_BYTES):
+            for at in range(0, max(nbytes, 1), RECORD_BYTES):
                 self._incoming.write(self._buffer[at : min(at + RECORD_BYTES, nbytes)])
                 with suppress(ssl.SSLWantReadError):
-                    if not self.is_secure:
-                        self._shake_hands(nbytes)
                     while b"" not in pieces[-1:]:  # Which stands for the caller's last word.
                         pieces.append(self._tls.read(RECORD_BYTES))
         except ssl.SSLZeroReturnError:
             pieces.append(b"")
         except ssl.SSLError:
-            self._flush()  # The alert that says why.
-            self._raw.abort()
+            self._fail()
             return
         self._flush()
         data = b"".join(pieces)
@@ -128,21 +196,9 @@ class TlsInlet(Inlet, asyncio.Transport):
         if b"" in pieces[-1:]:
             self.close()
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.settled.set()
-        protocol, self._protocol = self._protocol, _NOBODY  # It points back here.
-        protocol.connection_lost(exc)
-
-    def _shake_hands(self, nbytes: int) -> None:
-        if not self._handshake_bytes:  # A caller that says nothing needs no state.
-            self._tls = self._context.wrap_bio(self._incoming, self._outgoing, server_side=True)
-        self._handshake_bytes += nbytes
-        if self._handshake_bytes > _MAX_HANDSHAKE_BYTES:
-            raise ssl.SSLError("the handshake is too long")
-        self._tls.do_handshake()
-        self.is_secure, self._protocol = True, self._accept()
-        self.settled.set()
-        self._protocol.connection_made(self)
+    def _fail(self) -> None:
+        self._flush()  # The alert that says why.
+        self._raw.abort()
 
     def _flush(self) -> None:
         if (sealed := self._outgoing.read()) and not (self._has_ended or self._raw.is_closing()):

@@ -18,7 +18,7 @@ from time import monotonic
 from typing import Literal
 
 from lanternfall.config.fleet import InputError
-from lanternfall.runtime.inlet import RECORD_BYTES, Inlet, TlsInlet
+from lanternfall.runtime.inlet import RECORD_BYTES, HandshakeQueue, Inlet, TlsInlet
 
 _HANDSHAKE_S = 10.0
 MAX_HANDSHAKES = 512  # A caller can make OpenSSL hold 200 KB for each.
@@ -117,7 +117,7 @@ class Acceptor:
     ) -> None:
         """`limit` is how many connections may be open that have not yet shown a key."""
         self._listening, self._accept, self._ssl = listening, accept, ssl
-        self._buffer = memoryview(bytearray(read_bytes))
+        self._buffer, self._queue = memoryview(bytearray(read_bytes)), HandshakeQueue()
         limit = min(limit, MAX_HANDSHAKES) if ssl else limit
         self._limit = limit if ssl else _BACKLOG
         # A connection takes a few turns to show its key, and those accepted meanwhile must not displace it.
@@ -156,7 +156,7 @@ class Acceptor:
             if self._ssl is None:
                 await self._loop.connect_accepted_socket(lambda: Inlet(self._accept(), self._buffer), client)
                 return
-            inlet = TlsInlet(self._accept, self._buffer, self._ssl)
+            inlet = TlsInlet(self._accept, self._buffer, self._ssl, self._queue)
             await self._loop.connect_accepted_socket(lambda: inlet, client)
             try:
                 async with asyncio.timeout(_HANDSHAKE_S):

@@ -61,6 +61,7 @@ from lanternfall.runtime.tls import Tls
 log = logging.getLogger(__name__)
 
 _POLL_S = 0.2
+MAX_CALLERS = 64
 _REPLICAS_REQUEST = b"replicas\r\n"
 _COMPARING_S = 15.0  # To fetch a peer's replicas across a slow link.
 _STRANDED_S, _LENDING_S = 3.0, 30.0
@@ -96,6 +97,7 @@ class Admission:
         self.may_be_behind = False  # When it is let in.
         self._has_lost = False  # Something that a peer has, and that its own Raft logs cannot give it again.
         self._peers: list[PeerStatus] = []  # As all last answered.
+        self._callers: list[asyncio.StreamWriter] = []  # Oldest first.
 
     async def run(self) -> None:
         site = self.site
@@ -126,12 +128,22 @@ class Admission:
         me.disk_status, self.replicas = status, replicas
 
     async def _greet(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """Anyone may call, so only a few may stay, and not for long. The oldest makes way."""
+        if len(self._callers) >= MAX_CALLERS:
+            self._callers.pop(0).transport.abort()
+        self._callers.append(writer)
         # Python 3.11 logs an exception for each handler that is cancelled, as these are on admission.
-        with closing(writer), suppress(OSError, asyncio.CancelledError):
+        with suppress(OSError, asyncio.CancelledError):
             writer.write(bytes(self.me))
             async with asyncio.timeout(TIMEOUT_S):
-                if request := await reader.read(len(_REPLICAS_REQUEST)):  # 0.2.0 asks for something else.
-                    writer.write(msgspec.json.encode(self.replicas if request == _REPLICAS_REQUEST else {}))
+                request = await reader.read(len(_REPLICAS_REQUEST))
+            if request:  # 0.2.0 asks for something else.
+                writer.write(msgspec.json.encode(self.replicas if request == _REPLICAS_REQUEST else {}))
+            writer.close()
+            async with asyncio.timeout(_COMPARING_S):
+                await writer.wait_closed()
+        writer.transport.abort()
+        self._callers = [each for each in self._callers if each is not writer]
 
     async def _until_vouched_for(self) -> None:
         while not disk.is_vouched_for(self.site.disk):
