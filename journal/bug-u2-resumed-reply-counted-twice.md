@@ -1,0 +1,16 @@
+# U2: A reply that was resumed after it had been written was counted twice
+
+**Status:** fixed
+
+**How it showed.** `vllm:request_success_total` was up to 29% too high, and so were the tokens and each tenant's totals.
+
+**Cause.** Every connection that reached the end counted as a success.
+
+**Fix.** A resume that completes first asks the request log for an earlier completion, and counts nothing if there is
+one. Its tokens are counted when it ends.
+
+**Test.** `tests/api/test_resume.py::test_a_reply_that_is_resumed_is_counted_once`. The review's
+`resumed_reply_counted_twice` now exits with 0.
+
+**Cost.** A look-up for each resume that completes. If neither the store nor the first scheduler answers, it is counted.
+Tokens that a broken connection lost before the end are still counted each time that they are written.
