@@ -9,6 +9,6 @@
 **Fix.** It has no text, as in vLLM. The test of a token that cannot be spelled relied on this bug, and now plants one.
 
 **Test.** `tests/engine/vllm/test_edges.py::test_a_token_that_the_tokenizer_does_not_have_is_delivered`. The review's
-`token_beyond_tokenizer_is_internal_error` has not been run to a verdict yet.
+`token_beyond_tokenizer_is_internal_error` now exits with 0.
 
 **Cost.** None known.

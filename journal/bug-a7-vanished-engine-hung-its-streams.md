@@ -11,7 +11,7 @@ is back, each older request that stays silent for 2 s, or for as long as the eng
 
 **Test.**
 `tests/engine/vllm/test_vanished_engines.py::test_a_request_on_a_connection_that_its_engine_has_forgotten_is_made_again`.
-The review's `vanished_engine_hangs_its_streams` has not been run to a verdict yet.
+The review's `vanished_engine_hangs_its_streams` now exits with 0.
 
 **Cost.** An unstreamed passthrough reply is always silent, so a long one starts afresh after its engine has failed a
 health check, as by a pause of over 5 s.

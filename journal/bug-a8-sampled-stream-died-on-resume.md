@@ -11,8 +11,7 @@ the same, and a resume did not wait for a silent pod.
 is gone if the next connection fails too. A resume asks a silent pod anyway, and races it. Its successor's pod checks
 the client's digest before it sends any token, so one that differs does not displace the first.
 
-**Test.** `tests/engine/vllm/test_resumes.py`. The review's `sampled_stream_dies_on_resume` has not been run to a
-verdict yet.
+**Test.** `tests/engine/vllm/test_resumes.py`. The review's `sampled_stream_dies_on_resume` now exits with 0.
 
 **Cost.** Up to 10 s of unbilled decoding for each resumable stream that is closed. Once a tenant has left more than
 eight, each new request of its own cancels one. A client that takes longer still needs the reply made again.

@@ -16,7 +16,7 @@ could give wrong answers.
 
 **Test.** `tests/engine/vllm/test_unseeded_replies.py::test_each_token_follows_from_exactly_those_before_it`;
 `test_a_default_request_outlives_an_engine_that_does_not_show_its_defaults` is expected to fail. The review's
-`sampled_stream_dies_with_its_engine` has not been run to a verdict yet.
+`sampled_stream_dies_with_its_engine` now exits with 0.
 
 **Cost.** The pause includes making the reply again as far as its first difference.
 

@@ -13,8 +13,8 @@ the model that has been served for longest, and each offer carries that model an
 restarts. A pod that differs gets no work, and `status` says why. The logprobs may differ by 0.3 on average, so a light
 fine-tune at the same path can pass for the original.
 
-**Test.** `tests/engine/vllm/test_one_model.py`. The review's `engine_with_another_model_is_spliced_in` has not been run
-to a verdict yet.
+**Test.** `tests/engine/vllm/test_one_model.py`. The review's `engine_with_another_model_is_spliced_in` now exits with
+0.
 
 **Cost.** Engines must be started with the same `--model`, and the model changes only when all pods and schedulers stop
 together. A scheduler makes no offer for 0.4 s after it first hears of an engine. Each status and offer has about 400

@@ -218,7 +218,7 @@ class SamplingDefaults(Struct, frozen=True, gc=False):
     frequency_penalty: float = 0.0
 
 
-_MAX_LOGPROB_NOISE = 0.3  # On average. Rounding in bfloat16 moves them by a few hundredths.
+_MAX_LOGPROB_NOISE = 0.3  # On average. It allows for rounding, while unrelated weights differ by over 1.
 
 
 class EngineModel(Struct, frozen=True, array_like=True, gc=False):

@@ -114,7 +114,7 @@ def test_a_stream_outlives_its_engine_and_then_its_scheduler(frontends, wrap):
     assert (reply.tokens, reply.finish_reason, reply.cached_tokens) == (expected(prompt, 200), "length", 0)
 
 
-def test_a_pod_added_by_hand_serves_and_gives_up_its_stream_when_stopped(frontends, start_cluster, tmp_path):
+def test_a_pod_added_by_hand_serves_and_finishes_its_stream_when_stopped(frontends, start_cluster, tmp_path):
     own, added = frontends.nodes("decode")
     eventually(lambda: fetch(frontends, f"{own.url}/health") and fetch(frontends, f"{added.url}/health"))
     with pytest.MonkeyPatch.context() as patch:
@@ -139,7 +139,7 @@ def test_a_pod_added_by_hand_serves_and_gives_up_its_stream_when_stopped(fronten
         process.terminate()
         list(events)
         assert reply.tokens == expected(prompt, 250)
-        assert plan_of(cluster, reply)["decode_pod"] == "us-east-pod-0"
+        assert plan_of(cluster, reply)["decode_pod"] == "added"  # A real engine's stream does not migrate.
         assert process.wait(30) == 0
     finally:
         process.kill()
