@@ -12,8 +12,7 @@ it. An old export is not fetched. A fetch that was not seen to finish, or to be 
 salt, and fails each request that has had no token yet. This is judged when a token is read, and not by a timer, so it
 holds for a frozen pod too.
 
-**Test.** `tests/engine/vllm/test_leases.py`. The review's `late_hand_off_reads_reused_blocks` has not been run to a
-verdict yet.
+**Test.** `tests/engine/vllm/test_leases.py`. The review's `late_hand_off_reads_reused_blocks` now exits with 0.
 
 **Cost.** A late fetch costs its engine's whole prefix cache, and so does a pod's restart in a region with
 `engines_hand_off`. vLLM's `kv_lease_duration` must not be set below its default. With no prefix cache, an unstreamed

@@ -12,7 +12,7 @@ takes over 0.1 s the lane is given up, and the pod tells the scheduler that the 
 
 **Test.**
 `tests/engine/vllm/test_harmful_requests.py::test_a_grammar_that_is_slow_to_compile_holds_up_nobody_and_is_compiled_once`.
-The review's `slow_schema_blocks_every_pod` has not been run to a verdict yet.
+The review's `slow_schema_blocks_every_pod` now exits with 0.
 
 **Cost.** One more engine step before the first token of each request with `tools`, `response_format` or
 `structured_outputs`. Slow schemas still share the engine's compiler threads with other grammars, as they do without us.
