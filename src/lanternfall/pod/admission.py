@@ -129,12 +129,15 @@ class Admission:
         self.engine, self.prefills = engine, prefills
         # When the fabric will have brought the streams that are migrating here.
         self._migrations_land_s = 0.0
+        self._recoveries_wait_until_s = -inf  # One was declined for want of a lane, and will ask again.
         self._memory_claim, self._decode_claim = Claim(), Claim()
 
     def reason_to_decline(self, job: Job, decode_load_s: float, *, receives: bool) -> DeclineReason | None:
         """Checks lanes, and then reserves memory. Memory comes last, since making room evicts blocks."""
         offer, sequence = job.offer, job.sequence
         end_tokens = sequence.cached_blocks * BLOCK_TOKENS if job.only_supplies else offer.context_tokens
+        if offer.urgency >= Urgency.NEW and not job.only_supplies and self._is_recovering(job.offered_s):
+            return DeclineReason.PREFILL
         step_s = inf
         if offer.reply:
             end_tokens += self._tokens_to_reserve(offer, offer.reply)
@@ -152,6 +155,8 @@ class Admission:
             load_s = self.engine.profile.host_load_s(sequence.host_blocks * BLOCK_TOKENS)
             job.answer.ready_in_s = max(job.answer.ready_in_s, load_s)
         if job.task and not self.can_prefill(job):
+            if job.task.urgent:
+                self._recoveries_wait_until_s = job.offered_s + _RECOVERY_WAIT_S
             return DeclineReason.PREFILL
         limit = 1.0 if job.only_supplies else self._memory_claim.limit(MEMORY_LIMIT, job)
         if self._would_wait_on_a_server(job):
@@ -170,6 +175,12 @@ class Admission:
             transfer_s = offer.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
             self._migrations_land_s = max(self._migrations_land_s, job.offered_s) + transfer_s
         return None
+
+    def _is_recovering(self, now_s: float) -> bool:
+        """Whether its only lane is wanted by recoveries. Even a new stream would take most of that from them."""
+        tasks = self.prefills.queue.tasks
+        is_wanted = now_s < self._recoveries_wait_until_s or (bool(tasks) and tasks[0].urgent)
+        return is_wanted and self.prefills.profile.lanes == 1
 
     def _memory_share(self, tokens: int, *, fits: bool) -> float:
         """A real engine may have less memory than its profile, or reserve more than it is asked to."""

@@ -332,6 +332,12 @@ class PrefillScheduler:
         """How much prefill each decode step has room for."""
         return self._own_spare_s() + self.lent_s
 
+    def _mixed_spare_s(self) -> float:
+        """A recovery whose deadline is near shares the time with the streams, however little they have to spare."""
+        head = self.queue.tasks[0] if self.queue.tasks else None
+        is_pressed = head is not None and head.urgent and head.needed_s is not None
+        return max(self._spare_s(), self.step_target_s * is_pressed)
+
     def _own_spare_s(self) -> float:
         return max(self._room_s - self._expected_load_s() / self.profile.lanes, _MIN_SPARE_S)
 
@@ -490,7 +496,7 @@ class PrefillScheduler:
                 self._wakes_s = self._mix_from_s
                 self.io.call_at(self._wakes_s, self._dispatch)
             return shares
-        left_s = max(_MIXED_STEPS * self._spare_s(), _MIN_CHUNK_REQUESTS * self.profile.request_s)
+        left_s = max(_MIXED_STEPS * self._mixed_spare_s(), _MIN_CHUNK_REQUESTS * self.profile.request_s)
         if self._may_lend():
             left_s = max(left_s, min(self.streams_slack_s() - _KEPT_SLACK_S, _SMALL_BATCH_S) / self.slowdown)
         for task in ready:
@@ -500,7 +506,7 @@ class PrefillScheduler:
         return shares
 
     def _submit(self, shares: dict[Prefill, float], *, mixed: bool) -> None:
-        chunks, work_s, now_s = [], 0.0, self._steps_at_s
+        chunks, work_s, now_s, spare_s = [], 0.0, self._steps_at_s, self._mixed_spare_s()
         for task, share_s in shares.items():
             end_tokens, left_s = self._end_of_chunk(task, share_s), task.work_s
             is_last, task.running = end_tokens == task.end_tokens, True
@@ -512,7 +518,7 @@ class PrefillScheduler:
             chunks.append(PrefillChunk(task.sequence, end_tokens, is_last, task.on_layer))
         if mixed:
             work_s += self.profile.request_s * len(chunks)
-            self._mix_from_s = max(self._mix_from_s, now_s) + work_s / self._spare_s() * self.step_target_s
+            self._mix_from_s = max(self._mix_from_s, now_s) + work_s / spare_s * self.step_target_s
             batch = PrefillBatch(
                 list(shares), work_s, now_s + self.step_target_s + work_s * self.slowdown, mixed, now_s
             )

@@ -455,7 +455,9 @@ class Dispatcher:
         stream.avoid.clear()
         timeout_s = self.timeout_s(stream)
         self._sequencer.listen_to(stream, 0 if stream.hedge else pending.attempt, timeout_s)
-        self._sequencer.expect_by(stream, max(pending.due_s, now_s + 1.5 * granted.ready_in_s) + timeout_s)
+        # New work may be overtaken until it is due. A recovery that has been is better raced elsewhere.
+        due_s = now_s if pending.urgency is Urgency.RECOVERY else pending.due_s
+        self._sequencer.expect_by(stream, max(due_s, now_s + 1.5 * granted.ready_in_s) + timeout_s)
         placement = placement_of(pending, granted, stream.offers)
         if not stream.was_granted:  # A failover or a migration is not its tenant's doing.
             self.fair_share.note_granted(stream.request, pending.context_tokens, granted.cached_tokens)

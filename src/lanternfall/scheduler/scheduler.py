@@ -73,6 +73,7 @@ from lanternfall.scheduler.stream import Planner, SchedulerCounters, Stream
 _WATCH_INTERVAL_S = 0.1
 _LAG_DECAY = 0.98  # At each watch.
 _MIN_REWIND_INTERVAL_S = 0.4
+_CATCH_UP_INTERVAL_S = 1.0
 _CHEAP_RESTART_S = 0.3
 _CONFIRM_SILENCE_S = 0.7  # A suspected pod that has said nothing for this much longer is taken to be lost.
 _OVER_BUDGET_WAIT_S = 0.5
@@ -210,6 +211,22 @@ class Scheduler(Node):
         self.api_server.accepted(request, stream.slot)
         if self.sequencer.holds(stream):
             self.dispatcher.reattach(stream, request.resume.decode_pod)
+            if not request.sampling:  # Only a simulated reply is sure to be the same in every attempt.
+                self._catch_up_later(stream, request.resume.decode_pod)
+
+    def _catch_up_later(self, stream: Stream, pod: str) -> None:
+        if self.sequencer.holds(stream) and stream.silent_until:
+            self.io.call_at(self.io.now_s() + _CATCH_UP_INTERVAL_S, self._catch_up, stream, pod)
+
+    def _catch_up(self, stream: Stream, name: str) -> None:
+        """A reply that is being made again may take longer than its old pod takes to come back within reach."""
+        pod = self.cluster_state.pods.get(name)
+        is_behind = self.sequencer.holds(stream) and stream.silent_until
+        if is_behind and stream.live and stream.pods[0] != name and pod and pod.up:
+            self.io.send(
+                name, Attach(stream.live, stream.request.id, self.sequencer.position(stream), claim=False)
+            )
+        self._catch_up_later(stream, name)
 
     def cancel(self, request: Request) -> None:
         if stream := self.sequencer.by_request.get(request):
@@ -393,7 +410,7 @@ class Scheduler(Node):
         if not (stream and stream.request.is_passthrough):  # Its tokens came just before, with their deltas.
             self._take(sender, replay.attempt, replay.position, replay.tokens, replay.end)
         stream = self.sequencer.find(replay.attempt)
-        if not stream or stream.live != replay.attempt:
+        if not stream or stream.live != replay.attempt or sender != stream.pods[0]:
             return
         if replay.running:
             stream.was_granted, stream.replica_holder = True, replay.replica_holder
@@ -427,8 +444,9 @@ class Scheduler(Node):
         else:  # A whole reply has no frames, by which an attempt that was given up would be found and cancelled.
             self._take(sender, news.attempt, 0, b"", GOES_ON)
 
-    def _on_cache_hit(self, _: str, hit: CacheHit) -> None:
-        if (stream := self.sequencer.find(hit.attempt)) and stream.live == hit.attempt:
+    def _on_cache_hit(self, sender: str, hit: CacheHit) -> None:
+        stream = self.sequencer.find(hit.attempt)
+        if stream and stream.live == hit.attempt and sender == stream.pods[0]:
             if stream.hedge:
                 stream.hedge.cached_tokens = hit.cached_tokens
             else:

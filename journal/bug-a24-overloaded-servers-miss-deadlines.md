@@ -1,0 +1,27 @@
+# A24: Accepted streams ran out of time when most overloaded servers were lost
+
+**Status:** partly fixed
+
+**How it showed.** Ten of twelve slow, overloaded servers are killed, a region is cut off, and its schedulers freeze. Two to four accepted
+streams in 1,000 missed a deadline of 40 s.
+
+**Cause.** Traced in the simulator, there were five. (1) A server that had started a few recovered streams gave the next recoveries 2 ms of
+each step. (2) It went on taking new streams meanwhile. (3) A recovery was awaited for as long as the planner's guess, though its pod had
+quoted far less. (4) A resume whose pod was out of reach made its reply again from the start, and never asked that pod again. (5) A recovery
+that has joined a long queue on a survivor stays there when idle servers return, and if its scheduler is then lost too, its tokens exist
+only at its client.
+
+**Fix.** The first four. A recovery within a minute of its deadline gets over half of a server's time. A server takes no new work while
+recoveries want its lane. A recovery is raced once it is late by its own quote. A resume that is catching up asks its old pod each second
+(simulated pods only). Simulated misses fell from 11 in 6 runs to 9 in 12. Racing the recoveries that are queued in a region which has been
+cut off made no difference, and was dropped. The best lead for (5) is to race a queued recovery as soon as another pod quotes a shorter
+time. A client that sends its text back, as the shipped one does, is spared making the reply again.
+
+**Test.** `tests/scheduler/test_mass_failure.py`, whose last test is expected to fail. `overloaded_servers_miss_deadline` is a matter of
+chance: LIVE
+
+**Cost.** Running streams on a server slow to about half speed while it recovers streams whose deadlines are near, and it refuses new
+requests while recoveries queue for it.
+
+**Known issue.** When most of an overloaded fleet is lost together with its schedulers, about one accepted stream in 1,000 can still miss a
+deadline of under a minute, above all if its client resumes without sending its text back.
