@@ -8,10 +8,11 @@ import signal
 import subprocess
 import sys
 import urllib.error
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -42,7 +43,7 @@ class Store:
         async with table_at(self.cluster, node) as table:
             yield table.connection
 
-    async def append(self, numbers: range, size_bytes: int = 0, node: int = 0) -> None:
+    async def append(self, numbers: Sequence[int], size_bytes: int = 0, node: int = 0) -> None:
         config = {"name": "log", "subjects": ["log.*"], "num_replicas": 3, "allow_direct": True}
         async with self.at(node) as connection:
             for n in numbers:
@@ -51,7 +52,7 @@ class Store:
                 ):
                     await patiently(connection.ask, "$JS.API.STREAM.CREATE.log", json.dumps(config).encode())
 
-    async def denied(self, numbers: range, node: int = 0) -> list[int]:
+    async def denied(self, numbers: Sequence[int], node: int = 0) -> list[int]:
         """By the first answer that the store gives about each."""
 
         async def is_denied(n: int) -> bool:
@@ -64,7 +65,7 @@ class Store:
         async with self.at(node) as connection:
             return [n for n in numbers if await patiently(is_denied, n, within_s=120)]
 
-    def until_all_hold(self, numbers: range) -> None:
+    def until_all_hold(self, numbers: Sequence[int]) -> None:
         def holds(node: int) -> bool:
             content = stored_at(self.disks[node], "log")
             return all(MARKS[n] in content for n in numbers) and greeting(self.cluster, node) == b"INFO"
@@ -84,11 +85,19 @@ class Store:
         kill(self.cluster, *before)
         eventually(lambda: all(named(self.cluster, each.name).pid != each.pid for each in before))
 
-    def stop(self, *nodes: int, for_s: float) -> None:
-        """In good order, so that each compacts its Raft logs."""
-        fault = {"act": "drain", "names": [self.names[node] for node in nodes], "for_s": for_s}
-        self.cluster._call(read_manifest(self.cluster.path).supervisors[0], "fault", fault)
-        eventually(lambda: not any(named(self.cluster, name).running for name in fault["names"]))
+    @contextmanager
+    def stopped(self, how: int, *nodes: int) -> Iterator[None]:
+        """After SIGTERM, each has compacted its Raft logs. The supervisor is frozen meanwhile."""
+        servers = [psutil.Process(named(self.cluster, self.names[node]).pid) for node in nodes]
+        self.cluster.process.send_signal(signal.SIGSTOP)
+        try:
+            eventually(lambda: psutil.Process(self.cluster.process.pid).status() == psutil.STATUS_STOPPED)
+            for server in servers:
+                server.send_signal(how)
+            eventually(lambda: all(server.status() == psutil.STATUS_ZOMBIE for server in servers))
+            yield
+        finally:
+            self.cluster.process.send_signal(signal.SIGCONT)
 
     def files(self, node: int) -> list[Path]:
         return blocks_in(self.disks[node] / "jetstream/$G/streams/log")
@@ -106,8 +115,8 @@ def store(start_cluster) -> Store:
 async def test_a_vanished_file_of_the_oldest_records_is_copied_again_though_all_restart(store):
     await store.append(range(6), size_bytes=2_000_000)
     store.until_all_hold(range(6))
-    store.stop(0, 1, 2, for_s=3)
-    store.files(2)[0].unlink()  # Of equal logs, that node's goes first.
+    with store.stopped(signal.SIGTERM, 0, 1, 2):
+        store.files(2)[0].unlink()  # Of equal logs, that node's goes first.
     assert not await store.denied(range(6))
     store.until_all_hold(range(6))
 
@@ -140,15 +149,24 @@ async def test_what_only_a_half_learned_disk_has_is_given_back_before_anyone_is_
     store.until_all_hold(range(6))
     eventually(lambda: b"<kept>" in stored_at(store.disks[0], "vault"))
 
-    store.stop(0, 1, 2, for_s=3)
-    store.files(0)[-1].unlink()  # It has the snapshot, and not yet all of its messages.
-    (store.disks[0] / "sealed").write_bytes(b"learning")
-    store.erase(1)
-    store.erase(2)
-    if not teacher_is_erased:
-        shutil.copytree(tmp_path / "backup", store.disks[2], dirs_exist_ok=True)
-    copied = range(sum(mark in stored_at(store.disks[0], "log") for mark in MARKS))
+    with store.stopped(signal.SIGTERM, 0):
+        pass
+    await store.append(range(6, 7), node=1)
+    store.until_all_hold(range(7))
+    await store.append(range(7, 8))
+    store.until_all_hold(range(8))
+
+    # A learner has a snapshot, and entries after it, but not yet all of the messages before it.
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        store.files(0)[-1].unlink()
+        (store.disks[0] / "sealed").write_bytes(b"learning")
+        store.erase(1)
+        store.erase(2)
+        if not teacher_is_erased:
+            shutil.copytree(tmp_path / "backup", store.disks[2], dirs_exist_ok=True)
+        copied = [n for n, mark in enumerate(MARKS) if mark in stored_at(store.disks[0], "log")]
     assert len(copied) > 1
+    copied.append(7)  # Only its Raft log has that one.
 
     assert not await store.denied(copied, node=2)
     async with store.at(2) as connection:
@@ -167,6 +185,7 @@ async def test_a_node_that_was_away_has_caught_up_when_it_opens_its_port(store):
         with suppress(OSError):
             if greeting(store.cluster, 2) == b"INFO":
                 break
+        await asyncio.sleep(0.005)
     await store.freeze(2)
     assert all(mark in stored_at(store.disks[2], "log") for mark in MARKS)
 
@@ -204,9 +223,8 @@ async def test_a_stream_that_one_node_never_saw_survives_a_wipe_and_its_holders_
     await store.freeze(2)
     await store.append(range(3))
     eventually(lambda: MARKS[2] in stored_at(store.disks[0], "log"))
-    await store.freeze(0, 1)
-    store.erase(1)
-    store.restart(0, 1, 2)
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        store.erase(1)
     assert not await store.denied(range(3))
     store.until_all_hold(range(3))
 

@@ -135,10 +135,17 @@ class Keeper:
             started_s = time.thread_time()
             if suspects := self.look():
                 await rest(_LOOK_AGAIN_S)
-                if suspects := suspects & self.look():
+                if (suspects := suspects & self.look()) and await self._server_answers():
                     self._end_server(f"its copy of {', '.join(sorted(suspects))} has lost messages")
                     return
             await rest(max(_LOOK_S, (time.thread_time() - started_s) / _CPU_SHARE))
+
+    async def _server_answers(self) -> bool:
+        """One that is frozen denies nothing, and may have been frozen so that its disk can be worked on."""
+        with suppress(StoreAway, NatsError, OSError):
+            await self._connection.client.flush(timeout=1)
+            return True
+        return False
 
     async def _keep_exchanging(self) -> None:
         heard: list[Report] = []

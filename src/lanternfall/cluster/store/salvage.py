@@ -120,10 +120,8 @@ async def _restore_keys(connection: StoreConnection, table: str, records: Iterab
 
 def _is_later(record: Record, stored: dict[str, Any]) -> bool:
     """Numbers are used again after a loss, and clocks can be wrong, so both must say so."""
-    return (
-        bool(stored["seq"] < record.seq)
-        and datetime.fromisoformat(stored["time"]).timestamp() < record.at_ns / 1e9
-    )
+    stored_at_s = datetime.fromisoformat(stored["time"]).timestamp()  # To the microsecond.
+    return bool(stored["seq"] < record.seq) and stored_at_s + 2e-6 < record.at_ns / 1e9
 
 
 async def _create(connection: StoreConnection, folder: Path) -> bool:
