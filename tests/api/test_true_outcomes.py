@@ -170,6 +170,8 @@ async def test_a_clock_that_goes_back_reopens_no_final_request(rig, hung_up, mon
     assert (await second.run(completion(), last_event_id=heard.marks[-1][0])).ending == "resume_timed_out"
     later = await begun(first, 5)
     assert (await second.run(completion(), last_event_id=later.marks[-1][0])).ending == "length"
+    await hang_up(first, abandoned := await begun(first, 5))
+    assert await outcome(first, abandoned) == ("cancelled", False, 5)
 
 
 async def test_an_open_connection_is_not_called_running_while_another_scheduler_is_silent(rig):

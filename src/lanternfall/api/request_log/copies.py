@@ -19,7 +19,9 @@ from lanternfall.protocol.messages import KeepRecords, RecordsKept, RecordsStore
 from lanternfall.protocol.node import Node
 
 ADOPT_S = 2.0
-_ANSWER_S = 0.1  # Beyond the round trip. An ending can then still wait for the next peer.
+_ANSWER_S = (
+    0.1  # Beyond the round trip. An ending can then still wait for the next peer. The last gets double.
+)
 _PROBE_S = 0.25
 _MAX_UNSENT = 50_000  # Records. Beyond that, the oldest rest on this scheduler's disk alone.
 _MESSAGE_BYTES = 32 * 1024
@@ -36,6 +38,8 @@ class CopySender:
         self._holders: dict[str, float] = {}  # When the last record that each was sent was written.
         self._silent: set[str] = set()  # These get only probes, so that no ending waits for them again.
         self._probed_s = 0.0
+        self._sorted: list[str] = []
+        self._sorted_from: object = None
         node.handlers[RecordsKept] = self._on_kept
 
     def add(self, record: bytes, written_s: float) -> None:
@@ -61,9 +65,9 @@ class CopySender:
         if self._silent and time.monotonic() > self._probed_s + _PROBE_S:
             self._probed_s = time.monotonic()
             self._node.io.broadcast(sorted(self._silent), KeepRecords(self._process, 0.0, 0.0, b""))
-        if not (peer := next((name for name in peers if name not in self._silent), None)):
+        if not (heard := [name for name in peers if name not in self._silent]):
             self.copied.give_up()
-            await asyncio.sleep(_PROBE_S)
+            await self._is_kept_within(_PROBE_S)
             return
         batch, from_s, through_s = bytearray(), self._unsent[0][0], 0.0
         for written_s, record in self._unsent:
@@ -71,20 +75,26 @@ class CopySender:
             through_s = written_s
             if len(batch) > _MESSAGE_BYTES:
                 break
+        peer = heard[0]
         self._holders[peer] = through_s
-        self._is_kept.clear()
         self._node.io.send(peer, KeepRecords(self._process, from_s, through_s, bytes(batch)))
-        with suppress(TimeoutError):
-            async with asyncio.timeout(self._rtt_s(peer) + _ANSWER_S):
-                await self._is_kept.wait()
-        if not self._is_kept.is_set():
+        if not await self._is_kept_within(self._rtt_s(peer) + _ANSWER_S * (1 if heard[1:] else 2)):
             self._silent.add(peer)
+
+    async def _is_kept_within(self, within_s: float) -> bool:
+        self._is_kept.clear()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(within_s):
+                await self._is_kept.wait()
+        return self._is_kept.is_set()
 
     def _peers(self) -> list[str]:
         """The nearest first, and among those the next by name, so that each holds the copies of one other."""
-        me = self._node.io.me.name
-        others = [name for name in self._node.names_of("scheduler") if name != me]
-        return sorted(others, key=lambda name: (self._rtt_s(name), name < me))
+        if self._sorted_from is not self._node.members:  # There may be thousands.
+            me, self._sorted_from = self._node.io.me.name, self._node.members
+            others = [name for name in self._node.names_of("scheduler") if name != me]
+            self._sorted = sorted(others, key=lambda name: (self._rtt_s(name), name < me))
+        return self._sorted
 
     def _rtt_s(self, peer: str) -> float:
         here, there = self._node.io.me.region, self._node.members[peer].region

@@ -34,6 +34,7 @@ REPORT_S = 2.0
 CACHED_S = 1.0  # An old entry is safe to use, since it only vouches for less.
 _CLOCK_ERROR_MS = 250
 _MAX_GAPS = 64
+_UNREPORTED_MS = 60_000  # How long a process is taken to have run after its last report, if no clock can say.
 
 
 class Watermark(Struct, frozen=True, array_like=True):
@@ -109,7 +110,7 @@ class WatermarkReporter:
         self._name, self._table, self._clock = node.io.me.name, _table(archive.connection), clock
         self._archive, self._shipped_through_s = archive, shipped_through_s
         self._is_added = self._name not in fleet_schedulers(node)
-        self._started_s = time.monotonic()
+        self._started_s = self._highest_s = time.monotonic()
         self._reported: Watermark | None = None
         self._losses_s: list[tuple[float, float]] = []  # Not yet reported.
         self.is_reporting = False  # The store took the latest report.
@@ -197,6 +198,8 @@ class WatermarkReporter:
             watermark = replace(stored or Watermark(), has_stopped=False)
         self.through_ms = max(self.through_ms, watermark.through_ms, stored.through_ms if stored else 0)
         self.highest_ms = max(self.highest_ms, self.through_ms, watermark.highest_ms)
+        if self.highest_ms == self.through_ms or time.monotonic() > self._highest_s + RETENTION_S:
+            self.highest_ms, self._highest_s = self.through_ms, time.monotonic()  # No outcome lasts longer.
         watermark = replace(
             watermark, highest_ms=self.highest_ms, reported_ms=self._fleet_ms(time.monotonic())
         )
@@ -217,10 +220,10 @@ class WatermarkReporter:
     def _continued(self, stored: Watermark | None) -> Watermark:
         """The stored entry, with a gap for any time since that this process cannot vouch for."""
         if self._reported is None:
-            stored = stored or Watermark()
-            # The fleet's clock may have gone back across the restart.
-            gap_ms = sorted([stored.through_ms, self._fleet_ms(self._started_s)])
-            return stored if self._has_no_gap else stored.with_gap(*gap_ms)
+            stored, until_ms = stored or Watermark(), self._fleet_ms(self._started_s)
+            if until_ms < stored.through_ms:  # The fleet's clock has gone back across the restart.
+                until_ms = stored.through_ms + _UNREPORTED_MS
+            return stored if self._has_no_gap else stored.with_gap(stored.through_ms, until_ms)
         if stored is None or stored.through_ms < self._reported.through_ms - _CLOCK_ERROR_MS:
             # The store has lost its disks, or was restored from a backup.
             stored = stored or Watermark()
