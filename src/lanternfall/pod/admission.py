@@ -199,7 +199,9 @@ class Admission:
         )
         room_tokens = room_tokens_in(memory_blocks(self.engine.profile), offer.urgency) - offer.context_tokens
         guess_tokens = min(max(reply.expected_tokens - made_tokens, OUTPUT_AHEAD_TOKENS), room_tokens)
-        known_tokens = reply.known_tokens // choices - made_tokens  # Choices are made one after another.
+        known_tokens = (
+            reply.known_tokens // max(choices, 1) - made_tokens
+        )  # Choices are made one after another.
         return min(max(known_tokens, guess_tokens, 1), reply.max_tokens - made_tokens)
 
     def _step_for_deadline_s(self, job: Job, reply: Reply) -> float:

@@ -1,0 +1,23 @@
+# A11: Admission accepted more long replies than could finish
+
+**Status:** fixed
+
+**How it showed.** With no fault, a server accepted 100 replies of known length, and 6 completed. On vLLM 16 were accepted, each with twice
+the time that it needed alone, and none completed.
+
+**Cause.** Admission counted only the next 192 tokens of memory, and asked only whether a step stays within the TPOT objective.
+
+**Fix.** An offer says how long its reply is known to be (`ignore_eos`, `min_tokens`), and how long recent ones were. The pod reserves
+memory for the longer. If a known length needs quicker steps than the objective to end in time, the pod promises them: its admission, its
+lanes and its mixed prefills all work to that target until the reply ends. It declines a request that it cannot give them to, unless that
+request was too long for its deadline even alone, when it arrived. A guess at a length is never held against a deadline.
+
+**Test.** `tests/scheduler/test_what_can_finish.py`. `long_replies_are_overbooked` (18 of 18 complete) and `admission_ignores_deadlines` (8
+of 8) exit with 0. Two tests of replies that outgrow memory, and one of what a whole reply reserves, now ask for replies of unknown length,
+since known ones no longer can.
+
+**Cost.** Simulated near goodput, with this and the other fixes to admission together (`--scale 0.025`, seed 11, 40 s after 100 s, one run
+each), the good share went from 99.51% to 99.47% on racks and from 99.99% to 99.97% on servers for `peak` (loads 1.0 and 0.85), and from
+98.50% to 98.42% and from 98.22% to 98.64% for `tool-loops` (loads 1.2 and 1.0). Those workloads state no lengths. Replies of known length
+hold all their memory from the start, so fewer run at once, and one with a tight deadline lowers its whole pod's capacity while it runs.
+`Reply` has four new last fields.
