@@ -91,7 +91,7 @@ class Hedging:
     delivered, or it is known to be gone. A successor is replaced only after a timeout that doubles each time, so
     pods that are merely slow always get long enough in the end.
 
-    A real engine may never make the same sampled reply twice, so there a successor that fails leaves the stream
+    A real engine may never make the same reply twice, so there a successor that fails leaves the stream
     waiting for the first again.
     """
 
