@@ -63,6 +63,18 @@ async def test_a_reply_that_is_not_streamed_is_the_engines_own_whole_answer(
     assert ([call["seed"] for call in asked], answer["usage"]["completion_tokens"]) == ([3, 4], 120)
 
 
+@pytest.mark.parametrize("lost", ["while it is made", "once it is written"])
+async def test_a_whole_reply_is_resumed_as_the_same_request(rig, lost):
+    site, body = await rig.start(), AGENT | {"stream": False}
+    rig.set_all(token_s=0.01)
+    first = await site.open(body, x_resumable_whole="1")
+    await (first.until() if lost == "once it is written" else first.response.aclose())
+    again = await site.run(body, x_resumable_whole="1", last_event_id=first.response.headers["x-resume-from"])
+    answer = again.events[-2]
+    assert added_up([answer]) == {0: own_answer(next(call for call in rig.calls if "messages" in call))}
+    assert (answer["id"], answer["usage"]["completion_tokens"]) == (first.id, 60)
+
+
 async def test_a_whole_reply_may_take_longer_than_a_scheduler_waits_for_a_token(rig):
     site = await rig.start()
     rig.set_all(token_s=0.04)
