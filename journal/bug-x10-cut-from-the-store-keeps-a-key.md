@@ -13,6 +13,6 @@ paced like any message, so a list of tenants that is larger than the sender's bu
 **Test.**
 `tests/cluster/test_following_settings.py::test_nodes_that_are_cut_off_from_the_store_hear_of_a_revocation_from_any_peer`,
 `tests/cluster/test_publishing.py::test_a_key_is_revoked_despite_a_store_node_that_has_no_peers_and_a_disk_that_is_full`.
-`cut_from_store_keeps_revoked_key` now exits with 0. The key was refused within 3 s.
+`cut_from_store_keeps_revoked_key` now exits with 0. The key was refused within 3 to 5 s.
 
 **Cost.** Two new kinds of message. A scheduler starts up to 0.5 s later.
