@@ -104,6 +104,23 @@ async def test_a_disk_rolled_back_to_an_orderly_stop_hides_no_resume(
         assert (resumed.ending, await outcome(first, heard)) == ("length", UNKNOWN)
 
 
+@pytest.mark.xfail(strict=True, reason="a process on another disk, with nobody in reach, leaves no trace")
+async def test_a_resume_that_was_served_alone_from_another_disk_is_not_denied(
+    rig, hung_up, tmp_path, monkeypatch
+):
+    first, second, heard = hung_up
+    await stop(rig, second)
+    (tmp_path / "b").rename(tmp_path / "unmounted")
+    second = await start_without_store(rig, "b")
+    second.core.on_members({"b": second.core.me})
+    resumed = await second.run(completion(), last_event_id=heard.marks[-1][0])
+    rig.kill(second)
+    shutil.rmtree(tmp_path / "b", ignore_errors=True)
+    shutil.copytree(tmp_path / "unmounted", tmp_path / "b", dirs_exist_ok=True)
+    await let_deadlines_pass(monkeypatch, first, *await registered(rig, "b"))
+    assert not resumed.tokens or await outcome(first, heard) == UNKNOWN
+
+
 async def test_two_schedulers_that_are_listed_as_stopped_are_no_witness_for_each_other(rig, hung_up):
     for site in hung_up[:2]:
         await stop(rig, site)
