@@ -10,12 +10,13 @@ with no line in any log.
 **Fix.** The watchdog ends the server at NATS's log line. A new process, `cluster/store/keeper.py`, reads the changed files and one other each second,
 and applies L1's rule against the replica's own past and against the peers. It also compares checksums of their contents. It only ends the server: the
 next start verifies the disk, and copies it again. Our wrong guess was that a stream's files only grow. After a crash NATS 2.15 cuts them back to the
-Raft snapshot and replays the log, so the keeper begins once the node has caught up.
+Raft snapshot and replays the log, so the keeper begins once the node has caught up. Until a flipped byte is found, NATS skips that message but still
+counts it, so the readers of keys and pages now check the count, and wait rather than deny.
 
 **Test.** `tests/cluster/store/test_last_copies.py::test_a_byte_that_flips_under_a_running_leader_is_copied_again`,
-`tests/cluster/store/test_replicas.py::test_a_keeper_notices_any_harm_to_any_file`, and the audit's plan `rotting-file`.
-`running_leader_serves_damaged_file` exits with 0.
+`tests/cluster/store/test_replicas.py::test_a_keeper_notices_any_harm_to_any_file`, `tests/api/test_unreadable_messages.py`, and the audit's plan
+`rotting-file`. `running_leader_serves_damaged_file` exits with 0.
 
 **Cost.** One more process for each store node, forked from it, which reads 8 MB a second and is held to about a tenth of a core. Up to 10 KB a second
-between each pair of nodes. A node that finds damage restarts, so with a peer away the store waits (H2). Until the damage is found a leader can still
-deny a message: about two seconds, or, for rot that changes no date, until that file's turn.
+between each pair of nodes. A node that finds damage restarts, so with a peer away the store waits (H2). A read of a missing key or an empty page
+takes one more call. For about two seconds after a file vanishes or is cut short, a leader may still miss what it held.

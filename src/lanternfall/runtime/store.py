@@ -129,6 +129,19 @@ class StoreConnection:
         elif reply["error"].get("err_code") != _NO_STREAM:
             raise StoreAway
 
+    async def ask_for_last(self, stream: str, subject: str) -> dict[str, Any]:
+        """NATS says "no message" of one that it cannot read too. Its index of subjects tells the two apart."""
+        await self.confirm_leader(stream)
+        query, count = (msgspec.json.encode({name: subject}) for name in ("last_by_subj", "subjects_filter"))
+        for _ in range(2):  # The first message may be written between the two questions.
+            reply = await self.ask(f"$JS.API.STREAM.MSG.GET.{stream}", query)
+            if reply.get("error", {}).get("err_code") != NO_MESSAGE:
+                return reply
+            info = await self.ask(f"$JS.API.STREAM.INFO.{stream}", count)
+            if "state" in info and not info["state"].get("subjects"):
+                return reply
+        raise StoreAway
+
     async def ask_size(self) -> int | None:
         """How many nodes the store has. `None` for several that do not say, such as those of 0.2.0."""
         server = (await self.ask("$SYS.REQ.USER.INFO", b"")).get("server")
@@ -238,13 +251,14 @@ class Table:
         self.connection, self.name = connection, name
 
     async def get(self, key: str) -> StoreEntry:
-        await self.connection.confirm_leader(self.name)
-        return await self.get_from_leader(key)
+        return self._entry_in(await self.connection.ask_for_last(self.name, self._subject(key)))
 
     async def get_from_leader(self, key: str) -> StoreEntry:
-        """Costs the store no write, but the leader may have just been deposed."""
+        """Costs the store less, but the leader may have just been deposed, or be unable to read it."""
         query = msgspec.json.encode({"last_by_subj": self._subject(key)})
-        reply = await self.connection.ask(f"$JS.API.STREAM.MSG.GET.{self.name}", query)
+        return self._entry_in(await self.connection.ask(f"$JS.API.STREAM.MSG.GET.{self.name}", query))
+
+    def _entry_in(self, reply: dict[str, Any]) -> StoreEntry:
         if message := reply.get("message"):
             return StoreEntry(base64.b64decode(message.get("data", "")), message["seq"])
         if reply["error"].get("err_code") in (NO_MESSAGE, _NO_STREAM):

@@ -240,7 +240,7 @@ class Archive:
             cached_bytes -= len(self._pages.pop(number).packed)
 
     async def _last_sequence(self, page: int, may_create: bool = True) -> int:
-        reply = await self._api("MSG.GET", self.shard_of(page), {"last_by_subj": self._subject(page)})
+        reply = await self.connection.ask_for_last(self._stream(self.shard_of(page)), self._subject(page))
         if message := reply.get("message"):
             return int(message["seq"])
         if reply["error"].get("err_code") == _NO_MESSAGE:
@@ -251,17 +251,27 @@ class Archive:
         raise StoreAway
 
     async def _read_on(self, number: int, page: Page) -> None:
-        query = {"seq": page.through + 1, "next_by_subj": self._subject(number), "batch": _READ_MESSAGES}
-        subject = f"$JS.API.DIRECT.GET.{self._stream(self.shard_of(number))}"
+        """A replica skips a message that it cannot read, but still counts it among those to come."""
+        through, bodies, to_come = await self._read_batch(number, page.through)
+        while bodies:
+            following = await self._read_batch(number, through) if to_come else (through, [], 0)
+            if len(following[1]) + following[2] < to_come:
+                return  # Another replica may answer next time.
+            page.through = through
+            page.packed += b"".join(map(zlib.decompress, bodies))
+            through, bodies, to_come = following
+
+    async def _read_batch(self, number: int, through: int) -> tuple[int, list[bytes], int]:
+        """The last sequence number that was read, the messages, and how many more are said to follow."""
+        query = {"seq": through + 1, "next_by_subj": self._subject(number), "batch": _READ_MESSAGES}
+        subject, bodies = f"$JS.API.DIRECT.GET.{self._stream(self.shard_of(number))}", list[bytes]()
         async with self.connection.ask_for_batch(subject, query, within_s=1) as next_reply:
-            while True:
-                message = await next_reply()
-                headers = message.headers or {}
-                # A status ends the batch. So does a gap, where the client library dropped a message.
-                if "Status" in headers or int(headers.get("Nats-Last-Sequence", 0)) > page.through:
-                    return
-                page.through = int(headers["Nats-Sequence"])
-                page.packed += zlib.decompress(message.data)
+            while "Status" not in (headers := (message := await next_reply()).headers or {}):
+                if int(headers.get("Nats-Last-Sequence", 0)) > through:
+                    return through, bodies, 0  # The client library dropped a message.
+                through = int(headers["Nats-Sequence"])
+                bodies.append(message.data)
+        return through, bodies, int(headers.get("Nats-Num-Pending", 0))
 
     async def _create(self, shard: int) -> bool:
         """Makes the stream, or brings it up to date. False if it remains smaller than this fleet needs."""

@@ -1,0 +1,66 @@
+"""A message that a store node cannot read is waited for, and not denied. Against a real NATS server."""
+
+import asyncio
+import os
+
+import pytest
+
+from lanternfall.api.request_log import archive
+from lanternfall.api.request_log.archive import Archive
+from lanternfall.runtime.store import StoreAway, Table
+from tests.api.rig import FLEET
+from tests.api.test_request_log import store  # noqa: F401
+
+pytestmark = pytest.mark.live
+
+PAGE = 0
+
+
+async def rot(store, folder, mark: bytes) -> None:  # noqa: F811
+    """A server that stopped in good order trusts its index, and has nothing in its memory."""
+    store._process.terminate()
+    store._process.wait()
+    await store.kill()
+    (path,) = (path for path in folder.rglob("*.blk") if mark in path.read_bytes())
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), b"!", file.read().index(mark))
+    await store.start()
+
+
+async def test_a_key_that_cannot_be_read_is_not_called_missing(store, tmp_path):  # noqa: F811
+    table = Table(store.connection, "vault")
+    await table.create()
+    await table.put("key", b"<value>")
+    await table.put("other", b"")
+    await rot(store, tmp_path, b"<value>")
+    assert not (await table.get("never written")).revision
+    with pytest.raises(StoreAway):
+        await table.get("key")
+
+
+@pytest.mark.parametrize(
+    ("rotten", "batch"),
+    [(1, 256), (4, 256), (1, 3)],
+    ids=["in the middle", "at the end", "on a page that takes several batches"],
+)
+async def test_a_page_is_not_read_without_one_of_its_messages(store, tmp_path, monkeypatch, rotten, batch):  # noqa: F811
+    monkeypatch.setattr(archive, "_READ_MESSAGES", batch)
+    monkeypatch.setattr(archive, "find", lambda packed, *_: bytes(packed))
+    pages, messages = Archive(store.connection, FLEET), [os.urandom(100) for _ in range(5)]
+    await pages.prepare()
+    for message in messages:
+        await pages.append(PAGE, message)
+    await pages.append(PAGE + FLEET.stores, b"")
+    await rot(store, tmp_path, messages[rotten])
+    with pytest.raises((StoreAway, TimeoutError)):
+        await asyncio.wait_for(pages.read(PAGE, "any"), 1)
+
+
+async def test_a_whole_page_is_read_in_several_batches(store, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(archive, "_READ_MESSAGES", 2)
+    monkeypatch.setattr(archive, "find", lambda packed, *_: bytes(packed))
+    pages = Archive(store.connection, FLEET)
+    await pages.prepare()
+    for letter in b"abcdef":
+        await pages.append(PAGE, bytes([letter]))
+    assert await pages.read(PAGE, "any") == b"abcdef"
