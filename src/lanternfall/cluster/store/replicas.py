@@ -22,7 +22,7 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.cluster.store import disk
-from lanternfall.runtime.process import read_if_present, write_if_room
+from lanternfall.runtime.process import read_if_present
 
 MAX_MESSAGE_BYTES = 8 * 2**20
 _RUN_MESSAGES = 1024
@@ -258,7 +258,14 @@ class Reader:
         }
         if floors != self._floors:
             self._floors = floors
-            write_if_room(self._root / _FLOORS, msgspec.json.encode(floors), durably=True)
+            # In place, since a draft would vanish under a backup. One that is torn is as none.
+            with (
+                suppress(OSError),
+                open(os.open(self._root / _FLOORS, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file,
+            ):
+                file.write(msgspec.json.encode(floors).ljust(os.fstat(file.fileno()).st_size))
+                file.flush()
+                os.fsync(file.fileno())
 
     def _read_stream(self, folder: Path, earlier: dict[Path, _Block]) -> Replica:
         replica = Replica(folder.name, read_limits(folder))
