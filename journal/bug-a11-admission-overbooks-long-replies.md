@@ -1,6 +1,6 @@
 # A11: Admission accepted more long replies than could finish
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** With no fault, a server accepted 100 replies of known length, and 6 completed. On vLLM 16 were accepted, each with twice
 the time that it needed alone, and none completed.
@@ -20,4 +20,11 @@ since known ones no longer can.
 each), the good share went from 99.51% to 99.47% on racks and from 99.99% to 99.97% on servers for `peak` (loads 1.0 and 0.85), and from
 98.50% to 98.42% and from 98.22% to 98.64% for `tool-loops` (loads 1.2 and 1.0). Those workloads state no lengths. Replies of known length
 hold all their memory from the start, so fewer run at once, and one with a tight deadline lowers its whole pod's capacity while it runs.
-`Reply` has four new last fields.
+`Reply` has five new last fields.
+One request could so have kept a pod from every other tenant. So in a fleet of several tenants a promise takes at most half of a pod's
+decode time, and holds in full only against its own tenant's streams: a tighter deadline can still be missed beside prefills, or other
+tenants' streams. Memory that is reserved counts against its tenant's share. One test of that file is expected to fail, and shows
+this miss.
+
+**Known issue.** In a fleet of several tenants, a reply whose deadline needs much quicker tokens than `tpot_ms` can be accepted and still miss
+it beside other work, so allow `tpot_ms` for each token.

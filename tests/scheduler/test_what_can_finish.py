@@ -1,7 +1,9 @@
 """A request is accepted only if it can finish, in memory and in time, and leaves the others able to."""
 
 import pytest
+from msgspec.structs import replace
 
+from lanternfall.scheduler.admission import QuotaStatus
 from tests.scheduler.rig import Rig, memory_of
 
 SERVER = {"engine": "server", "lanes": 1}
@@ -44,6 +46,8 @@ def test_replies_that_would_make_each_other_miss_their_deadlines_are_not_all_acc
 @pytest.mark.parametrize("others", [(50, 500), (4000, 2)], ids=["streams", "prefills"])
 def test_later_work_does_not_make_an_accepted_reply_miss_its_deadline(others):
     rig = Rig(decode=1, decode_d_ms=5, decode_e_ms=2, **SERVER)
+    (scheduler,) = rig.schedulers()
+    scheduler.reconfigure(replace(scheduler.config.fleet, tenants=scheduler.config.fleet.tenants[:1]))
     hurried = rig.ask(50, 500, deadline_s=8.5)
     rig.run_for(0.3)
     assert burst(rig, 30, *others, gap_s=0.2)
@@ -88,3 +92,32 @@ def test_what_only_just_fits_is_served(engine):
     rig = Rig(memory_bytes=memory_of(64), **engine)
     assert burst(rig, 1, 7400, 280) == ["length"]
     assert burst(rig, 1, 7670, 5000, sim_output_tokens=100, **UNKNOWN_LENGTH) == ["stop"]
+
+
+@pytest.mark.parametrize("engine", [SERVER, {}], ids=["server", "rack"])
+def test_a_tight_deadline_cannot_keep_a_pod_from_other_tenants(engine):
+    rig = Rig(decode=1, **engine)
+    hurried = rig.ask(50, 1000, deadline_s=26)
+    rig.run_for(0.5)
+    assert hurried.accepted
+    assert len(burst(rig, 80, 50, 300, tenant="small")) == 80
+
+
+@pytest.mark.xfail(strict=True, reason="Among several tenants, a promise takes at most half of a pod")
+def test_among_several_tenants_later_prefills_do_not_make_a_very_tight_deadline_be_missed():
+    rig = Rig(decode=1, decode_d_ms=5, decode_e_ms=2, **SERVER)
+    hurried = rig.ask(50, 500, deadline_s=8.5)
+    rig.run_for(0.3)
+    burst(rig, 40, 4000, 2, gap_s=0.2)
+    assert hurried.outcome == "length"
+
+
+def test_memory_that_is_reserved_for_long_replies_counts_against_their_tenants_share():
+    rig = Rig(decode=1, memory_bytes=memory_of(2000))
+    for _ in range(10):
+        rig.ask(50, 400, tenant="small")
+    for _ in range(7):
+        rig.ask(50, 30_000)
+    rig.run_for(3)
+    fair_share = rig.schedulers()[0].dispatcher.fair_share
+    assert fair_share.quota_status("large") is QuotaStatus.DOMINANT

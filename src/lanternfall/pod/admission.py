@@ -142,7 +142,7 @@ class Admission:
         if offer.reply:
             end_tokens += self._tokens_to_reserve(offer, offer.reply)
             step_s = self._step_for_deadline_s(job, offer.reply)
-            if not self._can_step_in(step_s, decode_load_s):
+            if not self._can_step_in(step_s, decode_load_s, job.tenant):
                 if offer.urgency >= Urgency.NEW:
                     return DeclineReason.DECODE
                 step_s = inf  # It has been accepted, so it takes its chance.
@@ -166,7 +166,7 @@ class Admission:
             self._memory_claim.note(MEMORY_LIMIT, job, self._memory_share(end_tokens, fits=fits), fits=fits)
         if not fits:
             return DeclineReason.MEMORY
-        self.prefills.promise_step(sequence, step_s)
+        self.prefills.promise_step(sequence, step_s, job.tenant)
         self.prefills.note_memory_taken(
             end_tokens - (sequence.cached_blocks - sequence.host_blocks) * BLOCK_TOKENS
         )
@@ -230,17 +230,17 @@ class Admission:
             job.bring_forward(offer.due_in_s - starts_s)
         return max(_DEADLINE_SHARE * (left_s - starts_s) / left_tokens, alone_step_s)
 
-    def _can_step_in(self, step_s: float, load_s: float) -> bool:
+    def _can_step_in(self, step_s: float, load_s: float, tenant: str) -> bool:
         """Whether steps can be that quick with one more stream, and still leave time for the queued prefills."""
         prefills = self.prefills
         if step_s >= prefills.step_target_s or not step_s:
             return step_s > 0
         if prefills.is_empty:
             return True
-        with prefills.trying_step(step_s):
+        with prefills.trying_step(step_s, tenant):
             has_lane = prefills.prefill_lanes(load_s) > 0 or not prefills.queue.tasks
             leaves_time = has_lane or (prefills.profile.lanes == 1 and prefills.stays_on_time(load_s))
-            return leaves_time and prefills.keeps_promised_steps(load_s)
+            return leaves_time and prefills.keeps_promised_steps(load_s, tenant)
 
     def _would_wait_on_a_server(self, job: Job) -> bool:
         is_new_prefill = job.offer.urgency >= Urgency.NEW and not (job.offer.reply or job.only_supplies)
@@ -276,7 +276,9 @@ class Admission:
             share = prefills.nominal_fill(load_s) - prefills.nominal_fill(0.0)
             self._decode_claim.note(DECODE_LIMIT, job, round(share, 6), fits=has_room)
             return has_room
-        return has_room and prefills.stays_on_time(load_s) and prefills.keeps_promised_steps(load_s)
+        return (
+            has_room and prefills.stays_on_time(load_s) and prefills.keeps_promised_steps(load_s, job.tenant)
+        )
 
     def can_prefill(self, job: Job) -> bool:
         """Whether the job's prefill fits the queue. Also notes on the job when it would be ready."""

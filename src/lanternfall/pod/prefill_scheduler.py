@@ -14,7 +14,8 @@ while the streams were seconds ahead of theirs. There the streams lend their sla
 and follow each other at once.
 
 A long reply with a near deadline may need quicker steps than the TPOT SLO gives. It is then promised them, and
-for as long as it is here, all of the above works to that shorter target.
+for as long as it is here, all of the above works to that shorter target. Where there are other tenants, such a
+promise takes at most half of the pod from them, and holds in full only against its own tenant's streams.
 """
 
 import math
@@ -91,7 +92,9 @@ class PrefillScheduler:
         self.lent_s = 0.0  # What the streams' slack adds to each step's spare time.
         self.objectives, self.step_target_s = objectives, objectives.step_target_s
         self._room_s = self._room_for_slo_s = objectives.decode_room_s(self.profile)
-        self._promised_steps_s: dict[Sequence, float] = {}
+        self._promised_steps_s: dict[
+            Sequence, tuple[float, str]
+        ] = {}  # Each with its tenant, if there are others.
         self._streams, self._load_s = 0, 0.0
         self._lead_s = 0.0  # How far recent steps are ahead of the target step time.
         self._steps, self._steps_at_s = engine.steps(), io.now_s()
@@ -160,11 +163,11 @@ class PrefillScheduler:
         if self.promised_s < 1e-9:  # Rounding must not leave a trace.
             self.promised_s = self._promised_starts = 0.0
 
-    def promise_step(self, sequence: Sequence, step_s: float) -> None:
+    def promise_step(self, sequence: Sequence, step_s: float, tenant: str) -> None:
         """Keeps steps that quick until `release_step`, if the SLO would not."""
         if step_s < self.objectives.step_target_s:
             self.settle()
-            self._promised_steps_s[sequence], self.lent_s = step_s, 0.0
+            self._promised_steps_s[sequence], self.lent_s = (step_s, tenant), 0.0
             self._retarget()
 
     def release_step(self, sequence: Sequence) -> None:
@@ -173,20 +176,21 @@ class PrefillScheduler:
             self._retarget()
 
     @contextmanager
-    def trying_step(self, step_s: float) -> Iterator[None]:
+    def trying_step(self, step_s: float, tenant: str) -> Iterator[None]:
         """Meanwhile, estimates are as if that step had been promised."""
-        self.promise_step(trial := Sequence(0, 0), step_s)
+        self.promise_step(trial := Sequence(0, 0), step_s, tenant)
         try:
             yield
         finally:
             self.release_step(trial)
 
-    def keeps_promised_steps(self, extra_decode_s: float) -> bool:
+    def keeps_promised_steps(self, extra_decode_s: float, tenant: str) -> bool:
         """A promised step is that of the fullest lane, since a reply has no other to make up for it."""
         if not self._promised_steps_s:
             return True
         load_s = max((self._load_s + self.promised_s + extra_decode_s) / self.profile.lanes, extra_decode_s)
-        return self.slowdown * (self.profile.step_s(0, 0) + load_s) <= self.step_target_s
+        own_s = [step_s for step_s, owner in self._promised_steps_s.values() if owner == tenant]
+        return self.slowdown * (self.profile.step_s(0, 0) + load_s) <= min([self.step_target_s, *own_s])
 
     @property
     def is_empty(self) -> bool:
@@ -197,7 +201,9 @@ class PrefillScheduler:
             self.objectives,
             self.slowdown * (1 + _STEP_DEVIATIONS * self._meter.decode_deviation),
         )
-        self.step_target_s = min([objectives.step_target_s, *self._promised_steps_s.values()])
+        half_s = (objectives.step_target_s + slowdown * self.profile.step_s(0, 0)) / 2
+        steps_s = [max(step_s, half_s * bool(tenant)) for step_s, tenant in self._promised_steps_s.values()]
+        self.step_target_s = min([objectives.step_target_s, *steps_s])
         self._room_for_slo_s = objectives.decode_room_s(self.profile, slowdown)
         hurry = objectives.step_target_s / self.step_target_s
         self._room_s = objectives.decode_room_s(self.profile, slowdown * hurry)

@@ -107,6 +107,10 @@ class Job:
         return answer.cached_tokens if is_first and is_known else None
 
     @property
+    def tenant(self) -> str:
+        return self.offer.reply.tenant if self.offer.reply else ""
+
+    @property
     def only_supplies(self) -> bool:
         """Whether this pod is the plan's source, and neither prefills nor decodes."""
         return not (self.offer.reply or self.offer.route[0].computes)

@@ -113,6 +113,7 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     expected_tokens: TokenCount = 0  # How long recent replies have been.
     give_up_in_s: Seconds | None = None  # When its scheduler will end it, a little before its deadline.
     waited_s: Seconds = 0.0  # Since its request arrived.
+    tenant: str = ""  # Only in a fleet that has several.
 
     @property
     def starts_again(self) -> bool:

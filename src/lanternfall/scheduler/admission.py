@@ -444,7 +444,8 @@ class FairShareLimiter:
         if prefill_s <= _SHORT_PREFILL_S or request.resume:
             self._unreported_short_s[tenant] += prefill_s
             self._short_prefill_s[tenant] += prefill_s
-        self._decode_lanes[tenant] += self._lanes_for(context_tokens)
+        known_tokens = len(request.tokens) // TOKEN_BYTES + request.known_tokens
+        self._decode_lanes[tenant] += self._lanes_for(max(context_tokens, known_tokens))
 
     def review(self) -> None:
         """Called each second."""
@@ -470,7 +471,9 @@ class FairShareLimiter:
         step = len(streams) // _SAMPLED_STREAMS + 1
         for stream in islice(streams, 0, None, step):
             if stream.live:
-                context_tokens = len(stream.request.tokens) // TOKEN_BYTES + self._sequencer.position(stream)
+                # A reply of known length holds all of its memory from the start.
+                reply_tokens = max(self._sequencer.position(stream), stream.request.known_tokens)
+                context_tokens = len(stream.request.tokens) // TOKEN_BYTES + reply_tokens
                 lanes[stream.request.tenant] += step * self._lanes_for(context_tokens)
         return dict(lanes)
 

@@ -396,6 +396,7 @@ class Dispatcher:
             timeout_s=timeout_s,
             tpot_s=self._objectives.tpot_s,
             expected_tokens=output_tokens,
+            tenant=request.tenant if len(self._cluster_state.fleet.tenants) > 1 else "",
             now_s=now_s,
         )
         offer.model = fleet_model.for_offer(now_s)

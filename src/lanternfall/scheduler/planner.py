@@ -331,6 +331,7 @@ def offer_for(
     timeout_s: float,
     tpot_s: float,
     expected_tokens: float,
+    tenant: str,
     now_s: float,
 ) -> Offer:
     request, plan, rival = stream.request, pending.plan, stream.rival
@@ -350,6 +351,7 @@ def offer_for(
         expected_tokens=round(expected_tokens),
         give_up_in_s=request.give_up_s - now_s - rtt_s,
         waited_s=now_s - request.arrived_s,
+        tenant=tenant,
     )
     first_byte, end_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES, pending.context_tokens * TOKEN_BYTES
     tokens = (bytes(request.tokens) + so_far)[first_byte:end_byte]
