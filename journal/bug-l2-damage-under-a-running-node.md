@@ -19,4 +19,5 @@ counts it, so the readers of keys and pages now check the count, and wait rather
 
 **Cost.** One more process for each store node, forked from it, which reads 8 MB a second and is held to about a tenth of a core. Up to 10 KB a second
 between each pair of nodes. A node that finds damage restarts, so with a peer away the store waits (H2). A read of a missing key or an empty page
-takes one more call. For about two seconds after a file vanishes or is cut short, a leader may still miss what it held.
+takes one more call. Until the damage is noticed, in about two seconds, or at its file's turn if no date has changed, reads of that message wait. They
+rely on NATS's index still counting it, which it did in every case that we tried.

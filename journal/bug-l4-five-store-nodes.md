@@ -10,7 +10,7 @@
 fleet file and by `lanternfall store`: NATS keeps at most five copies.
 
 **Test.** `tests/cluster/store/test_last_copies.py::test_five_nodes_each_have_everything_and_any_two_may_restart`,
-`tests/cluster/store/test_last_copies.py::test_a_count_of_nodes_that_cannot_work_is_refused_by_name`, and the audit with `--stores 5`.
-`five_stores_deadlock` and `five_stores_outvote_confirmed_write` exit with 0; the second only asks for the number of copies.
+`tests/cluster/store/test_last_copies.py::test_a_count_of_nodes_that_cannot_work_is_refused_by_name`, and the audit with `--stores 5` (16 rounds of
+four plans). `five_stores_deadlock` and `five_stores_outvote_confirmed_write` exit with 0; the second only asks for the number of copies.
 
 **Cost.** Each of five nodes stores the whole request log, where it stored three fifths.

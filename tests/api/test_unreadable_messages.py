@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -64,3 +66,25 @@ async def test_a_whole_page_is_read_in_several_batches(store, monkeypatch):  # n
     for letter in b"abcdef":
         await pages.append(PAGE, bytes([letter]))
     assert await pages.read(PAGE, "any") == b"abcdef"
+
+
+HARMS = {
+    "removed": Path.unlink,
+    "emptied": lambda path: os.truncate(path, 0),
+    "cut": lambda path: os.truncate(path, 20),
+}
+
+
+@pytest.mark.parametrize("harm", HARMS.values(), ids=HARMS)
+async def test_a_key_whose_file_has_just_gone_is_not_called_missing(store, tmp_path, harm):  # noqa: F811
+    table = Table(store.connection, "vault")
+    await table.create()
+    await table.put("key", b"<value>")
+    for n in range(10):  # So that the first file is closed.
+        await table.put(f"other-{n}", bytes(900_000))
+    await rot(store, tmp_path, b"<value>")
+    harm(min(tmp_path.glob("store/**/vault/msgs/*.blk"), key=lambda path: int(path.stem)))
+    for _ in range(5):
+        with suppress(StoreAway):
+            assert (await table.get("key")).revision
+        await asyncio.sleep(0.1)
