@@ -18,4 +18,6 @@ fine-tune at the same path can pass for the original.
 
 **Cost.** Engines must be started with the same `--model`, and the model changes only when all pods and schedulers stop
 together. A scheduler makes no offer for 0.4 s after it first hears of an engine. Each status and offer has about 400
-more bytes.
+more bytes. A pod opens only after three more calls to its engine. That may be why
+`tests/real/test_drop_in.py::test_a_burst_is_served_whole`, run alone straight after `up`, got `503` for every request
+on a busy machine. It has not been traced.
