@@ -1,6 +1,8 @@
 """`drain` takes a node only if it sees another that serves."""
 
+import asyncio
 from contextlib import aclosing
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -23,29 +25,53 @@ CASES = {  # How many decode pods there are, which schedulers are silent, and wh
 }
 
 
-@pytest.mark.parametrize(("pods", "silent", "may_go"), CASES.values(), ids=CASES)
-async def test_a_pod_is_drained_only_if_another_is_seen_to_serve(pods, silent, may_go, tmp_path):
+def poller_of(pods: int, silent: set[str], is_of_0_2_0: bool = False) -> aclosing[Poller]:
     async def read_manifest():
         return manifest
 
     async def call(url, name, body, reply_type):
-        if url in silent:
+        await asyncio.sleep(0)
+        if url in silent or (name == "leaving" and is_of_0_2_0):
             raise Unreachable(may_have_acted=False)
+        if name == "leaving":
+            leaving[url] = leaving.get(url, False) if body is None else body > 0
+            return leaving[url]
         if name == "settings":
             return SettingsStatus(0)
         return replace(stats, regions={region: stats.regions[region] for region in body.regions})
 
-    fleet = small_fleet(regions=1)
+    fleet, leaving = small_fleet(regions=1), {}
     fleet = replace(
         fleet, regions=(replace(fleet.regions[0], decode_pods=pods, schedulers=2),), controllers=0
     )
     stats = next(each for each in answers_of(fleet, 1).snapshots.values() if each.regions)
     nodes = [NodeEntry(name, role, region, 0, name) for name, role, region in starting_nodes(fleet)]
     manifest = ClusterManifest("", "", nodes, "", "", [], [], None, fleet)
-    async with aclosing(Poller(tmp_path, manifest, read_manifest)) as poller:
-        poller.admin.call = call
+    poller = Poller(Path(), manifest, read_manifest)
+    poller.admin.call = call
+    return aclosing(poller)
+
+
+@pytest.mark.parametrize(("pods", "silent", "may_go"), CASES.values(), ids=CASES)
+async def test_a_pod_is_drained_only_if_another_is_seen_to_serve(pods, silent, may_go):
+    async with poller_of(pods, silent) as poller:
         if may_go:
             assert await check_drain(poller, "us-east-pod-0", force=False)
         else:
             with pytest.raises(InputError, match="last of its kind"):
                 await check_drain(poller, "us-east-pod-0", force=False)
+
+
+@pytest.mark.parametrize("pair", [("us-east-pod-0", "us-east-pod-1"), (FIRST, SECOND)])
+async def test_two_drains_at_once_do_not_take_the_last_two(pair):
+    async with poller_of(2, set()) as poller:
+        checks = (check_drain(poller, name, force=False) for name in pair)
+        outcomes = await asyncio.gather(*checks, return_exceptions=True)
+        refused = [name for name, each in zip(pair, outcomes, strict=True) if isinstance(each, InputError)]
+        assert refused
+        assert len(refused) == 1 or await check_drain(poller, pair[0], force=False)  # No claim is left.
+
+
+async def test_a_node_of_an_older_release_is_drained_for_its_upgrade():
+    async with poller_of(2, set(), is_of_0_2_0=True) as poller:
+        assert await check_drain(poller, FIRST, force=False)

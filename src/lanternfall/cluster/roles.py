@@ -191,7 +191,17 @@ def _offer_operations(
         """As on SIGTERM. Whatever started this process decides whether it starts again."""
         _stop(stopping, _DRAIN_S[signal.SIGTERM] if within_s is None else max(within_s, _MIN_HAND_OVER_S))
 
+    leaving_until_s = 0.0
+
+    def is_leaving(for_s: float | None) -> bool:
+        """Given a time, it says so for that long. That is how one `lanternfall drain` learns of another."""
+        nonlocal leaving_until_s
+        if for_s is not None:
+            leaving_until_s = monotonic() + for_s
+        return stopping.done() or monotonic() < leaving_until_s
+
     server.offer("settings", settings.status)
+    server.offer("leaving", is_leaving, float | None)
     server.offer("drain", drain, float | None)
 
 

@@ -8,7 +8,7 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import AsyncExitStack, aclosing, asynccontextmanager
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any, Literal
 
@@ -43,6 +43,8 @@ Where = Path | StoreAccess  # A cluster is found through its `cluster.json`, or 
 
 _RESTART_S = 45.0
 _POLL_S = 0.2
+_LEAVING_S = 30.0  # By then the schedulers show that it drains.
+_MAX_ASKED = 32
 
 Outcome = Literal["ended", "restarted", "stopped"]
 
@@ -211,17 +213,33 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
     decoders = [pod.name for pod in pods if pod.role == "decode" and pod.state in ("serving", "slow")]
     schedulers = [n.name for n in nodes.values() if n.role == "scheduler" and n.name not in snapshot.down]
     if node.role == "scheduler":
-        is_needed = not set(schedulers) - {name}
+        carries_streams, others = True, schedulers
     else:  # A pod that no scheduler describes may be serving all the same.
         only_prefills = any(pod.name == name and pod.role == "prefill" and pod.activity for pod in pods)
-        is_needed = node.role in POD_ROLES and not only_prefills and not set(decoders) - {name}
-    if is_needed and not force:
+        carries_streams, others = node.role in POD_ROLES and not only_prefills, decoders
+    if not carries_streams:
+        return node
+    # Each drain says so before it asks, so of two at once at least one sees the other.
+    await _is_leaving(poller, node, _LEAVING_S)
+    heirs = [nodes[other] for other in others if other != name and other in nodes][:_MAX_ASKED]
+    if not force and all(await asyncio.gather(*(_is_leaving(poller, heir) for heir in heirs))):
+        await _is_leaving(poller, node, 0)
         what = "is" if name in (*decoders, *schedulers) else "may be"
         raise InputError(
-            f"{name} {what} the last of its kind, since no other is seen to serve, "
+            f"{name} {what} the last of its kind, since no other is seen to serve and stay, "
             "so its streams would have nowhere to go; --force drains it anyway"
         )
     return node
+
+
+async def _is_leaving(poller: Poller, node: NodeEntry, for_s: float | None = None) -> bool:
+    """One that does not answer is as good as gone."""
+    with suppress(Unreachable):
+        return bool(await poller.admin.call(node.url, "leaving", for_s, bool))
+    with suppress(Unreachable):  # A node of 0.2.0 does not know the question.
+        await poller.admin.call(node.url, "settings", None, SettingsStatus)
+        return False
+    return True
 
 
 async def drain_node(poller: Poller, node: NodeEntry, within_s: float) -> Outcome:
