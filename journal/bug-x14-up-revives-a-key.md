@@ -17,4 +17,4 @@ again.
 `up_revives_key_not_in_its_file` now exits with 0.
 
 **Cost.** Copying the same file into place again, and restarting `up`, drops keys that only a publication had. The
-file's time and the publisher's clock are compared, so they must be of one machine, or agree.
+file's time is compared with the store's clock, so the clocks of an `up` on several machines must agree.

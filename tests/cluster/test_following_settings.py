@@ -14,7 +14,9 @@ from lanternfall.cluster import config_sync, manifest
 from lanternfall.cluster.config_sync import SettingsFollower
 from lanternfall.cluster.layout import Layout, Setup, lay_out
 from lanternfall.cluster.manifest import BootstrapConfig
+from lanternfall.config.fleet import LinkQuotas
 from lanternfall.config.loader import Settings, SettingsStatus, load_fleet
+from lanternfall.link.pacer import FRAMING_BYTES
 from lanternfall.protocol.node import Member, Node, StoreEntry
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.runtime.cores import Cores
@@ -26,6 +28,7 @@ from tests.runtime.test_rpc import until
 SECRET = b"secret"
 FLEET = replace(load_fleet("laptop"), tenants=(tenant("first"), tenant("leaked")))
 ALONE = Layout(FLEET, (), (), (), {})
+SMALLEST_BURST_BYTES = min(LinkQuotas(FLEET, link).sender_quota("link").burst_bytes for link in FLEET.links)
 UNDER_UP = lay_out(FLEET, ["host"], count(10_000).__next__)
 
 
@@ -57,10 +60,12 @@ class FakeTable:
 
 
 class Follower:
-    """A node that hears only its `peers`."""
+    """A node that hears only its `peers`, over links that carry no large message."""
 
-    def __init__(self, state, table, name="node", role="scheduler", layout=ALONE, serial=1, peers=()) -> None:
-        setup = Setup(layout, SECRET, STAND_IN_ALPHABET, Cores(), state, 0, settings_serial=serial)
+    def __init__(
+        self, state, table, name="node", role="scheduler", layout=ALONE, serial=1, peers=(), secret=SECRET
+    ) -> None:
+        setup = Setup(layout, secret, STAND_IN_ALPHABET, Cores(), state, 0, settings_serial=serial)
         self.name, self.is_outdated, self.peers = name, False, {peer.name: peer for peer in peers}
         for peer in peers:
             peer.peers[name] = self
@@ -79,7 +84,8 @@ class Follower:
         await asyncio.wait([task])
 
     def _send(self, to, message):
-        self.peers[to].core.on_message(self.name, message)
+        if len(msgspec.msgpack.encode(message)) + FRAMING_BYTES <= SMALLEST_BURST_BYTES:
+            asyncio.get_running_loop().call_soon(self.peers[to].core.on_message, self.name, message)
 
     def _broadcast(self, names, message):
         for name in names:
@@ -104,6 +110,33 @@ async def test_nodes_that_are_cut_off_from_the_store_hear_of_a_revocation_from_a
     assert on_a_stale_replica.takes("first")
 
 
+async def test_a_pod_on_a_stale_replica_hears_of_a_revocation_from_a_scheduler(tmp_path):
+    pod = Follower(tmp_path, FakeTable(settings(1, "first", "leaked"), 4), "pod", "decode")
+    scheduler = Follower(tmp_path, FakeTable(settings(2, "first"), 5), peers=[pod])
+    async with scheduler.following(), pod.following():
+        await until(lambda: not pod.takes("leaked"))
+
+
+async def test_a_list_of_tenants_that_no_message_can_hold_is_passed_on_all_the_same(tmp_path):
+    content = settings(2, "first", *(f"team-{number}" for number in range(3000)))
+    assert len(content) > 2 * SMALLEST_BURST_BYTES
+    gates = [Follower(tmp_path, FakeTable(content, 5), name, "link") for name in ("one", "other")]
+    cut_off = Follower(tmp_path, FakeTable(is_away=True), peers=gates)
+    async with gates[0].following(), gates[1].following(), cut_off.following():
+        await until(lambda: not cut_off.takes("leaked"))
+    assert cut_off.takes("team-2999")
+
+
+async def test_settings_that_a_disk_kept_from_another_cluster_are_neither_used_nor_passed_on(tmp_path):
+    trial = Follower(tmp_path, FakeTable(settings(9, "tester"), 5), secret=b"of a trial")
+    async with trial.following():
+        await until(lambda: trial.settings.status() == SettingsStatus(9))
+    node = Follower(tmp_path, table := FakeTable(published := settings(2, "first"), 5))
+    await node.settings.load_copy()
+    await node.settings.catch_up()
+    assert node.takes("first") and not node.takes("tester") and table.entry.value == published
+
+
 async def test_a_publication_is_taken_up_after_the_store_has_gone_back_to_lower_revisions(tmp_path):
     node = Follower(tmp_path, table := FakeTable(settings(2, "first", "leaked"), 900))
     await node.settings.catch_up()
@@ -126,14 +159,15 @@ async def test_a_store_that_has_lost_a_revocation_is_given_it_again(backup, tmp_
 
 
 def test_a_node_keeps_its_copy_of_the_fleet_if_the_store_has_an_older_one(tmp_path, monkeypatch):
-    def fetch(stored_serial):
+    def fetch(stored_serial, secret=SECRET):
         async def read(*_):
             return msgspec.msgpack.encode(BootstrapConfig(ALONE, b"", stored_serial))
 
         monkeypatch.setattr(manifest, "retry_in_store", read)
-        return manifest.fetch(["store:1"], SECRET, None, tmp_path / "copy").serial
+        return manifest.fetch(["store:1"], secret, None, tmp_path / "copy").serial
 
     assert [fetch(5), fetch(4), fetch(4), fetch(6)] == [5, 5, 5, 6]
+    assert fetch(3, b"of another cluster") == 3
 
 
 async def test_settings_that_a_disk_refused_are_saved_once_it_has_room(tmp_path):

@@ -124,6 +124,31 @@ def test_a_publisher_whose_clock_is_behind_revokes_a_key_after_the_store_is_rest
     assert [bare.get(SCHEDULER, "/v1/models", key).status_code for key in keys] == [200, 401, 401, 401]
 
 
+CLOCKS = {  # How far ahead the publisher's is, before the store loses its disk and after.
+    "the later one is behind": (0, -3600),
+    "the earlier one was ahead": pytest.param(
+        3600, 0, marks=pytest.mark.xfail(strict=True, reason="only clocks order the two publications")
+    ),
+}
+
+
+@pytest.mark.live
+@pytest.mark.parametrize(("before_s", "after_s"), CLOCKS.values(), ids=CLOCKS)
+def test_a_publication_outranks_one_that_only_absent_nodes_have(before_s, after_s, bare, monkeypatch):
+    def publish(ahead_s):
+        clock = SimpleNamespace(time_ns=lambda: time.time_ns() + ahead_s * 10**9, monotonic=time.monotonic)
+        monkeypatch.setattr(config_sync, "time", clock)
+        return config_sync.publish(
+            FLEET, StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+        ).serial
+
+    forgotten = publish(before_s)
+    bare.stop("store")
+    shutil.rmtree(bare.folder / "store")
+    bare.start_store()
+    assert publish(after_s) > forgotten
+
+
 ANSWERS = {
     "in force": (SettingsStatus(5), None),
     "silent": (None, "unconfirmed"),

@@ -1,15 +1,15 @@
 """What a second `up` in a state directory keeps of the first."""
 
-import subprocess
-import sys
+import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.cli import serve
-from lanternfall.cluster import launch
+from lanternfall.cluster import config_sync, launch
 from lanternfall.config.fleet import InputError
 from tests.api.rig import tenant
 from tests.cluster.live import fetch, small_fleet
@@ -36,7 +36,9 @@ def test_another_number_of_stores_is_refused_and_a_default_fleet_keeps_the_numbe
 
 
 @pytest.mark.live
-def test_a_fleet_file_that_is_written_after_a_publication_lets_in_only_its_own_unrevoked_keys(start_cluster):
+def test_a_fleet_file_that_is_written_after_a_publication_lets_in_only_its_own_unrevoked_keys(
+    start_cluster, monkeypatch
+):
     def takes(key):
         try:
             return bool(fetch(cluster, f"{cluster.nodes('scheduler')[0].url}/v1/models", key=key))
@@ -47,8 +49,11 @@ def test_a_fleet_file_that_is_written_after_a_publication_lets_in_only_its_own_u
     cluster = start_cluster(FLEET)
     published = replace(FLEET, tenants=(tenant("first"), tenant("guest")))
     (path := cluster.state / "new.json").write_bytes(msgspec.json.encode(published))
-    command = [sys.executable, "-m", "lanternfall", "publish", f"--fleet={path}", f"--state={cluster.state}"]
-    subprocess.run(command, check=True, timeout=120)
+    ahead = SimpleNamespace(time_ns=lambda: time.time_ns() + 3600 * 10**9, monotonic=time.monotonic)
+    monkeypatch.setattr(config_sync, "time", ahead)
+    monkeypatch.setenv("LANTERNFALL_STORE", "127.0.0.1:1")  # Another cluster's, as is the secret.
+    monkeypatch.setenv("LANTERNFALL_SECRET_FILE", str(path))
+    serve.publish(str(path), state=cluster.state)
     assert [takes(key) for key in ("first", "guest", "leaked")] == [True, True, False]
     cluster.stop()
     (cluster.state / "up.fleet.json").touch()

@@ -7,6 +7,7 @@ through a restart while the store is away. Whoever has newer ones passes them on
 import asyncio
 import logging
 import time
+import zlib
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
@@ -51,6 +52,7 @@ SETTINGS_KEY = "settings"
 _MODEL_FILES = "the content of `tokenizer` or `chat_template`"
 _POLL_S, _REREAD_S, _RETRY_SAVING_S = 1.5, 60.0, 0.25
 _ASKED, _MAX_TOLD = 2, 8
+_PIECE_BYTES = 30_000  # Any node may send this much over any link.
 _ANSWER_S = 0.5
 _AWAIT_ELECTION_S, _AWAIT_NODES_S = 60.0, 15.0
 
@@ -84,6 +86,8 @@ class SettingsFollower:
         first = Settings(serial, "", fleet.tenants, fleet.objectives, setup.config.model_digest)
         # The newest that it has taken up, as they were published, and their serial.
         self._content, self._serial = msgspec.msgpack.encode(first), serial
+        self._checksum = zlib.crc32(self._content)
+        self._pieces: dict[int, bytearray] = {}  # What peers have begun to tell it, by checksum.
         self._saved_serial = self._seen_revision = self._read_on = 0
         self._reread_at_s = self._asked_at_s = 0.0
         self._taking, self._has_changed = asyncio.Lock(), asyncio.Event()
@@ -94,7 +98,7 @@ class SettingsFollower:
         return replace(self._status, is_saved=self._saved_serial == self._serial)
 
     async def load_copy(self) -> None:
-        if saved := read_copy(self._copy):
+        if saved := read_copy(self._copy, self._setup.secret):
             await self._take(saved)
             self._saved_serial = self._serial if saved == self._content else 0
 
@@ -126,7 +130,7 @@ class SettingsFollower:
         if me.role == "scheduler" and not groups[0]:
             groups = [core.names_of("scheduler"), core.names_of("decode", me.region)]
         asked = {name for names in groups for name in sample(names, min(len(names), _ASKED))} - {me.name}
-        core.io.broadcast(sorted(asked), AskSettings(max(self._serial, self._status.refused_serial)))
+        core.io.broadcast(sorted(asked), self._question())
         if asked:
             self._asked_at_s = time.monotonic()
 
@@ -166,7 +170,10 @@ class SettingsFollower:
                 continue
             try:
                 await asyncio.to_thread(
-                    write_atomically, self._copy, with_checksum(self._content), durably=True
+                    write_atomically,
+                    self._copy,
+                    with_checksum(self._content, self._setup.secret),
+                    durably=True,
                 )
                 self._saved_serial, has_failed = serial, False
             except OSError as error:
@@ -175,13 +182,31 @@ class SettingsFollower:
                 has_failed = True
                 await rest(_RETRY_SAVING_S)
 
+    def _question(self, checksum: int = 0, offset: int = 0) -> AskSettings:
+        return AskSettings(max(self._serial, self._status.refused_serial), checksum, offset)
+
     def _on_ask(self, sender: str, ask: AskSettings) -> None:
         if ask.serial < self._serial:
-            self._core.io.send(sender, TellSettings(self._content))
+            offset = ask.offset if ask.checksum == self._checksum else 0
+            piece = self._content[offset : offset + _PIECE_BYTES]
+            self._core.io.send(sender, TellSettings(piece, self._checksum, offset, len(self._content)))
+        elif ask.serial > (question := self._question()).serial:  # Its store replica may be a stale one.
+            self._core.io.send(sender, question)
 
     def _on_tell(self, sender: str, tell: TellSettings) -> None:
-        with suppress(asyncio.QueueFull):
-            self._told.put_nowait(tell.content)
+        """A first piece that it has already makes it ask for the next, in case that was lost."""
+        if len(self._pieces) > _MAX_TOLD:
+            self._pieces.clear()
+        content = self._pieces.setdefault(tell.checksum, bytearray())
+        if tell.offset == len(content):
+            content += tell.piece
+        elif tell.offset:  # Another peer was quicker.
+            return
+        if len(content) < tell.size_bytes:
+            self._core.io.send(sender, self._question(tell.checksum, len(content)))
+        else:
+            with suppress(asyncio.QueueFull):
+                self._told.put_nowait(bytes(self._pieces.pop(tell.checksum)))
 
     async def _take(self, content: bytes) -> int | None:
         """Applies the settings if they are newer and valid. Returns their serial, if they can be read."""
@@ -191,7 +216,7 @@ class SettingsFollower:
             serial = settings.serial
             async with self._taking:
                 if serial > self._serial and await self._apply(settings):
-                    self._content, self._serial = content, serial
+                    self._content, self._serial, self._checksum = content, serial, zlib.crc32(content)
                     self._has_changed.set()
         except (msgspec.DecodeError, InputError) as error:
             log.error("refused the published settings, and kept the old ones: %s", error)
@@ -307,9 +332,12 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         publication.out_of_touch = _schedulers_out_of_touch(old_fleet, records)
         if check:
             return publication
-        # The store may have gone back, and the clock may be behind. So the nodes are asked too.
+        # The store may have gone back, and a clock may be behind. So the nodes are asked too.
         newest = max(old_serial, await _newest_serial(members, access))
-        serial = publication.serial = max(newest + 1, time.time_ns() // 1_000_000)
+        now_ms = await table.connection.ask_time_ms()  # Under `up`, the clock that dates the fleet file.
+        if not layout.nodes:
+            now_ms = max(now_ms, time.time_ns() // 1_000_000)
+        serial = publication.serial = max(newest + 1, now_ms)
         bootstrap = msgspec.msgpack.encode(replace(wanted, serial=serial))
         if not layout.nodes and not await table.put(
             BOOTSTRAP_KEY, bootstrap, revision=stored_bootstrap.revision

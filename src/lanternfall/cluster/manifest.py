@@ -5,9 +5,9 @@ starts alone needs only the store's address and the secret, and reads the rest f
 """
 
 import asyncio
+import hmac
 import logging
 import time
-import zlib
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -147,13 +147,13 @@ async def keep_published(table: Table, bootstrap: BootstrapConfig) -> None:
             await rest(_RETRY_S)
 
 
-def with_checksum(content: bytes) -> bytes:
-    """For a node's own copy of what was published. One with a damaged serial would outrank the store's."""
-    return _CHECKSUM_MARK + zlib.crc32(content).to_bytes(4) + content
+def with_checksum(content: bytes, secret: bytes) -> bytes:
+    """For a node's copy of what was published. A damaged one, or another cluster's, could outrank the rest."""
+    return _CHECKSUM_MARK + hmac.digest(secret, b"copy " + content, "sha256")[:8] + content
 
 
-def read_copy(path: Path) -> bytes | None:
-    """`None` if it is missing, unreadable or damaged."""
+def read_copy(path: Path, secret: bytes) -> bytes | None:
+    """`None` if it is missing, unreadable, damaged or of another cluster."""
     try:
         saved = read_if_present(path)
     except OSError as error:
@@ -161,9 +161,9 @@ def read_copy(path: Path) -> bytes | None:
         return None
     if not (saved and saved.startswith(_CHECKSUM_MARK)):
         return saved
-    if with_checksum(content := saved[len(with_checksum(b"")) :]) == saved:
+    if with_checksum(content := saved[len(with_checksum(b"", secret)) :], secret) == saved:
         return content
-    log.warning("the saved copy %s is damaged, and ignored", path.name)
+    log.warning("the saved copy %s is damaged or of another cluster, and ignored", path.name)
     return None
 
 
@@ -176,7 +176,7 @@ def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> 
     async def read(table: Table) -> bytes:
         return (await table.get(BOOTSTRAP_KEY)).value
 
-    saved = read_copy(copy)
+    saved = read_copy(copy, secret)
     within_s = _AWAIT_NEWER_S if saved else _AWAIT_BOOTSTRAP_S
     connection = StoreAccess(stores, secret, tls).connection()
     content = asyncio.run(retry_in_store(connection, read, within_s)) or saved
@@ -189,7 +189,7 @@ def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> 
         kept = decode_bootstrap(saved or b"")
         if kept.serial > bootstrap.serial and not (kept.layout.nodes or bootstrap.layout.nodes):
             return kept
-    write_if_room(copy, with_checksum(content), durably=True)
+    write_if_room(copy, with_checksum(content, secret), durably=True)
     return bootstrap
 
 

@@ -361,10 +361,17 @@ class AskSettings(Message):
     """To a few peers, in case the asker is cut off from the store, or the store has gone back."""
 
     serial: Id  # Of the newest tenants and objectives that it has seen.
+    checksum: Id = 0  # Of those that it has a part of,
+    offset: Id = 0  # and how much.
 
 
 class TellSettings(Message):
-    content: bytes  # Newer ones, as they were published.
+    """A piece of newer ones, as they were published. The whole might be more than a link lets through at once."""
+
+    piece: bytes
+    checksum: Id
+    offset: Id
+    size_bytes: Id
 
 
 class Reading(Struct, frozen=True):

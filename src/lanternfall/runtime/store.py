@@ -12,6 +12,7 @@ import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager, suppress
+from datetime import datetime
 from itertools import cycle
 from typing import Any, TypeVar
 from urllib.parse import quote, unquote
@@ -144,11 +145,12 @@ class StoreConnection:
 
     async def ask_size(self) -> int | None:
         """How many nodes the store has. `None` for several that do not say, such as those of 0.2.0."""
-        server = (await self.ask("$SYS.REQ.USER.INFO", b"")).get("server")
-        if server is None:
-            raise StoreAway
+        server = await self._ask_about_server()
         size = server.get("metadata", {}).get("stores")
         return int(size) if size else None if server.get("cluster") else 1
+
+    async def ask_time_ms(self) -> int:
+        return int(1000 * datetime.fromisoformat((await self._ask_about_server())["time"]).timestamp())
 
     @asynccontextmanager
     async def ask_for_batch(
@@ -168,6 +170,12 @@ class StoreConnection:
         finally:
             with suppress(NatsError):
                 await inbox.unsubscribe()
+
+    async def _ask_about_server(self) -> dict[str, Any]:
+        server: dict[str, Any] | None = (await self.ask("$SYS.REQ.USER.INFO", b"")).get("server")
+        if server is None:
+            raise StoreAway
+        return server
 
     async def _while_up(self) -> None:
         """Goes back to the nearest server when it can, or one crash would load a link for ever."""
