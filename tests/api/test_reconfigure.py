@@ -28,6 +28,17 @@ async def test_a_removed_tenants_stream_ends_well_but_it_can_start_no_other(rig)
     assert not site.api_server.quotas.prompt_bytes.used
 
 
+async def test_a_key_is_revoked_without_waiting_for_the_new_tenants_tokenizers(rig, monkeypatch):
+    site, is_built = await rig.start(), asyncio.Event()
+    monkeypatch.setattr(site.api_server._preprocessor, "add_cache_domains", lambda _: is_built.wait())
+    change = asyncio.create_task(site.api_server.reconfigure(with_tenants(without=["bob"])))
+    await asyncio.sleep(0)
+    statuses = [(await site.open(completion(5), key)).response.status_code for key in ("ada", "bob")]
+    is_built.set()
+    await change
+    assert statuses == [200, 401]
+
+
 async def test_a_new_tenant_gets_a_cache_domain_and_a_tokenizer_of_its_own(rig):
     site = await rig.start()
     await site.api_server.reconfigure(with_tenants(tenant("new")))

@@ -137,6 +137,28 @@ async def test_settings_that_a_disk_kept_from_another_cluster_are_neither_used_n
     assert node.takes("first") and not node.takes("tester") and table.entry.value == published
 
 
+async def test_publish_waits_for_a_node_that_is_busy_taking_its_settings_up(tmp_path, monkeypatch):
+    async def build(fleet):
+        began.set()
+        await is_built.wait()
+
+    async def status_of(*_):
+        if next(polls) == 1:
+            is_built.set()
+        return node.settings.status()
+
+    node, is_built, polls = Follower(tmp_path, FakeTable(settings(2, "first"), 5)), asyncio.Event(), count()
+    began = asyncio.Event()
+    node.settings._reconfigure_api = build
+    monkeypatch.setattr(config_sync, "_AWAIT_NODES_S", 0)
+    monkeypatch.setattr(config_sync, "_status_of", status_of)
+    publication = config_sync.Publication(2, [], [Member("node", "scheduler", "us-east", 1, url="url")], [])
+    async with node.following():
+        await began.wait()
+        await config_sync._await_nodes(publication, manifest.StoreAccess([], SECRET, None))
+    assert publication.in_force_on == 1
+
+
 async def test_a_publication_is_taken_up_after_the_store_has_gone_back_to_lower_revisions(tmp_path):
     node = Follower(tmp_path, table := FakeTable(settings(2, "first", "leaked"), 900))
     await node.settings.catch_up()

@@ -248,6 +248,7 @@ class VllmFrontend:
         self._open = 0
 
     async def reconfigure(self, fleet: Fleet) -> None:
+        self.keyring.revoke_all_but(fleet.tenants)
         await self._preprocessor.add_cache_domains(fleet)
         self.keyring.set_tenants(fleet.tenants)
         await self._preprocessor.drop_other_cache_domains(fleet)

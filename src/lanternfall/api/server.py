@@ -250,14 +250,19 @@ class ApiServer:
 
     async def reconfigure(self, fleet: Fleet) -> None:
         """Applies a new list of tenants. Keys are checked for each request, so a revoked one fails at its next."""
+        self._keyring.revoke_all_but(fleet.tenants)  # At once, since each new domain takes a second or two.
+        self._refuse_revoked_waiters()
         await self._preprocessor.add_cache_domains(fleet)
         self._keyring.set_tenants(fleet.tenants)
-        for stream in [stream for stream in self.streams.open.values() if not stream.accepted]:
-            if self._keyring.find(stream.parsed.authorization) is not stream.parsed.account:
-                stream.fail(replace(BAD_KEY))  # It might wait at admission for another minute.
+        self._refuse_revoked_waiters()
         self._writer.pages.reconfigure(fleet)
         self.streams.limits.review()
         await self._preprocessor.drop_other_cache_domains(fleet)
+
+    def _refuse_revoked_waiters(self) -> None:
+        for stream in [stream for stream in self.streams.open.values() if not stream.accepted]:
+            if self._keyring.find(stream.parsed.authorization) is not stream.parsed.account:
+                stream.fail(replace(BAD_KEY))  # It might wait at admission for another minute.
 
     async def wait_until_connected(self) -> None:
         """Waits briefly for the store and the other schedulers, so that even the first answers are informed."""

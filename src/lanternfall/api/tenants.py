@@ -299,6 +299,10 @@ class Keyring:
             self.accounts.setdefault(tenant.name, account).set_tenant(tenant)
         self._by_key = {key: self.accounts[tenant.name] for tenant in tenants for key in tenant.key_sha256}
 
+    def revoke_all_but(self, tenants: Sequence[Tenant]) -> None:
+        kept = {key for tenant in tenants for key in tenant.key_sha256}
+        self._by_key = {key: account for key, account in self._by_key.items() if key in kept}
+
     def account_for(self, authorization: bytes) -> Account:
         if account := self.find(authorization):
             return account

@@ -54,9 +54,9 @@ _POLL_S, _REREAD_S, _RETRY_SAVING_S = 1.5, 60.0, 0.25
 _ASKED, _MAX_TOLD = 2, 8
 _PIECE_BYTES = 30_000  # Any node may send this much over any link.
 _ANSWER_S = 0.5
-_AWAIT_ELECTION_S, _AWAIT_NODES_S = 60.0, 15.0
+_AWAIT_ELECTION_S, _AWAIT_NODES_S, _AWAIT_BUSY_S = 60.0, 15.0, 600.0
 
-# Applies new settings. It may raise `InputError`, but only before it has changed anything.
+# Applies new settings. It may raise `InputError`, but only before it has done more than revoke keys.
 Reconfigure = Callable[[Fleet], Awaitable[None]]
 
 
@@ -95,7 +95,9 @@ class SettingsFollower:
         core.handlers |= {AskSettings: self._on_ask, TellSettings: self._on_tell}
 
     def status(self) -> SettingsStatus:
-        return replace(self._status, is_saved=self._saved_serial == self._serial)
+        return replace(
+            self._status, is_saved=self._saved_serial == self._serial, is_busy=self._taking.locked()
+        )
 
     async def load_copy(self) -> None:
         if saved := read_copy(self._copy, self._setup.secret):
@@ -453,8 +455,12 @@ async def _await_nodes(publication: Publication, access: StoreAccess) -> None:
         )
 
     async def confirm(member: Member) -> None:
-        status = await _status_of(member, client)
-        while member.url and not is_settled(status) and time.monotonic() < give_up_s:
+        status, until_s = await _status_of(member, client), give_up_s
+        while member.url and not is_settled(status) and time.monotonic() < give_up_s + _AWAIT_BUSY_S:
+            if status and status.is_busy:
+                until_s = time.monotonic() + _AWAIT_NODES_S
+            elif time.monotonic() >= until_s:
+                break
             await asyncio.sleep(0.3)
             status = await _status_of(member, client)
         if status is None:

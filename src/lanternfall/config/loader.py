@@ -241,6 +241,7 @@ class SettingsStatus(Struct, frozen=True):
     refused_serial: int = 0
     refusal: str = ""  # Why it could not take up newer ones.
     is_saved: bool = True  # Whether those in force are on its disk.
+    is_busy: bool = False  # It is taking up newer ones, which is slow if they add many cache domains.
 
 
 def digest(fleet: Fleet) -> str:
