@@ -9,6 +9,9 @@
 **Fix.** A resume that completes first asks the request log for an earlier completion, and counts nothing if there is
 one. Its tokens are counted when it ends.
 
+At first a completion on a [merged connection](bug-a17-resume-refused-everywhere.md) took its own record for an earlier
+one, and was never counted (`test_a_reply_that_completes_on_a_merged_connection_is_counted`).
+
 **Test.** `tests/api/test_resume.py::test_a_reply_that_is_resumed_is_counted_once`. The review's
 `resumed_reply_counted_twice` now exits with 0.
 

@@ -99,6 +99,20 @@ def fleet(tmp_path):
     return replace(FLEET, tokenizer=str(tmp_path / "tokenizer.json"), tenants=TENANTS[:1])
 
 
+class FurtherEast(datetime):
+    fromtimestamp = staticmethod(lambda at_s: datetime.fromtimestamp(at_s + 3600))
+
+
+def opening_id(id_signer, parsed):
+    stem = event_stem(parsed.signed_id.id, 0, None, Outline("", "", "", ""))
+    sse_encoder = SseEncoder(0, 0, 0, time.monotonic() + 600)
+    sse_encoder.key, sse_encoder.pattern = (
+        id_signer.event_key(parsed.fingerprint, stem),
+        ResponseFormatter(parsed, "m").event_pattern(stem),
+    )
+    return sse_encoder.event(array("I"), b"", 0, time.monotonic()).split()[1]
+
+
 def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(fleet, monkeypatch):
     id_signer, now_s = IdSigner(b"secret"), time.mktime((2026, 12, 31, 23, 59, 50, 0, 0, -1))
     preprocessor = Preprocessor(
@@ -126,23 +140,29 @@ def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(f
             parse(messages=messages)
         assert (refusal.value.status, words in refusal.value.message) == (400, True)
 
-    first = parse(messages=[hi], stream=True)
-    stem = event_stem(first.signed_id.id, 0, None, Outline("", "", "", ""))
-    sse_encoder = SseEncoder(0, 0, 0, time.monotonic() + 600)
-    sse_encoder.key, sse_encoder.pattern = (
-        id_signer.event_key(first.fingerprint, stem),
-        ResponseFormatter(first, "m").event_pattern(stem),
-    )
-    event_id = sse_encoder.event(array("I"), b"", 0, time.monotonic()).split()[1]
+    event_id = opening_id(id_signer, parse(messages=[hi], stream=True))
     now_s += 20
     assert prompt(messages=[hi]) == [4, 3, 1]
     assert prompt(headers={b"last-event-id": event_id}, messages=[hi], stream=True) == [4, 2, 1]
 
-    class FurtherEast(datetime):
-        fromtimestamp = staticmethod(lambda at_s: datetime.fromtimestamp(at_s + 3600))
-
     monkeypatch.setattr("lanternfall.api.chat_template.datetime", FurtherEast)
     assert prompt(headers={b"last-event-id": event_id}, messages=[hi], stream=True) == [4, 2, 1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ApiError, reason="an event id does not say in which time zone its prompt was made"
+)
+def test_a_prompt_with_the_time_of_day_is_the_same_for_a_resume_in_another_zone(fleet, tmp_path, monkeypatch):
+    (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%H') | int + 1) }}")
+    id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
+    preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer)
+    account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
+    body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
+    first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, chat=True)
+    headers = {b"last-event-id": opening_id(id_signer, first)}
+    monkeypatch.setattr("lanternfall.api.chat_template.datetime", FurtherEast)
+    resume = preprocessor.parse(HttpRequest(time.monotonic(), headers=headers, body=body), account, chat=True)
+    assert resume.request.tokens == first.request.tokens
 
 
 def test_a_template_that_needs_bos_is_not_run_without_it(fleet, tmp_path):

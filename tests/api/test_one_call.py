@@ -98,7 +98,12 @@ def text_of(chunks):
 
 @both_clients
 @pytest.mark.parametrize(
-    ("dropped", "requests"), [(b"last-event-id", 1), (b"(last-event-id|x-is-resume|x-delivered-text)", 2)]
+    ("dropped", "requests"),
+    [
+        (b"last-event-id", 1),
+        (b"(last-event-id|x-is-resume|x-delivered-text)", 1),
+        (b"(last-event-id|x-is-resume|x-delivered-text|x-call-key)", 2),
+    ],
 )
 async def test_a_resume_that_lost_its_header_is_not_spliced_on(proxy, call, dropped, requests):
     proxy.on_request = lambda head, body: re.sub(rb"(?i)%b: .*\n" % dropped, b"", head) + body
@@ -301,12 +306,56 @@ async def test_the_key_of_a_call_finds_nothing_of_another_tenant(site):
     assert theirs.id != ours.id and theirs.tokens == ours.tokens
 
 
-@pytest.mark.xfail(strict=True, reason="only the scheduler that accepted a call knows its key")
-async def test_so_is_one_whose_scheduler_is_lost_just_after_its_whole_answer(rig, proxy):
+async def test_a_flood_of_keys_takes_bounded_memory(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.calls._MAX_KEPT", 3)
+    sites = [await rig.start(name) for name in "ab"]
+    for number in range(10):
+        await sites[0].run(completion(), x_call_key=f"{number:09000}")
+    await eventually(lambda: [len(site.api_server._writer.calls._accepted) for site in sites] == [3, 3])
+
+
+@pytest.mark.parametrize(
+    "lost",
+    [
+        "a",
+        pytest.param(
+            "ab", marks=pytest.mark.xfail(strict=True, reason="only two schedulers know the key of a call")
+        ),
+    ],
+)
+async def test_a_call_is_one_request_though_its_scheduler_is_lost_with_its_answer(
+    rig, proxy, lost, monkeypatch
+):
+    monkeypatch.setattr("lanternfall.api.calls._ASK_S", 30 if lost == "a" else 0.1)
+    monkeypatch.setattr("lanternfall.api.request_log.copies._ANSWER_S", 30)
+    sites = {"a": proxy.site, "b": await rig.start("b"), "c": await rig.start("c")}
+    copied = proxy.site.api_server.streams.request_log._copies.copied
+
     async def swallow_and_kill(head, far, near):
         await swallow(head, far, near)
-        rig.kill(proxy.site)
+        await eventually(lambda: copied.through_s > began_s)
+        for name in lost:
+            rig.kill(sites[name])
 
-    proxy.answer = swallow_and_kill
-    chunks = await call_async([proxy.url, (await rig.start("b")).url], ASK | {"stream": True})
+    proxy.answer, began_s = swallow_and_kill, time.monotonic()
+    chunks = await call_async([proxy.url, sites["c"].url], ASK | {"stream": True})
     assert {chunks[-1].id.encode()} == proxy.request_ids
+
+
+async def test_a_try_that_is_overtaken_by_the_next_is_not_a_second_request(site):
+    later = await site.run(completion(), x_call_key="same", x_sent_before="1")
+    earlier = await site.run(completion(), x_call_key="same")
+    assert earlier.id == later.id
+
+
+@both_clients
+async def test_a_whole_reply_outwaits_a_proxy_that_passes_on_only_the_headers_until_the_end(proxy, call):
+    async def buffer(head, far, near):
+        near.write(head)
+        await asyncio.sleep(2)
+        near.write(await far.read())
+
+    proxy.answer = buffer
+    timeouts = ClientTimeouts(silence_s=0.1, admission_s=100)
+    assert text_of(await call([proxy.url], ASK, timeouts, max_retries=0)) == REPLY
+    assert proxy.posts <= 2

@@ -122,6 +122,37 @@ async def test_the_end_of_a_reply_that_completed_can_be_fetched_until_its_deadli
     assert (late.tokens, late.ending) == (whole.tokens[position:], "length")
 
 
+@pytest.mark.parametrize("has_completed", [True, False])
+async def test_so_can_it_by_a_resume_that_comes_just_before_it_would_be_given_up(
+    rig, monkeypatch, has_completed
+):
+    monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
+    first, other = await rig.start("a", stepping=not has_completed), await rig.start("b", stepping=True)
+    heard = await first.open(completion(), x_deadline_ms="60000")
+    await heard.until(lambda heard: heard.marks and not has_completed)
+    set_clock(other, monkeypatch, first.core.last, -2)
+    await other.open(completion(), last_event_id=heard.marks[0][0])
+    await eventually(lambda: not other.api_server.streams._inquiries)
+    assert other.core.last.deadline_s - other.core.last.give_up_s == pytest.approx(
+        0.3 if has_completed else 20
+    )
+
+
+async def test_a_reply_that_completes_on_a_merged_connection_is_counted(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.request_log.resumes.MAX_RECORDED_BYTES", 0)
+    site, resume = await rig.start(stepping=True), {}
+    for _ in range(3):
+        heard = await (await site.open(completion(), **resume)).until(lambda heard: heard.marks)
+        resume = {"last_event_id": heard.marks[0][0]}
+        await heard.response.aclose()
+        await eventually(lambda: not site.core.jobs)
+    site.core.stepping = False
+    await site.run(completion(), **resume)
+    await eventually(lambda: not site.api_server.streams._inquiries)
+    totals = site.api_server._keyring.accounts["ada"].totals
+    assert (totals.completed, totals.output_tokens) == (1, 20)
+
+
 @pytest.mark.parametrize("lost", ["the connection", "the last tokens", "only the ending"])
 async def test_a_reply_that_is_resumed_is_counted_once(rig, lost):
     sites = first, other = await rig.start("a", stepping=lost == "the connection"), await rig.start("b")

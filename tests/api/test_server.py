@@ -1,6 +1,7 @@
 import asyncio
 import json
 import socket
+import ssl
 import sys
 import threading
 import time
@@ -11,6 +12,7 @@ import pytest
 from msgspec import structs
 
 from lanternfall.api import http
+from lanternfall.cluster.launch import tls_from
 from lanternfall.dashboard.text import print_request
 from lanternfall.protocol.request import Ending, Refusal
 from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
@@ -43,7 +45,30 @@ async def test_time_spent_unread_at_a_frozen_scheduler_comes_out_of_the_deadline
     assert b"200" in await reader.readline()
     writer.close()
     request = site.core.last
-    assert request.deadline_s < sent_s + allowed_s + 0.3 and request.allowed_s == allowed_s
+    assert request.deadline_s < sent_s + allowed_s + 0.05 and request.allowed_s == allowed_s
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux says how long a request lay unread")
+async def test_so_does_the_time_of_a_request_that_came_with_the_end_of_a_handshake(rig, tmp_path):
+    tls, incoming, outgoing = tls_from(tmp_path / "tls", []), ssl.MemoryBIO(), ssl.MemoryBIO()
+    site = await rig.start(ssl=tls.for_http)
+    client = tls.dialling.wrap_bio(incoming, outgoing, server_hostname="127.0.0.1")
+    reader, writer = await dial(site)
+    while True:
+        with suppress(ssl.SSLWantReadError):
+            client.do_handshake()
+            break
+        writer.write(outgoing.read())
+        incoming.write(await reader.read(65536))
+    body = json.dumps(completion()).encode()
+    head = "POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nX-Deadline-Ms: 60000\r\n"
+    client.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+    writer.write(outgoing.read())
+    sent_s = time.monotonic()
+    time.sleep(0.5)
+    await eventually(lambda: site.core.last)
+    writer.close()
+    assert site.core.last.deadline_s < sent_s + 60.05
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux says how long a request lay unread")

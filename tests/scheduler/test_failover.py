@@ -219,6 +219,16 @@ def test_a_reply_is_not_made_again_for_a_connection_that_its_client_left_in_sile
     assert (first.open_streams, rig.sent["Offer"]) == (0, offers)
 
 
+@pytest.mark.parametrize("deadline_s", [3, 8])
+def test_a_stream_runs_on_if_the_margin_before_its_deadline_is_narrowed(deadline_s):
+    rig = Rig()
+    client = rig.ask(100, 2000, ignore_eos=False, sim_output_tokens=2000, deadline_s=deadline_s)
+    rig.run_for(1)
+    client.connection[1].margin_s = 0.3
+    rig.finish()
+    assert client.deadline_s - client.ended_s == pytest.approx(0.3, abs=0.02)
+
+
 def test_a_resume_that_does_not_match_is_an_error_and_no_token():
     rig = Rig()
     client = rig.ask(500, 300)

@@ -3,7 +3,8 @@
 Such a client has no id to resume by, and cannot tell a lost answer from a frozen scheduler, so it sends the call
 again. A short reply may by then be complete, and billed. So it gives every try of a call the same key, and says
 when one may have got through. The scheduler then asks the others for the id that went with that `200`, and treats
-the request as a resume from there.
+the request as a resume from there. A key is also copied to a peer, with the request's records, so that it outlasts
+its scheduler.
 """
 
 import asyncio
@@ -52,7 +53,7 @@ class Calls:
     async def find(self, key: bytes, left_s: float) -> bytes:
         """The id to resume from, or nothing if no scheduler that answers has accepted the call."""
         io, number = self._node.io, random.getrandbits(63)
-        question = _Question(set(self._node.names_of("scheduler")) - {io.me.name}, self._recall(key))
+        question = _Question(set(self._node.names_of("scheduler")) - {io.me.name}, self.recall(key))
         if question.silent and not question.event_id:
             self._questions[number] = question
             try:
@@ -63,11 +64,11 @@ class Calls:
                 del self._questions[number]
         return question.event_id
 
-    def _recall(self, key: bytes) -> bytes:
+    def recall(self, key: bytes) -> bytes:
         return self._accepted.get(key, (0.0, b""))[1]
 
     def _on_ask(self, sender: str, ask: AskCall) -> None:
-        self._node.io.send(sender, TellCall(ask.question, self._recall(ask.key)))
+        self._node.io.send(sender, TellCall(ask.question, self.recall(ask.key)))
 
     def _on_tell(self, sender: str, tell: TellCall) -> None:
         if question := self._questions.get(tell.question):

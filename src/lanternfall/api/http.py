@@ -22,6 +22,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from http import HTTPStatus
+from math import inf
 from typing import Protocol, cast
 
 import httptools
@@ -197,7 +198,7 @@ class HttpConnection(asyncio.Protocol):
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
         self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
         self._is_new = True
-        self._unread_s = 0.0  # How long the bytes that are being read lay in the kernel.
+        self._came_s = inf  # When the kernel got the bytes that are being read, if they begin a request.
         self._unparsed_bytes = self._gathered_bytes = self._headers = self._body_bytes = self._chunks = 0
         self._unread: tuple[PoolUsage, int] | None = None  # A whole answer that the kernel had no room for.
         self._heads: tuple[PoolUsage, int] | None = None
@@ -491,7 +492,7 @@ class HttpConnection(asyncio.Protocol):
         self._listener.add_unauthenticated(self)
 
     def before_read(self) -> None:
-        self._unread_s = 0.0 if self._receiving else unread_s(self.transport)
+        self._came_s = inf if self._receiving else time.monotonic() - unread_s(self.transport)
 
     def data_received(self, data: bytes) -> None:
         started_s = read_at_s(self.transport)
@@ -572,7 +573,7 @@ class HttpConnection(asyncio.Protocol):
         ):
             raise ApiError(429, "too_many_pipelined", "Too many requests are waiting on this connection.")
         now_s = time.monotonic()
-        self._incoming, self._receiving = HttpRequest(now_s - self._unread_s), True
+        self._incoming, self._receiving = HttpRequest(min(now_s, self._came_s)), True
         self._headers = self._body_bytes = self._chunks = 0
         if not self._waiting:
             self.expires_s = now_s + REQUEST_S

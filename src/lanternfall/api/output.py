@@ -15,7 +15,6 @@ from math import inf
 from random import random
 
 from lanternfall.api import errors
-from lanternfall.api.calls import Calls
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.ids import IdSigner, RequestId
 from lanternfall.api.metrics import Metrics
@@ -163,9 +162,8 @@ class OutputProcessor:
         request_log: Writer,
         metrics: Metrics,
         tracer: Tracer,
-        calls: Calls,
     ) -> None:
-        self.name, self.model, self.calls = name, model, calls
+        self.name, self.model = name, model
         self.tokenizer, self.id_signer, self.request_log = tokenizer, id_signer, request_log
         self.records = ResumeLog(request_log)
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
@@ -212,6 +210,8 @@ class OutputProcessor:
                 if not stream.end and not self._inquire(self._replay_if_completed(stream)):
                     stream.fail(errors.DEADLINE)
                 return
+            if request.give_up_s - time.monotonic() < request.deadline_s - request.give_up_s:
+                self._inquire(self._extend_if_completed(stream.parsed))
         self.limits.submit(stream)
 
     def _inquire(self, inquiry: Coroutine[None, None, None]) -> bool:
@@ -242,6 +242,12 @@ class OutputProcessor:
             self.limits.submit(stream)
         else:
             stream.fail(errors.DEADLINE)
+
+    async def _extend_if_completed(self, parsed: ParsedRequest) -> None:
+        """A resume that comes just before it would be given up must not have less time than a later one."""
+        if await self.find_completion(parsed.signed_id, None):
+            request = parsed.request
+            request.margin_s = min(_WORLD_TRIP_S, request.deadline_s - request.give_up_s)
 
     def withdraw(self, stream: ResponseStream) -> None:
         """Takes back a request that the core may still be serving."""

@@ -22,7 +22,7 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from lanternfall.api import errors
-from lanternfall.api.calls import Calls, call_key
+from lanternfall.api.calls import call_key
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http import HttpConnection, HttpRequest, LastCall, Listener, Routed
 from lanternfall.api.ids import FleetClock, IdSigner, read_unverified
@@ -191,7 +191,7 @@ class ApiServer:
         name, parts = scheduler.io.me.name, (tokenizer, self._id_signer, self._writer, self._metrics)
         self._tracer = Tracer(scheduler.io.me, fleet.model, self._metrics, collector_from())
         self.streams = scheduler.api_server = OutputProcessor(
-            scheduler, name, fleet.model, *parts, self._tracer, Calls(scheduler)
+            scheduler, name, fleet.model, *parts, self._tracer
         )
         watermarks = WatermarkReader(scheduler, archive, self._clock, self._writer.watermark)
         self._reader = Reader(scheduler, archive, watermarks, self.streams, self._clock)
@@ -414,9 +414,10 @@ class ApiServer:
         assert account
         if not self._is_wanted(connection, http):
             return
-        may_be_known = b"x-sent-before" in http.headers and not http.headers.get(b"last-event-id")
-        if may_be_known and (key := call_key(account.name, http)):
-            find = partial(self.streams.calls.find, key, self._preprocessor.time_left_s(http, account))
+        key = b"" if http.headers.get(b"last-event-id") else call_key(account.name, http)
+        # A first try may have been held up on its way until after the second.
+        if key and (b"x-sent-before" in http.headers or self._writer.calls.recall(key)):
+            find = partial(self._writer.calls.find, key, self._preprocessor.time_left_s(http, account))
             self._task_pool.finish(
                 connection, len(http.body), find, partial(self._read_again, account, connection, http, chat)
             )

@@ -17,7 +17,6 @@ from typing import Any, Protocol, cast
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.api.calls import Calls
 from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, UNREAD, ApiError
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.ids import IdSigner, event_stem
@@ -172,7 +171,6 @@ class StreamOwner(Protocol):
     id_signer: IdSigner
     request_log: Writer
     records: ResumeLog
-    calls: Calls
     health_headers: bytes
 
     def withdraw(self, stream: "ResponseStream") -> None: ...
@@ -283,7 +281,7 @@ class ResponseStream:
                 first_id = opening[len(b"id: ") : opening.index(b"\n")] + b"-" * with_role
                 headers += b"X-Resume-From: %b\r\n" % first_id
                 if parsed.call_key:
-                    self._owner.calls.note(parsed.call_key, first_id)
+                    self._owner.request_log.note_call(parsed.call_key, first_id)
             else:
                 # Benchmarks time TTFT to the first event, so the role waits for the first token, as in vLLM.
                 self._preamble, opening = opening if parsed.chat else b"", b""

@@ -48,6 +48,7 @@ _RAISING_S, _RAISING_SHARE = 0.05, 0.025  # The end of a deadline is kept for ra
 _NEARLY_DUE_S = 3.0
 _WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
 _MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would have given up even sooner.
+_MAX_HELD_BACK_S = 3600.0
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
 _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
@@ -306,6 +307,9 @@ class Journey:
             self._patient_until_s = math.inf
         # If only headers come, a proxy may be holding the events back.
         silence_s = self._timeouts.between_bytes_s(_seconds(headers.get("x-heartbeat-ms")))
+        is_direct = self.endpoint and self.endpoint.sends_early_heartbeats
+        if self._mute_connections and not (self.streamed or is_direct):  # A whole reply can wait for its end.
+            silence_s = max(silence_s, min(self.left_s, _MAX_HELD_BACK_S))
         self.silence_s = min(silence_s * 2.0 ** min(self._mute_connections, 10), self._patience_s)
         self._mute_connections += 1
         self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.

@@ -390,6 +390,9 @@ class KeepRecords(Message):
     from_s: Quantity
     through_s: Quantity
     records: bytes
+    calls: tuple[
+        tuple[bytes, bytes], ...
+    ] = ()  # The key of each call that was accepted, and its first event id.
 
 
 class RecordsKept(Message):

@@ -39,9 +39,12 @@ class Inlet(asyncio.BufferedProtocol):
         self._protocol.connection_made(transport)
 
     def get_buffer(self, sizehint: int) -> memoryview:
+        self._announce_read()
+        return self._buffer
+
+    def _announce_read(self) -> None:
         if before_read := getattr(self._protocol, "before_read", None):
             before_read()
-        return self._buffer
 
     def buffer_updated(self, nbytes: int) -> None:
         self._protocol.data_received(bytes(self._buffer[:nbytes]))
@@ -167,7 +170,8 @@ class TlsInlet(Inlet, asyncio.Transport):
             self.is_secure, self._protocol = True, self._accept()
             self.settled.set()
             self._protocol.connection_made(self)
-            if self._incoming.pending:
+            if self._incoming.pending:  # A request may have come with the end of the handshake.
+                self._announce_read()
                 self._decrypt(0)
 
     def _decrypt(self, nbytes: int) -> None:

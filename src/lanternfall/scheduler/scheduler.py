@@ -195,7 +195,7 @@ class Scheduler(Node):
         )
         self.sequencer.add(stream, request.give_up_s)
         if request.deadline_s - request.arrived_s < 5:  # The watch is too coarse for so small a margin.
-            self.io.call_at(request.give_up_s, self._run_out, stream)
+            self.io.call_at(request.give_up_s, self._run_out, stream, request.give_up_s)
         if request.resume is None:
             if self.dispatcher.fails_for_its_size(stream):
                 return
@@ -463,8 +463,9 @@ class Scheduler(Node):
         self.hedging.on_ended(stream)
         self.api_server.ended(stream.request, ending)
 
-    def _run_out(self, stream: Stream) -> None:
-        if not self.sequencer.holds(stream):
+    def _run_out(self, stream: Stream, at_s: float) -> None:
+        """The API server may have given it longer since `at_s` was set. The watch then sets another time."""
+        if not self.sequencer.holds(stream) or stream.request.give_up_s > at_s:
             return
         if stream.accepted:
             self._end(stream, Ending.DEADLINE)
@@ -481,7 +482,8 @@ class Scheduler(Node):
             self.sequencer.extend_all(stood_still_s)
         # The error is timed exactly, since its client needs all of the margin before the deadline.
         for stream in self.sequencer.out_of_time(now_s + _WATCH_INTERVAL_S):
-            self.io.call_at(max(stream.request.give_up_s, now_s), self._run_out, stream)
+            at_s = max(stream.request.give_up_s, now_s)
+            self.io.call_at(at_s, self._run_out, stream, at_s)
         # A stream whose tokens are waiting here has not been let down by its pod.
         for stream in self.sequencer.overdue(now_s - self.frame_batcher.behind_s):
             if self.sequencer.holds(stream):

@@ -33,6 +33,19 @@ async def test_a_resume_takes_over_the_attempt_that_its_client_left(rig, cause):
     assert [heard.tokens[:count] + resumed.tokens] == rig.engines[number].replies
 
 
+@pytest.mark.parametrize("more", [{}, {"logprobs": 1}], ids=["plain", "passed through"])
+async def test_a_reply_that_is_not_streamed_is_resumed_too(rig, more):
+    site, body = await rig.start(), BODY | {"stream": False} | more
+    rig.set_all(repeats_itself=False, token_s=0.01)
+    heard = await (await site.open(body, x_resumable_whole="1")).until(lambda heard: heard.marks)
+    await eventually(lambda: rig.calls)
+    await heard.response.aclose()
+    await eventually(lambda: not site.core.open_streams)
+    resumed = await rig.sites[1].run(body, x_resumable_whole="1", last_event_id=heard.marks[-1][0])
+    assert (resumed.id, len(resumed.tokens)) == (heard.id, 100)
+    assert resumed.tokens in [reply for engine in rig.engines for reply in engine.replies]
+
+
 async def test_one_reset_of_the_connection_to_a_pod_ends_nothing(rig):
     site, heard, number = await begin(rig)
     site.core.on_peer_down(rig.pods[number].io.me.name)

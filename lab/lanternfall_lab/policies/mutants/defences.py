@@ -32,7 +32,7 @@ class _NoFailover(Scheduler):
 
 
 class _NoDeadlines(Scheduler):
-    def _run_out(self, stream: Stream) -> None:
+    def _run_out(self, stream: Stream, at_s: float) -> None:
         pass
 
 

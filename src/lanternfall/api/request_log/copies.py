@@ -4,6 +4,8 @@ A completion is a bill, and cannot be worked out again, so one disk is not enoug
 records to the nearest other that answers, and later tells it how far the store has them. That usually takes half a
 second. If no such word comes, the holder adopts the copies: it logs and ships them as it does its own. It need not
 know whether their sender or the store is away, since a record may be stored twice.
+
+The keys of calls travel with the records (see `api.calls`), so the peer knows of a call before it is completed.
 """
 
 import asyncio
@@ -26,6 +28,8 @@ _PROBE_S = 0.25
 _MAX_UNSENT = 50_000  # Records. Beyond that, the oldest rest on this scheduler's disk alone.
 _MESSAGE_BYTES = 32 * 1024
 
+Call = tuple[bytes, bytes]  # Its key, and its first event id.
+
 
 class CopySender:
     """One message is under way at a time, and takes all that gathered while the last was."""
@@ -33,7 +37,8 @@ class CopySender:
     def __init__(self, node: Node, on_progress: Callable[[], None]) -> None:
         self.copied = Safeguard(on_progress)
         self._node, self._process = node, random.getrandbits(63)
-        self._unsent: deque[tuple[float, bytes]] = deque(maxlen=_MAX_UNSENT)  # Each with when it was written.
+        # Each record or call, with when it was written.
+        self._unsent: deque[tuple[float, bytes | Call]] = deque(maxlen=_MAX_UNSENT)
         self._has_news, self._is_kept = asyncio.Event(), asyncio.Event()
         self._holders: dict[str, float] = {}  # When the last record that each was sent was written.
         self._silent: set[str] = set()  # These get only probes, so that no ending waits for them again.
@@ -42,8 +47,8 @@ class CopySender:
         self._sorted_from: object = None
         node.handlers[RecordsKept] = self._on_kept
 
-    def add(self, record: bytes, written_s: float) -> None:
-        self._unsent.append((written_s, record))
+    def add(self, news: bytes | Call, written_s: float) -> None:
+        self._unsent.append((written_s, news))
         self._has_news.set()
 
     def note_stored(self, through_s: float) -> None:
@@ -69,15 +74,18 @@ class CopySender:
             self.copied.give_up()
             await self._is_kept_within(_PROBE_S)
             return
-        batch, from_s, through_s = bytearray(), self._unsent[0][0], 0.0
-        for written_s, record in self._unsent:
-            batch += record
+        batch, calls, from_s, through_s = bytearray(), list[Call](), self._unsent[0][0], 0.0
+        for written_s, news in self._unsent:
+            if isinstance(news, bytes):
+                batch += news
+            else:
+                calls.append(news)
             through_s = written_s
             if len(batch) > _MESSAGE_BYTES:
                 break
         peer = heard[0]
         self._holders[peer] = through_s
-        self._node.io.send(peer, KeepRecords(self._process, from_s, through_s, bytes(batch)))
+        self._node.io.send(peer, KeepRecords(self._process, from_s, through_s, bytes(batch), tuple(calls)))
         if not await self._is_kept_within(self._rtt_s(peer) + _ANSWER_S * (1 if heard[1:] else 2)):
             self._silent.add(peer)
 
@@ -116,8 +124,10 @@ class CopySender:
 class CopyHolder:
     """Keeps other schedulers' copies in memory, for no longer than `ADOPT_S`."""
 
-    def __init__(self, node: Node, adopt: Callable[[bytes], object]) -> None:
-        self._node, self._adopt = node, adopt
+    def __init__(
+        self, node: Node, adopt: Callable[[bytes], object], note_call: Callable[[bytes, bytes], None]
+    ) -> None:
+        self._node, self._adopt, self._note_call = node, adopt, note_call
         # By process and first record, so that a message which is sent again is held once. Oldest first.
         self._held: dict[tuple[int, float], tuple[float, KeepRecords]] = {}
         self._is_closed = False
@@ -141,6 +151,8 @@ class CopyHolder:
             key = keep.process, keep.from_s
             received_s, known = self._held.get(key, (time.monotonic(), keep))
             self._held[key] = received_s, max(known, keep, key=lambda each: each.through_s)
+            for call in keep.calls:
+                self._note_call(*call)
             self._node.io.send(sender, RecordsKept(keep.process, keep.through_s))
             self.adopt_overdue()
 

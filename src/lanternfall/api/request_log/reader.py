@@ -127,7 +127,7 @@ class Reader:
             for source in asyncio.as_completed(sources, timeout=STORE_S):
                 with suppress(StoreAway, LongHistory, TimeoutError):
                     for record in await source:
-                        if record.event == "completed" and record != other_than:
+                        if record.event == "completed" and not _is_same_ending(record, other_than):
                             return record
             return None
         finally:
@@ -242,6 +242,11 @@ class Reader:
 def _lifetime_ms(signed_id: RequestId) -> tuple[int, int]:
     """The time in which a scheduler might deliver any of the reply."""
     return signed_id.arrived_ms, signed_id.deadline_ms + int(1000 * GRACE_S)
+
+
+def _is_same_ending(one: Record, other: Record | None) -> bool:
+    """Not by `connection`, which changes if it is merged with others."""
+    return other is not None and one == msgspec.structs.replace(other, connection=one.connection)
 
 
 def _has_acceptance(records: list[Record]) -> bool:

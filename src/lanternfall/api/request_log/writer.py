@@ -18,6 +18,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lanternfall.api.calls import Calls
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed, Pages
@@ -389,7 +390,8 @@ class Writer:
         self.held_endings = HeldEndings()
         self.wal = WriteAheadLog(folder, self.held_endings.review)
         self._copies = CopySender(node, self.held_endings.review)
-        self._others_copies = CopyHolder(node, self.wal.append)
+        self.calls = Calls(node)
+        self._others_copies = CopyHolder(node, self.wal.append, self.calls.note)
         self.held_endings.safeguards += self.wal.written, self.wal.synced, self._copies.copied
         # These must run for as long as records are written, and until `close` has returned.
         self.safekeeping = self.wal.keep_writing, self.wal.keep_syncing, self._copies.keep_sending
@@ -422,6 +424,10 @@ class Writer:
         if not self.wal.append(packed):
             self._metrics.dropped_records += 1
             self.watermark.note_loss(since_s=self._written_s)
+
+    def note_call(self, key: bytes, event_id: bytes) -> None:
+        self.calls.note(key, event_id)
+        self._copies.add((key, event_id), time.monotonic())
 
     def when_safe(self, send: Callable[[], None], until_s: float) -> None:
         """Calls `send` once all that has been written would outlast this machine, or else by `until_s`."""
