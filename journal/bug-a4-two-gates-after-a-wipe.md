@@ -11,7 +11,10 @@ write.
 
 **Fix.** A missing lease is waited out like any other, and only a current owner writes without having just read. This
 holds for gates, quota leases and the controller. The one exception is the first 10 s of gates and controllers that `up`
-on one machine, or the simulator, has started all together.
+on one machine, or the simulator, has started all together. A store that is rolled back was a third sibling: a former
+owner found its own old claim there, and renewed it at once. It now waits out any claim older than its last write, or
+seen after a rival's. A backup that was taken during the one term in which a rival was waiting to take over still looks
+current to a node that has slept since.
 
 **Test.**
 `tests/protocol/test_lease.py::test_a_newcomer_that_finds_the_store_wiped_waits_for_the_owner_that_it_may_have_had`, and
@@ -20,3 +23,5 @@ with 0.
 
 **Cost.** In any other new cluster, KV cache first crosses a link 14 s later, and the controller leads 6 s later. A
 guest waits 14 s for a quota lease that was never used, as it did for any other.
+
+**Test.**  For the rollback, `test_a_former_owner_does_not_trust_its_own_claim_in_a_store_that_was_rolled_back`.

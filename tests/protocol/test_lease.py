@@ -102,3 +102,23 @@ def test_a_node_that_wakes_to_a_wiped_store_does_not_trust_what_it_last_saw(was_
     sleeper.call_at(sleeper.now_s() + 1, setattr, sleeper.store, "read", read)
     sleeper.wake()
     assert_one_owner_at_most(cluster, [owner, sleeper])
+
+
+@pytest.mark.parametrize("saw_its_successor", [True, False])
+def test_a_former_owner_does_not_trust_its_own_claim_in_a_store_that_was_rolled_back(saw_its_successor):
+    cluster, hosts = contest()
+    (former,) = owners(hosts)
+    backup = dict(cluster.store.entries)
+    cluster.clock.run_until(1 + TERM_S)
+    former.pause()
+    cluster.clock.run_until(1 + 4 * TERM_S)
+    (owner,) = owners(hosts)
+    if saw_its_successor:
+        former.wake()
+        cluster.clock.run_until(1 + 5 * TERM_S)
+    for host in hosts:
+        host.pause()
+    cluster.clock.run_until(cluster.clock.now_s + 0.3)
+    cluster.store.entries.update(backup)
+    former.wake()
+    assert_one_owner_at_most(cluster, [owner, former])

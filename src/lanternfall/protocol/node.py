@@ -167,6 +167,7 @@ class Lease:
 
     A store that has lost its disks has no key, though the owner's term still runs, and then it takes any write. So
     a missing key is waited out like any other, and nobody but a current owner writes without having just read.
+    One that was rolled back may show a claim of our own that we have since lost, which is waited out too.
     """
 
     def __init__(
@@ -190,6 +191,7 @@ class Lease:
         self._seen_at_s = self._read_at_s = 0.0
         self._founding_until_s = io.now_s() + _FOUNDING_S if is_founding else float("-inf")
         self._held_until_s = float("-inf")
+        self._ours_from = float("inf")  # A claim of ours with a lower revision is from the past.
         self.term = 0  # A fencing number: higher for each later owner.
 
     @property
@@ -208,10 +210,12 @@ class Lease:
             if entry != self._seen or (not entry.revision and now_s > self._read_at_s + self._term_s):
                 self._seen, self._seen_at_s = entry, now_s
             self._read_at_s = now_s
+            if entry.value != self._claim:
+                self._ours_from = float("inf")
             if entry.revision:
                 self._founding_until_s = float("-inf")
         if entry is not None and (
-            entry.value == self._claim
+            entry.revision >= self._ours_from
             or now_s - self._seen_at_s > self._takeover_s
             or now_s < self._founding_until_s
         ):
@@ -230,11 +234,12 @@ class Lease:
             if not new_revision:
                 self._io.call_at(next_s, self.start)
                 return
-            self._founding_until_s = float("-inf")
+            self._founding_until_s, self._ours_from = float("-inf"), new_revision
             if not self.held:
                 self.term = new_revision
             self._seen, self._seen_at_s = StoreEntry(self._claim, new_revision), self._io.now_s()
             self._held_until_s = sent_at_s + self._term_s
             self._io.call_at(next_s, lambda: self._write(new_revision) if self.held else self.start())
 
+        self._ours_from = revision
         self._io.store.swap(self._key, self._claim, revision, on_written)
