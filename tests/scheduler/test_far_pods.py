@@ -1,10 +1,15 @@
 """Pods that serve another region's schedulers."""
 
+from itertools import accumulate
+
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Fleet, Link, Objectives, Region
+from lanternfall.config.fleet import Fleet, Link, LinkQuotas, Objectives, Region
+from lanternfall.protocol.messages import passthrough_messages
+from lanternfall.protocol.request import AT_LENGTH, GOES_ON, Delta
 from lanternfall.runtime.cores import Cores
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask
@@ -35,18 +40,24 @@ def ask(stage, max_tokens):
     return stage.clients.send(Ask(0.0, "b", "default", text(100), max_tokens, deadline_s=600.0))
 
 
-def test_a_reply_larger_than_its_pods_burst_on_the_link_is_resumed_at_once():
+TOO_LONG_TO_QUEUE = pytest.mark.xfail(
+    strict=True, reason="a link's pacer queues two seconds of a pod's quota"
+)
+
+
+@pytest.mark.parametrize("tokens", [34_000, pytest.param(120_000, marks=TOO_LONG_TO_QUEUE)])
+def test_a_reply_larger_than_its_pods_burst_on_the_link_is_resumed_at_once(tokens):
     stage = far_pod(FAST, max_pods=2880, decode_d_ms=2.0)
-    client = ask(stage, 35_000)
-    while len(client.tokens) < 34_000:
+    client = ask(stage, tokens + 1000)
+    while len(client.tokens) < tokens:
         stage.run_for(0.5)
         assert not client.outcome
     stage.clients._hang_up(client)
-    del client.tokens[34_000:]  # With an even count, this client sends no text back.
+    del client.tokens[tokens:]  # With an even count, this client sends no text back.
     stage.clients._connect(client)
     stage.run_for(15)
     assert (client.outcome, stage.clients.breaches) == ("length", [])
-    assert stall_s(client) < 3
+    assert stall_s(client) < 3 * tokens / 34_000
 
 
 FROZEN_WITH_NO_STORE = pytest.mark.xfail(
@@ -67,3 +78,16 @@ def test_a_region_whose_schedulers_are_all_down_lends_its_pods(is_frozen, has_st
     client = ask(stage, 5)
     stage.run_for(5)
     assert client.outcome == "length"
+
+
+@pytest.mark.parametrize("delta_bytes", [10, 2_000, 2**15])
+def test_each_message_of_a_passthrough_reply_fits_the_smallest_burst(delta_bytes):
+    """A token with its logprobs takes a kilobyte or two."""
+    fleet = far_pod(max_pods=2880).cluster.config.fleet
+    burst_bytes = LinkQuotas(fleet, fleet.links[0]).sender_quota("decode").burst_bytes
+    deltas = [Delta(bytes(4), bytes(delta_bytes))] * 600
+    messages = list(passthrough_messages(1, deltas, AT_LENGTH, first=3, position=5))
+    assert max(len(msgspec.msgpack.encode(each)) for each in messages) < burst_bytes
+    counts = list(accumulate((len(each.deltas) for each in messages), initial=0))
+    assert [(each.first - 3, each.position - 5) for each in messages] == [(n, n) for n in counts[:-1]]
+    assert (counts[-1], [each.end for each in messages]) == (600, [GOES_ON] * len(messages[1:]) + [AT_LENGTH])

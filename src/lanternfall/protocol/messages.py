@@ -298,7 +298,8 @@ class Migrate(Message, tag="Move"):
 
 # Real engines.
 
-_DELTAS_PER_MESSAGE = 256
+# With one more delta, a message is still within the smallest burst that a pod may have on a link.
+_DELTAS_PER_MESSAGE, _DELTA_BYTES_PER_MESSAGE = 256, 2**16
 
 
 class Render(Message):
@@ -345,12 +346,15 @@ class PassthroughDeltas(Message, tag="Relayed"):
 def passthrough_messages(
     attempt: int, deltas: list[Delta], end: int, first: int = 0, position: int = 0
 ) -> Iterator[PassthroughDeltas]:
-    for start in range(0, len(deltas), _DELTAS_PER_MESSAGE):
-        run = deltas[start : start + _DELTAS_PER_MESSAGE]
-        yield PassthroughDeltas(
-            attempt, first + start, position, run, end if start + len(run) == len(deltas) else GOES_ON
-        )
-        position += sum([len(delta.tokens) for delta in run]) // TOKEN_BYTES
+    start = size_bytes = 0
+    for stop, last in enumerate(deltas, 1):
+        size_bytes += len(last.tokens) + len(last.choice)
+        is_end = stop == len(deltas)
+        if is_end or stop - start == _DELTAS_PER_MESSAGE or size_bytes >= _DELTA_BYTES_PER_MESSAGE:
+            run = deltas[start:stop]
+            yield PassthroughDeltas(attempt, first + start, position, run, end if is_end else GOES_ON)
+            position += sum([len(delta.tokens) for delta in run]) // TOKEN_BYTES
+            start, size_bytes = stop, 0
 
 
 # Between API servers.
