@@ -2,11 +2,14 @@
 
 from dataclasses import replace
 from itertools import count
+from unittest.mock import Mock
 
+import msgspec
 import pytest
 
+from lanternfall.cli import serve
 from lanternfall.cluster.layout import Setup, lay_out
-from lanternfall.cluster.store import server
+from lanternfall.cluster.store import rejoin, server
 from lanternfall.config.fleet import LinkQuotas
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.runtime.cores import Cores
@@ -33,7 +36,19 @@ def test_copying_keeps_to_the_stores_quota_on_the_link(tmp_path, reserved_gbps):
     assert 0.9 * quota.bytes_per_s < bytes_per_s(site_in(fleet, tmp_path)) <= quota.bytes_per_s
 
 
-@pytest.mark.xfail(strict=True, reason="`lanternfall store` does not know the fleet's links")
+def test_a_store_node_that_is_given_the_fleet_keeps_to_its_quota_on_the_narrowest_link(tmp_path, monkeypatch):
+    fleet, sites = two_regions(20, 0.15, 1000 * RTT_S), []
+    (file := tmp_path / "fleet.json").write_bytes(msgspec.json.encode(fleet))
+    (secret := tmp_path / "secret").write_text("s" * 64)
+    for name in ("lock_disk", "log_to", "signal"):
+        monkeypatch.setattr(rejoin, name, Mock())
+    monkeypatch.setattr(rejoin, "become_store", sites.append)
+    serve.store("127.0.0.1:4222", "store", secret, tmp_path / "disk", fleet=str(file))
+    quotas = [LinkQuotas(fleet, link).sender_quota("store").bytes_per_s for link in fleet.links]
+    assert 0.9 * min(quotas) < bytes_per_s(sites[0]) <= min(quotas)
+
+
+@pytest.mark.xfail(strict=True, reason="without --fleet, `lanternfall store` does not know the links")
 def test_a_store_node_that_was_started_alone_keeps_to_a_narrow_links_share(tmp_path):
     fleet = two_regions(20, 0.15, 1000 * RTT_S)
     alone = replace(site_in(fleet, tmp_path), catch_up_bytes=server.StoreSite.catch_up_bytes)

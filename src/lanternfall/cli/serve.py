@@ -282,14 +282,19 @@ def store(
         Option(min=1, max=65535, help="The port of NATS's monitor and /healthz, which need no key."),
     ] = None,
     tls: TlsDirectory = None,
+    fleet: Annotated[
+        str | None, Option(metavar="NAME|FILE", help="The fleet, whose links' shares its copying keeps to.")
+    ] = None,
 ) -> None:
     """Run one node of the store. Store nodes talk to each other 2,000 ports above their clients' port."""
     from lanternfall.cluster.layout import make_state_directory, read_secret
     from lanternfall.cluster.store.rejoin import run_alone
+    from lanternfall.config.loader import load_fleet
     from lanternfall.runtime.tls import Tls
 
     secret, disk = read_secret(secret_file), make_state_directory(state)
-    run_alone(name, store_addresses(store), disk, secret, Tls(tls) if tls else None, monitor_port)
+    served = load_fleet(fleet) if fleet else None
+    run_alone(name, store_addresses(store), disk, secret, Tls(tls) if tls else None, monitor_port, served)
 
 
 def publish(

@@ -48,12 +48,13 @@ from lanternfall.cluster.store.server import (
     RestrictedServer,
     StoreSite,
     become_server,
+    catch_up_bytes_in,
     restricted_server,
     stores_served_by,
     verify_checksums,
 )
 from lanternfall.cluster.store.watchdog import watch_this_process
-from lanternfall.config.fleet import STORE_COUNTS, InputError
+from lanternfall.config.fleet import STORE_COUNTS, Fleet, InputError
 from lanternfall.runtime.process import log_to, rest
 from lanternfall.runtime.store import TIMEOUT_S, StoreAway, StoreConnection
 from lanternfall.runtime.tls import Tls
@@ -402,7 +403,13 @@ async def _first_of(*waits: Coroutine[None, None, None]) -> int:
 
 
 def run_alone(
-    name: str, stores: Sequence[str], disk: Path, secret: bytes, tls: Tls | None, monitor_port: int | None
+    name: str,
+    stores: Sequence[str],
+    disk: Path,
+    secret: bytes,
+    tls: Tls | None,
+    monitor_port: int | None,
+    fleet: Fleet | None = None,
 ) -> NoReturn:
     """The first of `stores` is this node."""
     places = [(host, int(port)) for host, _, port in (address.rpartition(":") for address in stores)]
@@ -423,6 +430,7 @@ def run_alone(
         secret,
         tls,
         monitor_port=monitor_port,
+        catch_up_bytes=catch_up_bytes_in(fleet),
     )
     if (served := stores_served_by(disk)) not in (None, len(places)):
         raise InputError(

@@ -62,9 +62,8 @@ class StoreSite:
     tls: Tls | None = None
     log_file: Path | None = None
     monitor_port: int | None = None
-    catch_up_bytes: int = (
-        _CATCH_UP_BYTES  # What it sends in one round trip to the peers that are copying from it.
-    )
+    # What it sends in one round trip to the peers that are copying from it.
+    catch_up_bytes: int = _CATCH_UP_BYTES
 
     @property
     def peers(self) -> list[str]:
@@ -264,16 +263,21 @@ def store_site(setup: Setup, spec: Spec) -> StoreSite:
         setup.secret,
         setup.tls,
         log_file=setup.directory("logs") / f"{spec.name}.nats.log",
-        catch_up_bytes=_catch_up_bytes(layout.fleet, spec.region),
+        catch_up_bytes=catch_up_bytes_in(layout.fleet, spec.region),
     )
 
 
-def _catch_up_bytes(fleet: Fleet, region: str) -> int:
-    """NATS cannot limit a rate, but a window does that: one round trip's worth of the store's quota."""
+def catch_up_bytes_in(fleet: Fleet | None, region: str | None = None) -> int:
+    """NATS cannot limit a rate, but a window does that: one round trip's worth of the store's quota.
+
+    A node that was started alone may be in any region, and so may its peers.
+    """
+    if fleet is None:
+        return _CATCH_UP_BYTES
     windows = [
         LinkQuotas(fleet, link).sender_quota("store").bytes_per_s * max(link.rtt_ms, 5) / 1000
         for link in fleet.links
-        if link.source == region and link.target in store_regions(fleet)
+        if region is None or (link.source == region and link.target in store_regions(fleet))
     ]
     return int(min(windows, default=_CATCH_UP_BYTES))
 
