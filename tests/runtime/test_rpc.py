@@ -4,9 +4,11 @@ import asyncio
 import functools
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from random import Random
 
 import msgspec
+import pytest
 import uvloop
 from msgspec.structs import replace
 
@@ -237,3 +239,20 @@ async def test_timers_fire_in_order_and_never_early():
     await until(lambda: len(fired) == 200)
     assert [at_s for at_s, _ in fired] == sorted(due)
     assert all(now_s >= at_s for at_s, now_s in fired)
+
+
+@pytest.mark.xfail(strict=True, reason="only the store tells a node that a newer one has its name")
+@on_uvloop
+async def test_a_node_whose_name_was_taken_stops_spending_its_quota_though_it_has_no_store():
+    far = await start(member("far", "eu-west"))
+    older = await start(member("twin"), far.io.me)
+    newer = await start(replace(member("twin"), incarnation=2), far.io.me)
+    newer.io.send("far", Drain(1, 1))
+    await until(lambda: far.heard)
+    for message in drains(20):  # Each could bring it word.
+        older.io.send("far", message)
+        await asyncio.sleep(0.01)
+    older.io.send("far", Drain(2, 1))
+    with suppress(TimeoutError):
+        await until(lambda: ("twin", Drain(2, 1)) in far.heard)
+    assert ("twin", Drain(2, 1)) not in far.heard

@@ -7,6 +7,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.protocol.messages import Attach, Replay, TokenFrame
 from lanternfall.protocol.request import AT_LENGTH, attempt_of
 from tests.api.rig import completion, eventually
@@ -86,3 +87,21 @@ async def test_no_reply_is_stopped_for_want_of_memory(rig, declared_blocks, engi
     replies = await asyncio.gather(*map(site.run, bodies))
     assert sorted(map(outcome, replies), key=str) == sorted(rig.engines[0].replies, key=str)
     assert 7 < rig.engines[0].peak_blocks <= 16  # Together they would come to 21.
+
+
+async def test_an_engine_keeps_to_the_declared_memory_while_its_pod_reads_and_stops_nothing(rig, monkeypatch):
+    """As when the pod is frozen: all that was asked of the engine runs to its end, unwatched."""
+    del rig.engines[1]
+    generate = VllmClient.generate
+
+    async def generate_unwatched(client, generation):
+        yield await anext(outputs := generate(client, generation))
+        for output in [each async for each in outputs]:
+            yield output
+
+    rig.set_all(capacity_blocks=4096, token_s=0.0005)
+    site = await rig.start(profile=replace(RACK, memory_bytes=16 * 128 * RACK.kv_bytes_per_token))
+    monkeypatch.setattr(VllmClient, "generate", generate_unwatched)
+    bodies = [completion(700, prompt=[first] * 100, ignore_eos=False, **SAMPLED) for first in range(3)]
+    await asyncio.gather(*map(site.run, bodies))
+    assert 7 <= rig.engines[0].peak_blocks <= 16  # Together they would come to 21.
