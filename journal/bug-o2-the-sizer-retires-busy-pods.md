@@ -9,10 +9,12 @@ deadlines, with no fault.
 move its streams was ended after 75 s anyway.
 
 **Fix.** For every sizer, no decode pod is retired if the rest would be over 80% full of running streams. A retired pod
-that reports jobs, or that may be serving unheard, is waited for, for up to an hour.
+that reports jobs, or that may be serving unheard, is waited for, for up to an hour. That includes one that is still
+listed as booting only because the controller cannot reach it.
 
 **Test.** `tests/controller/test_keeping_pods.py::test_pods_that_are_full_of_streams_stay_when_arrivals_stop`, and
-`test_a_retired_pod_is_not_ended_while_it_may_still_have_streams`. `sizer_retires_busy_pods` exits with 0.
+`test_a_retired_pod_is_not_ended_while_it_may_still_have_streams`. `sizer_retires_busy_pods` exits with 0. For the last,
+`test_a_pod_that_serves_unheard_is_not_ended_at_once_for_seeming_to_boot`.
 
 **Cost.** A pod with a long reply that cannot move is billed until that ends. The frontier's figures were not measured
 again.

@@ -10,8 +10,10 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Region
-from lanternfall.protocol.control_messages import Instance, LaunchOrder
+from lanternfall.protocol.control_messages import Instance, LaunchOrder, Prices
+from lanternfall.runtime.cores import Cores
 from lanternfall_lab.emulation.events import Reclaim
+from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.options import Options
 from lanternfall_lab.sim.run import Simulation
 from tests.controller.rig import Rig
@@ -212,3 +214,56 @@ def test_a_real_scheduler_speaks_up_for_a_pod_that_the_controller_cannot_hear(tm
     monkeypatch.setattr(Telemetry, "on_usage", deaf_to_one)
     Simulation(Options(fleet=str(file), trace=str(trace), warmup_s=0, sizer="fixed")).run()
     assert heard == {("here-pod-0", False), ("here-pod-1", False)}
+
+
+def test_a_scheduler_that_never_got_the_question_has_not_said_that_a_pod_is_gone():
+    rig = one_region()
+    rig.cluster.hosts["here-scheduler-0"].node.handlers = {Prices: lambda sender, prices: None}
+    answer_for_pods(rig, hears=True)
+    first = set(rig.pods)
+    silence(rig, ["here-pod-0"])
+    rig.run(500)
+    assert rig.pods.keys() == first
+
+
+@pytest.mark.parametrize("witness", ["here-pod-0", "here-scheduler-0"])
+def test_a_leader_outranks_a_term_that_the_store_and_the_provider_have_both_forgotten(witness):
+    """With commands, the provider's term is in the store too."""
+    rig = one_region()
+    node = rig.cluster.hosts[witness].node
+    node.report = lambda message, report=node.report: report(replace(message, term=7))
+    rig.run(30)
+    assert rig.cluster.hosts["here-scheduler-0"].node.prices.term == 8
+
+
+def test_real_pods_and_schedulers_report_the_term_that_they_obey():
+    stage = Stage(Fleet(name="pair", regions=(HERE,), profiles={"default": Profile()}), Cores(), 0)
+    stage.run_for(5)
+    stage.cluster.hosts["here-pod-0"].node.on_message("controller-0", Prices(7, {}))
+    stage.run_for(10)
+    assert stage.cluster.hosts["here-scheduler-0"].node._prices_term == 8
+    stage.cluster.hosts["here-scheduler-0"].node.on_message("controller-0", Prices(20, {}))
+    stage.run_for(10)
+    assert stage.cluster.hosts["here-pod-0"].node._term == 21
+
+
+def test_a_pod_that_serves_unheard_is_not_ended_at_once_for_seeming_to_boot():
+    """With commands, a pod is booting until the controller reaches it."""
+    rig = one_region(decode_pods=1, min_decode_pods=1, max_pods=2)
+    for name in ("controller-0", "controller-1"):
+        rig.cluster.kill(name)
+    rig.cloud.launch(LaunchOrder("here-pod-9", "here", "decode", True))
+    rig.run(130)
+    listing = rig.cloud.listing
+    rig.cloud.listing = lambda number=0: replace(
+        listing(number),
+        instances=[
+            replace(each, state="booting") if each.order.name == "here-pod-9" else each
+            for each in listing().instances
+        ],
+    )
+    answer_for_pods(rig, hears=True)
+    silence(rig, ["here-pod-9"])
+    rig.restart("controller-0")
+    rig.run(300)
+    assert "here-pod-9" in rig.pods and rig.pods["here-pod-9"].draining_s is not None

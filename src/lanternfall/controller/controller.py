@@ -72,6 +72,9 @@ class Leader:
         self._over = self._over or not self._held()
         return not self._over
 
+    def give_way_to(self, term: int) -> None:
+        self._over = self._over or term > self.state.term
+
     def silence_of(self, name: str) -> Silence | None:
         pod = self._inventory.pods.get(name)
         return pod.silence if pod else Silence.MAY_SERVE
@@ -86,7 +89,7 @@ class Leader:
 
     def on_listing(self, listing: Listing) -> None:
         self.fence, self.listing = listing.term, listing
-        self._over = self._over or listing.term > self.state.term
+        self.give_way_to(listing.term)
         if not self.leading or self._writing:
             return
         now_s = self._io.now_s()
@@ -182,12 +185,13 @@ def _may_be_ended(pod: Rented, drained_s: float) -> bool:
     if pod.usage:
         return pod.usage.draining and pod.usage.jobs == 0
     is_overdue = drained_s > DRAIN_S + _DRAIN_GRACE_S
-    return not pod.booted or (is_overdue and pod.silence is not Silence.MAY_SERVE)
+    return (is_overdue or not pod.booted) and pod.silence is not Silence.MAY_SERVE
 
 
 LEASE_S = 6.0
 # A leader that has dealt with no listing for this long lets its lease lapse, in case another replica can do better.
 _STUCK_S, _STAND_BACK_S = 30.0, 3 * LEASE_S
+_MAX_TERM = 2**62  # A corrupt report must leave room to count on.
 _TICK_S = 1.0
 _TICKS_PER_PRICES = 3
 
@@ -231,6 +235,7 @@ class Controller(Node):
         self._leader: Leader | None = None
         self._taking_over = False
         self._ticks = 0
+        self._obeyed_term = 0  # The highest that any pod or scheduler has reported.
         self.handlers = {Usage: self._on_usage, Demand: self._on_demand, FlexLoad: self._on_flex_load}
         if isinstance(self._provider, EmulatedProvider):  # Real providers answer through their own APIs.
             self.handlers[Listing] = self._provider.on_listing
@@ -266,11 +271,17 @@ class Controller(Node):
         member = self.members.get(name)
         return member if member and member.region in self.config.fleet.region_named else None
 
+    def _note_term(self, term: int) -> None:
+        """A store that loses its data starts terms again, below the one that nodes still obey."""
+        self._obeyed_term = max(self._obeyed_term, min(term, _MAX_TERM))
+
     def _on_usage(self, sender: str, usage: Usage) -> None:
+        self._note_term(usage.term)
         if member := self._member(sender):
             self._telemetry.on_usage(self.io.now_s(), member, usage)
 
     def _on_demand(self, sender: str, demand: Demand) -> None:
+        self._note_term(demand.term)
         if member := self._member(sender):
             self._telemetry.on_demand(self.io.now_s(), member, demand)
 
@@ -281,6 +292,8 @@ class Controller(Node):
     def _tick(self) -> None:
         self._telemetry.tick(self.io.now_s())
         self._ticks += 1
+        if self._leader:
+            self._leader.give_way_to(self._obeyed_term)
         if self._leader and self._leader.leading:
             now_s = self.io.now_s()
             if now_s > max(self._leader.listed_s or self._led_from_s, self._stuck_at_s) + _STUCK_S:
@@ -298,9 +311,9 @@ class Controller(Node):
             self._taking_over = False
             return
         state = _decode(entry)
-        # The provider's term outlives even a store that has lost everything.
+        # The provider's term, or the nodes', outlives even a store that has lost everything.
         fence = self._leader.fence if self._leader else 0
-        state = replace(state, term=max(state.term, fence) + 1)
+        state = replace(state, term=max(state.term, fence, self._obeyed_term) + 1)
         lease_term = self._lease.term
 
         def held() -> bool:

@@ -161,14 +161,18 @@ class Telemetry:
         return any(now_s - at_s < FRESH_S for at_s in self._schedulers_heard_s[region].values())
 
     def meaning_of_silence(self, now_s: float, region: str, pod: str, hears_neighbours: bool) -> Silence:
-        """Its schedulers have the last word. Until they give one, we go by whether we hear its neighbours."""
+        """Its schedulers have the last word. One that has not had the question is as good as unheard.
+
+        For those that do not watch pods, we go by whether we hear its neighbours.
+        """
         regions = [region] if self._fleet.region_named[region].schedulers else self._fleet.region_named
-        answers = [
-            self._demand[name][1].hears.get(pod)
+        heard = [
+            self._demand[name][1].hears
             for each in regions
             for name, at_s in self._schedulers_heard_s[each].items()
             if now_s - at_s < FRESH_S
         ]
+        answers = [None if hears is None else hears[pod] for hears in heard if hears is None or pod in hears]
         if not answers or any(answers) or (None in answers and not hears_neighbours):
             return Silence.MAY_SERVE
         schedulers = sum(self._fleet.region_named[each].schedulers for each in regions)

@@ -160,7 +160,7 @@ class StatusReporter:
     def send_usage(self, usage: Usage) -> None:
         self._io.broadcast(self._controllers, usage)
 
-    def usage(self, jobs: int) -> Usage:
+    def usage(self, jobs: int, term: int) -> Usage:
         pod, prefills, occupancy = self._pod, self._pod.prefills, self._pod.engine.occupancy()
         prefills.settle()
         return Usage(
@@ -175,6 +175,7 @@ class StatusReporter:
             # The controller rejects a fraction above 1 as a corrupt report.
             held_fraction=min(occupancy.held, 1.0),
             cached_fraction=occupancy.cached,
+            term=term,
         )
 
     def on_peer_down(self, name: str) -> None:
@@ -280,7 +281,7 @@ class Pod(PodNode):
 
     def usage(self) -> Usage:
         """A cache handover counts as a job, since the controller ends a leaving pod that has none."""
-        return self.reporter.usage(self.jobs_now + self._cache_handover.is_running)
+        return self.reporter.usage(self.jobs_now + self._cache_handover.is_running, self._term)
 
     def start(self) -> None:
         self.reporter.start()

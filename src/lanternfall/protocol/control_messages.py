@@ -241,6 +241,7 @@ class Usage(Message):
     jobs: Amount  # Streams, prefills and transfers now. A draining pod with none can be ended.
     held_fraction: Quantity  # Of memory, pinned or reserved now.
     cached_fraction: Quantity  # Of memory, evictable now.
+    term: Id = 0  # It ignores a leader with a lower one.
 
 
 class Demand(Message):
@@ -258,8 +259,9 @@ class Demand(Message):
     first_token_s: Quantity  # The sum of their TTFTs.
     ejected: tuple[str, ...] = ()  # The pods of its own region that it gives no work now.
     waiting_s: Quantity = 0.0  # The cold prefill, in lane seconds, of the requests waiting for admission.
-    # For each pod in the last `Prices.unheard`: whether it is seen to serve.
-    hears: dict[str, bool] = field(default_factory=dict)
+    # For each pod in the last `Prices.unheard`: whether it is seen to serve. None if the sender watches no pods.
+    hears: dict[str, bool] | None = None
+    term: Id = 0  # As in `Usage`.
 
 
 class FlexLoad(Message):
@@ -280,9 +282,8 @@ class Prices(Message):
     delay_factor: Quantity = 1.0
     # What a lane second now costs, as a multiple of base spot. Delay, memory and forwarding are priced in those.
     unit_factor: Quantity = 1.0
-    unheard: tuple[
-        str, ...
-    ] = ()  # Pods that should report to this scheduler, and are silent to the controller.
+    # Pods that should report to this scheduler, and are silent to the controller.
+    unheard: tuple[str, ...] = ()
 
 
 class Drain(Message):

@@ -537,6 +537,7 @@ class Scheduler(Node):
             first_token_s=sequencer.first_token_s,
             waiting_s=self.dispatcher.waiting_prefill_s(),
             hears={name: self._sees_serving(name) for name in self._asked_about},
+            term=self._prices_term,
             ejected=tuple([pod.name for pod in ejected if pod.region is self.cluster_state.local]),
         )
         self.io.broadcast(self.names_of("controller"), demand)
