@@ -12,6 +12,10 @@ streams' connections after about a second (`Isolation`, in `scheduler/redirects.
 for longer, up to 8 s. One that cannot be resumed stays, since the cut may heal. The simulator's and the campaign's
 clients are let go in the same way.
 
+On real engines, a stream that is let go leaves its attempt running, and each new request used to end one of those beyond
+eight. A paused pod could read that before the resume's claim. A request for which there is no pod now ends none
+(`tests/engine/vllm/test_resumes.py::test_a_request_that_no_pod_can_take_ends_no_attempt_that_was_left_running`).
+
 **Test.** `tests/scheduler/test_isolation.py`, and
 `tests/api/test_resume.py::test_a_scheduler_that_is_cut_off_breaks_only_the_streams_that_can_be_resumed`. The review's
 `cut_off_scheduler_strands_streams` now exits with 0.

@@ -25,7 +25,7 @@ review has no script for it.
 
 **Cost.** Two headers and two messages, and about 200 bytes to a peer for each call. A request that leaves a frozen
 scheduler waits up to 0.3 s more, or a tenth of its time, which the simulator does not model. A scheduler keeps up to
-50,000 keys, its peer's included, for two minutes.
+50,000 keys, its peer's included, for ten minutes.
 
 **Known issue.** If no byte of an answer reaches the shipped client, and both the scheduler that wrote it and its nearest
-peer are then out of reach, the call is sent again and a reply that had already been completed is billed twice.
+peer are then out of reach (or have since had ten minutes, or 50,000 calls, to forget it), the call is sent again and a reply that had already been completed is billed twice.

@@ -5,6 +5,7 @@ import gzip
 import re
 import time
 from contextlib import suppress
+from types import SimpleNamespace
 
 import httpx2
 import openai
@@ -304,6 +305,16 @@ async def test_the_key_of_a_call_finds_nothing_of_another_tenant(site):
     ours = await site.run(completion(), "ada", x_call_key="same")
     theirs = await site.run(completion(), "bob", x_call_key="same", x_sent_before="1")
     assert theirs.id != ours.id and theirs.tokens == ours.tokens
+
+
+async def test_the_key_of_a_long_call_is_kept_until_the_usual_deadline(site, monkeypatch):
+    """A gateway may hold a whole answer back, and lose it minutes later."""
+    first = await site.run(completion(), x_call_key="long")
+    monkeypatch.setattr(
+        "lanternfall.api.calls.time", SimpleNamespace(monotonic=lambda: time.monotonic() + 500)
+    )
+    await site.run(completion(), x_call_key="other")
+    assert (await site.run(completion(), x_call_key="long", x_sent_before="1")).id == first.id
 
 
 async def test_a_flood_of_keys_takes_bounded_memory(rig, monkeypatch):

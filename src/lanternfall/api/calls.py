@@ -21,7 +21,7 @@ from lanternfall.protocol.node import Node
 
 _ASK_S = 0.3  # A round trip across the world. A scheduler that takes longer is probably why the client left.
 _ASK_SHARE = 0.1  # Of the time that the request has left.
-_KEPT_S, _MAX_KEPT = 120.0, 50_000
+_KEPT_S, _MAX_KEPT = 600.0, 50_000  # As long as a call has by default.
 
 
 def call_key(tenant: str, http: HttpRequest) -> bytes:

@@ -200,7 +200,11 @@ class Scheduler(Node):
             if self.dispatcher.fails_for_its_size(stream):
                 return
             self.counters.offered += 1
-            if request.sampling and len(left := self._left_running[request.tenant]) > _MAX_LEFT_RUNNING:
+            if (
+                request.sampling
+                and len(left := self._left_running[request.tenant]) > _MAX_LEFT_RUNNING
+                and self.has_pods()
+            ):
                 self._cancel_unless_claimed(request.tenant, next(iter(left)))
             if request.flex and self.has_pods() and self.dispatcher.flex.defers(stream):
                 return

@@ -88,6 +88,20 @@ async def test_a_tenant_that_keeps_hanging_up_leaves_few_attempts_running(rig, m
     assert sum(pod.jobs_now for pod in rig.pods) <= 3
 
 
+async def test_a_request_that_no_pod_can_take_ends_no_attempt_that_was_left_running(rig, monkeypatch):
+    """A paused pod might read that before another scheduler's claim."""
+    monkeypatch.setattr(scheduler, "_MAX_LEFT_RUNNING", 0)
+    monkeypatch.setattr(scheduler, "_AWAIT_REAL_RESUME_S", 600)
+    site, _, number = await begin(rig)
+    rig.engines[number].is_paused = True
+    monkeypatch.setattr(site.core.dispatcher, "has_pods", lambda: False)
+    monkeypatch.setattr(site.core.dispatcher, "admit", site.core.dispatcher.refuse)
+    (stream,) = site.api_server.streams.open.values()
+    site.api_server.streams.let_go(stream.parsed.request)
+    assert (await site.open(BODY)).response.status_code != 200
+    assert site.core._awaiting_resume
+
+
 @pytest.mark.xfail(
     strict=True, reason="Only a pod that is gone knew of the tokens after the event that is named."
 )
