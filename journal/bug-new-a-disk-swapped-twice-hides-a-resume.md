@@ -1,23 +1,22 @@
-# New: A disk that is swapped out and back can hide a resume
+# New: A disk that was swapped out and back could hide a resume
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** In working out what L12's fix rests on, and then in a test. A scheduler stops in good order. It is
-started from another disk, reaches neither the store nor any scheduler, and completes a resume. It is killed, and gets
-its first disk back. The request becomes `cancelled`, final. Before that fix it was `unknown`, as was every hang-up
-around any restart.
+**How it showed.** In working out what L12's first fix rested on, and then in a test. A scheduler stops in good order.
+It is started from another disk, reaches neither the store nor any scheduler, and completes a resume. It is killed, and
+gets its first disk back. The request became `cancelled`, final. So it did when the store and every disk were restored
+to an orderly stop.
 
-**Cause.** The process in between left no trace anywhere that lasts, so the last one sees exactly an orderly restart.
+**Cause.** The process in between left no trace anywhere that lasts, so the last one saw exactly an orderly restart.
 
-**Fix.** None that keeps every promise. To the process in between, this looks like a crash during an outage, where it
-must serve resumes. To the last, it looks like an orderly restart, where it must vouch. One of the three has to give,
-and this is by far the rarest. To give up the first instead, have `ResumeGuard` ask for a witness until any process has
-reported, and not only one that finds the note of a stop. To give up the second, never write that note.
+**Fix.** It cannot hide the time that it took. A process that has reached neither the store nor a witness serves no
+resume in its first 10 s, and a stop is vouched for only if the next start came within 9 s. So no such process fits in
+between. One that has left no trace yet is no witness either. This takes the fleet's clock, and the store as a whole, not
+to be set back into those very 9 s as well.
 
-**Test.** `tests/api/test_true_outcomes.py::test_a_resume_that_was_served_alone_from_another_disk_is_not_denied`, which
-is expected to fail. The review has no script for it.
+**Test.** `tests/api/test_true_outcomes.py::test_a_resume_that_was_served_alone_from_another_disk_is_not_denied`,
+`test_a_whole_cluster_that_is_restored_to_an_orderly_stop_hides_no_resume` and
+`test_a_scheduler_that_has_left_no_trace_yet_is_no_witness`. The review has no script for it.
 
-**Cost.** None known.
-
-**Known issue.** If a scheduler has run from another disk while cut off from the store and all other schedulers, delete
-`DISK/ledger/stopped` from its old disk before you put that back, or a reply that it completed may be called `cancelled`.
+**Cost.** After a crash, a scheduler that reaches neither the store nor a scheduler that has been running holds resumes
+until it has run for 10 s. New requests do not wait. A longer orderly stop leaves outcomes `unknown` again: see L12.

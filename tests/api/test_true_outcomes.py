@@ -59,6 +59,7 @@ async def start_without_store(rig, name):
 async def hung_up(rig, monkeypatch):
     """Two schedulers of the fleet file, and a stream of the first whose client has left."""
     monkeypatch.setattr("lanternfall.api.server._FLUSH_LOG_S", 30)
+    monkeypatch.setattr(writer, "ALONE_S", 60)  # However busy the machine, a restart is short.
     name_in_fleet(monkeypatch, "a", "b")
     await registered(rig, "a", "b")
     await asyncio.sleep(0.3)  # Past the gap that a first start leaves.
@@ -104,21 +105,79 @@ async def test_a_disk_rolled_back_to_an_orderly_stop_hides_no_resume(
         assert (resumed.ending, await outcome(first, heard)) == ("length", UNKNOWN)
 
 
-@pytest.mark.xfail(strict=True, reason="a process on another disk, with nobody in reach, leaves no trace")
 async def test_a_resume_that_was_served_alone_from_another_disk_is_not_denied(
     rig, hung_up, tmp_path, monkeypatch
 ):
     first, second, heard = hung_up
+    monkeypatch.setattr(writer, "ALONE_S", 3)
     await stop(rig, second)
     (tmp_path / "b").rename(tmp_path / "unmounted")
     second = await start_without_store(rig, "b")
     second.core.on_members({"b": second.core.me})
+    await second.api_server.wait_until_connected()  # As a node does before it opens its port.
     resumed = await second.run(completion(), last_event_id=heard.marks[-1][0])
     rig.kill(second)
     shutil.rmtree(tmp_path / "b", ignore_errors=True)
     shutil.copytree(tmp_path / "unmounted", tmp_path / "b", dirs_exist_ok=True)
     await let_deadlines_pass(monkeypatch, first, *await registered(rig, "b"))
-    assert not resumed.tokens or await outcome(first, heard) == UNKNOWN
+    assert (resumed.ending, await outcome(first, heard)) == ("length", UNKNOWN)
+
+
+async def test_a_scheduler_that_has_left_no_trace_yet_is_no_witness(rig, hung_up, tmp_path):
+    for site in hung_up[:2]:
+        await stop(rig, site)
+    shutil.rmtree(tmp_path / "b")
+    first, _ = [await start_without_store(rig, name) for name in "ab"]
+    assert (await first.run(completion(), last_event_id=hung_up[2].marks[-1][0])).response.status_code == 503
+
+
+@pytest.mark.parametrize("reaches", ["the store", "a peer", "nobody"])
+async def test_after_a_crash_only_a_resume_waits_and_only_if_nobody_is_in_reach(rig, hung_up, reaches):
+    _, second, heard = hung_up
+    rig.kill(second)
+    second = await (rig.start("b") if reaches == "the store" else start_without_store(rig, "b"))
+    if reaches != "a peer":
+        second.core.on_members({"b": second.core.me})
+    await second.api_server.wait_until_connected()
+    async with asyncio.timeout(writer.ALONE_S / 2):
+        resume = {} if reaches == "nobody" else {"last_event_id": heard.marks[-1][0]}
+        assert (await second.run(completion(), **resume)).ending == "length"
+
+
+async def test_a_whole_cluster_that_is_restored_to_an_orderly_stop_hides_no_resume(
+    rig, store, hung_up, tmp_path, tmp_path_factory, monkeypatch
+):
+    heard, backup = hung_up[2], tmp_path_factory.mktemp("backup")
+    for site in hung_up[:2]:
+        await stop(rig, site)
+    await store.kill()
+    shutil.copytree(tmp_path, backup, dirs_exist_ok=True)
+    await store.start()
+    sites = await registered(rig, "a", "b")
+    sites[1].core.stepping = False
+    assert (await sites[1].run(completion(), last_event_id=heard.marks[-1][0])).ending == "length"
+    for site in sites:
+        await stop(rig, site)
+    await store.kill()
+    shutil.rmtree(tmp_path)
+    shutil.copytree(backup, tmp_path)
+    await store.start()
+    monkeypatch.setattr(FleetClock, "ahead_s", 100)
+    sites = [await rig.start(name) for name in "ab"]
+    await vouched(time.time() + 100, *sites)
+    await let_deadlines_pass(monkeypatch, *sites)
+    assert await outcome(sites[0], heard) == UNKNOWN
+
+
+@pytest.mark.xfail(strict=True, reason="in that time another process could have served a resume unseen")
+async def test_a_long_orderly_stop_loses_no_outcome(rig, hung_up, monkeypatch):
+    first, second, heard = hung_up
+    await stop(rig, second)
+    monkeypatch.setattr(FleetClock, "ahead_s", 100)
+    second = await rig.start("b")
+    await vouched(time.time() + 100, second)
+    await let_deadlines_pass(monkeypatch, first, second)
+    assert await outcome(first, heard) == ("cancelled", True, 5)
 
 
 async def test_two_schedulers_that_are_listed_as_stopped_are_no_witness_for_each_other(rig, hung_up):
@@ -183,6 +242,7 @@ async def test_a_clock_that_goes_back_reopens_no_final_request(rig, hung_up, mon
     if restarts:
         rig.kill(second)
         (second,) = await registered(rig, "b")
+        await asyncio.sleep(0.3)  # Past the gap that a kill leaves.
     second.core.stepping = False
     assert (await second.run(completion(), last_event_id=heard.marks[-1][0])).ending == "resume_timed_out"
     later = await begun(first, 5)

@@ -401,7 +401,11 @@ class ApiServer:
     def _begin(self, connection: HttpConnection, http: HttpRequest, parsed: ParsedRequest) -> None:
         self._check_key_again(parsed.account, http)  # It may have waited for a thread, or for an engine.
         if parsed.resume_token and self._guard.has_doubt(parsed.signed_id):
-            check = partial(self._guard.check, parsed.signed_id)
+
+            async def check() -> None:
+                await self._guard.check(parsed.signed_id)
+                self._check_key_again(parsed.account, http)
+
             self._task_pool.finish(
                 connection, len(http.body), check, lambda _: self.streams.begin(connection, parsed)
             )

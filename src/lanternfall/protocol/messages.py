@@ -375,7 +375,7 @@ class TellOutcome(Message):
 
 
 class AskWitness(Message):
-    """The store lists the sender as stopped, and it is about to serve a resume."""
+    """The store may list the sender as stopped, and it is about to serve a resume."""
 
     question: Id
     deadline_ms: Id

@@ -3,9 +3,10 @@
 A reader makes `cancelled` or `failed` final on every scheduler's word that the store has all that it wrote. In two
 rare cases a resume would break that word, and is checked before it is served:
 
-- **The store still lists this scheduler as stopped.** Its next process vouches for the time since that stop, and
+- **The store may still list this scheduler as stopped.** Its next process vouches for the time since that stop, and
   could not tell if this one's records were lost to a disk that was rolled back. So another scheduler must first
-  leave a gap in its own watermark.
+  leave a gap in its own watermark. If the disk shows no such stop, it is enough to wait until the stop would be
+  too long ago to be vouched for.
 - **This scheduler has vouched for a time after the deadline,** and the fleet's clock has gone back since. Only the
   store knows whether the request is already final.
 """
@@ -39,19 +40,22 @@ class ResumeGuard:
 
     def has_doubt(self, signed_id: RequestId) -> bool:
         """A resume that is past its deadline adds nothing in any case."""
-        has_time = 1000 * self._clock.now_s() < signed_id.deadline_ms
-        return has_time and (self._watermark.is_listed_as_stopped or self._may_be_final(signed_id))
+        return self._has_time(signed_id) and (self._watermark.needs_witness or self._may_be_final(signed_id))
 
     async def check(self, signed_id: RequestId) -> None:
         """Raises the resume's refusal, unless it may be served."""
+        while self._watermark.needs_witness and not await self._find_witness(signed_id):
+            if self._watermark.is_listed_as_stopped or not self._has_time(signed_id, _ASK_S):
+                raise replace(_UNSURE)
         with suppress(StoreAway, TimeoutError):
             async with asyncio.timeout(_ASK_S):
                 if self._may_be_final(signed_id):
                     await self._check_outcome(signed_id)
-                if self._watermark.is_listed_as_stopped:
-                    await self._find_witness(signed_id)
                 return
         raise replace(_UNSURE)
+
+    def _has_time(self, signed_id: RequestId, for_s: float = 0.0) -> bool:
+        return 1000 * (self._clock.now_s() + for_s) < signed_id.deadline_ms
 
     def _may_be_final(self, signed_id: RequestId) -> bool:
         return signed_id.deadline_ms < self._watermark.highest_ms
@@ -64,13 +68,16 @@ class ResumeGuard:
         if is_vouched_for and not outcome:
             raise replace(_UNSURE)
 
-    async def _find_witness(self, signed_id: RequestId) -> None:
+    async def _find_witness(self, signed_id: RequestId) -> bool:
         io, question = self._node.io, random.getrandbits(63)
         others = [name for name in self._node.names_of("scheduler") if name != io.me.name]
         self._asked[question] = asyncio.Event()
         try:
             io.broadcast(others, AskWitness(question, signed_id.deadline_ms))
-            await self._asked[question].wait()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_ASK_S):
+                    await self._asked[question].wait()
+            return self._asked[question].is_set()
         finally:
             del self._asked[question]
 

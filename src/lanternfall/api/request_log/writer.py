@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 
 REPORT_S = 2.0
 CACHED_S = 1.0  # An old entry is safe to use, since it only vouches for less.
+ALONE_S = 10.0  # For this long after its start, a process serves no resume that leaves no trace off its disk.
 _CLOCK_ERROR_MS = 250
 _MAX_GAPS = 64
 _UNREPORTED_MS = 60_000  # How long a process is taken to have run after its last report, if no clock can say.
@@ -48,9 +49,10 @@ class Watermark(Struct, frozen=True, array_like=True):
     anything.
 
     A process cannot tell whether its disk lost power or was rolled back, so a restart leaves a gap, back to the
-    last report. Whatever the disk still holds is shipped all the same. Only an orderly stop leaves none. It is
-    noted both in the entry and on the disk, and no process that finds the note serves a resume without a trace
-    elsewhere (see `guard`). So if the two still match, nothing can have been lost since.
+    last report. Whatever the disk still holds is shipped all the same. Only a short and orderly stop leaves none.
+    It is noted both in the entry and on the disk. No process that finds the note serves a resume without a trace
+    elsewhere, and for `ALONE_S` nor does one on another disk (see `guard`). So if the two notes match, and less
+    time than that has passed, nothing can have been lost since.
 
     The entries and the records are in different streams, so a store that loses disks can keep an entry and lose
     what it vouches for. Each entry therefore names its scheduler's last message in every shard, and a reader
@@ -118,13 +120,19 @@ class WatermarkReporter:
         self._stop_file, self._disk = folder / "stopped", DiskThread()
         self._stop_note = _read_stop_note(self._stop_file)
         self.is_listed_as_stopped = self._stop_note is not None  # As far as this process knows.
-        self._has_no_gap = self._is_stopping = False
+        self._has_no_gap = self._is_stopping = self._has_registered = self._began_alone = False
+        self._stopped_ms: int | None = None  # Of an orderly stop that both the store and the disk show.
         self.started_ms = 0  # Known once the clock has been checked.
         self.through_ms = self.highest_ms = 0  # Of what the store may have, confirmed or not.
 
+    @property
+    def needs_witness(self) -> bool:
+        return self.is_listed_as_stopped or (self._began_alone and self._could_go_unnoticed())
+
     def try_to_leave_gap(self, before_ms: int) -> bool:
         """For another scheduler. False if readers might not come to see the gap before that time is vouched for."""
-        is_possible = not (self.is_listed_as_stopped or self._is_stopping) and self.highest_ms < before_ms
+        is_in_doubt = self.is_listed_as_stopped or self._is_stopping or self._could_go_unnoticed()
+        is_possible = not is_in_doubt and self.highest_ms < before_ms
         if is_possible:
             self.note_loss(since_s=time.monotonic())
         return is_possible
@@ -144,15 +152,15 @@ class WatermarkReporter:
 
     async def register(self) -> None:
         """A scheduler that was added to the fleet must not serve until readers know to wait for it."""
-        if self.is_listed_as_stopped:  # Otherwise its first resumes would need a witness.
-            with suppress(StoreAway, TimeoutError):
-                async with asyncio.timeout(1):
-                    await self._report()
+        with suppress(StoreAway, TimeoutError):  # Any other may, but its first resumes then need a witness.
+            async with asyncio.timeout(1):
+                await self._report()
         while self._is_added and not self.is_reporting:
             try:
                 await self._report()
             except StoreAway:
                 await rest(0.2)
+        self._began_alone = not self._has_registered
 
     async def keep_reporting(self) -> None:
         while True:
@@ -180,7 +188,9 @@ class WatermarkReporter:
         entry = await self._table.get(self._name)
         stored = _decode(entry.value) if entry.value else None
         if self._reported is None:
-            self._has_no_gap |= self._was_idle_since(stored)
+            self._has_no_gap |= self._would_have_registered(stored)
+            if stored and stored.has_stopped and self._stop_note == _stop_note_for(stored):
+                self._stopped_ms = stored.reported_ms
         is_dated = self._clock.has_heard_most
         if is_dated and stored and self._reported is None:
             await self._archive.inherit(stored.last_confirmed)
@@ -207,16 +217,24 @@ class WatermarkReporter:
         if not await self._table.put(self._name, msgspec.msgpack.encode(watermark), revision=entry.revision):
             raise StoreAway  # An earlier report, which had timed out, has just arrived.
         self.is_reporting, self.is_listed_as_stopped, self.through_ms = True, False, watermark.through_ms
+        self._has_registered = True
         if is_dated:
             self._reported = watermark
             self._losses_s = [loss for loss in self._losses_s if loss not in losses_s]
 
-    def _was_idle_since(self, stored: Watermark | None) -> bool:
-        """Whether any earlier process that served a resume since that entry would have left a trace."""
-        if stored is None:
-            return self._is_added  # It would have registered.
-        must_register = self._is_added and not stored.named_since_ms
-        return stored.has_stopped and (must_register or self._stop_note == _stop_note_for(stored))
+    def _could_go_unnoticed(self) -> bool:
+        """Whether a next process, if this one ended now, might still take the last stop for a short one."""
+        return not self._has_registered and time.monotonic() < self._started_s + ALONE_S
+
+    def _would_have_registered(self, stored: Watermark | None) -> bool:
+        """Whether any earlier process that served since that entry must have changed it first."""
+        return self._is_added and (stored is None or (stored.has_stopped and not stored.named_since_ms))
+
+    def _was_stopped_briefly(self) -> bool:
+        """With a tenth to spare, for the error of two clocks."""
+        return self._stopped_ms is not None and (
+            -_CLOCK_ERROR_MS < self.started_ms - self._stopped_ms < 900 * ALONE_S
+        )
 
     def _continued(self, stored: Watermark | None) -> Watermark:
         """The stored entry, with a gap for any time since that this process cannot vouch for."""
@@ -224,7 +242,8 @@ class WatermarkReporter:
             stored, until_ms = stored or Watermark(), self._fleet_ms(self._started_s)
             if until_ms < stored.through_ms:  # The fleet's clock has gone back across the restart.
                 until_ms = stored.through_ms + _UNREPORTED_MS
-            return stored if self._has_no_gap else stored.with_gap(stored.through_ms, until_ms)
+            was_idle = self._has_no_gap or self._was_stopped_briefly()
+            return stored if was_idle else stored.with_gap(stored.through_ms, until_ms)
         if stored is None or stored.through_ms < self._reported.through_ms - _CLOCK_ERROR_MS:
             # The store has lost its disks, or was restored from a backup.
             stored = stored or Watermark()
