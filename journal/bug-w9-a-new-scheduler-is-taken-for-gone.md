@@ -9,10 +9,12 @@ resume. An older one made that request `cancelled`, final.
 reader's file did not.
 
 **Fix.** A watermark says whether its scheduler's file names it, and when that process started. A reader takes such a
-one for gone only if the reader started later, and so has the newer file. The witness of L12 covers the case a second
-time.
+one for gone only if the reader started later, and its file was not published earlier. The first fix compared only the
+starts, which a reader that started without the store, on an older copy, got past. The witness of L12 covers the case a
+second time.
 
-**Test.** `tests/api/test_true_outcomes.py::test_a_stopped_scheduler_of_a_newer_fleet_file_is_still_waited_for`.
+**Test.** `tests/api/test_true_outcomes.py::test_a_stopped_scheduler_of_a_newer_fleet_file_is_still_waited_for` and
+`test_a_reader_that_starts_later_on_an_older_fleet_file_waits_too`.
 `new_scheduler_is_taken_for_gone` exits with 0.
 
 **Cost.** New fields at the end of a watermark. Older entries are still read.

@@ -48,16 +48,17 @@ class Clocks:
             self.start(number)
         self.run(20)
 
-    def start(self, number):
+    def start(self, number, in_fleet=None):
         def send(to, message):
             self._as(int(to), self._nodes[int(to)].on_message, str(number), message)
 
         io = SimpleNamespace(me=self._members[str(number)], send=send)
         io.broadcast = lambda names, message: [send(name, message) for name in names]
-        fleet = SimpleNamespace(regions=[SimpleNamespace(schedulers=len(self._members))])
+        fleet = SimpleNamespace(regions=[SimpleNamespace(schedulers=in_fleet or len(self._members))])
         node = self._nodes[number] = Node(io, SimpleNamespace(fleet=fleet))
-        node.on_members(self._members)
         self._clocks[number] = self._as(number, ids.FleetClock, node)
+        self._as(number, self._clocks[number].ask)  # A node does so before it has read the membership.
+        node.on_members(self._members)
 
     def run(self, seconds):
         for _ in range(seconds // 5):
@@ -92,6 +93,14 @@ def test_the_fleets_time_does_not_jump_with_a_wall_clock(monkeypatch, before_s, 
         clocks.start(1)
         clocks.run(10)
     assert clocks.errors_s() == pytest.approx([agreed_s] * len(before_s), abs=0.1)
+
+
+def test_a_scheduler_that_is_added_to_a_fleet_of_one_does_not_bring_its_own_time(monkeypatch):
+    clocks = Clocks(monkeypatch, 0, 0)
+    clocks.wrong_by_s[1] = 300_000
+    clocks.start(1, in_fleet=1)
+    clocks.run(20)
+    assert clocks.errors_s() == pytest.approx([0, 0], abs=0.1)
 
 
 def test_a_machine_that_was_stopped_takes_the_others_time(monkeypatch):

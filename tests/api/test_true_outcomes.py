@@ -9,6 +9,7 @@ import struct
 import sys
 import time
 from base64 import b64decode
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -16,7 +17,9 @@ from msgspec.structs import replace
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import writer
 from lanternfall.api.request_log.archive import RETENTION_S
+from lanternfall.protocol.node import ClusterConfig
 from lanternfall.runtime.store import StoreConnection, Table
+from tests.api import rig as rig_module
 from tests.api import test_request_log
 from tests.api.rig import PLACEMENT, completion, eventually
 from tests.api.test_request_log import (
@@ -203,6 +206,25 @@ async def test_a_stopped_scheduler_of_a_newer_fleet_file_is_still_waited_for(rig
     assert await outcome(old, heard) == UNKNOWN
     await shipped(await rig.start("b"))
     assert await outcome(old, heard) == ("completed", True, 20)
+
+
+async def test_a_reader_that_starts_later_on_an_older_fleet_file_waits_too(rig, monkeypatch, tmp_path):
+    name_in_fleet(monkeypatch, "a", "b")
+    with monkeypatch.context() as newer:
+        newer.setattr(rig_module, "ClusterConfig", partial(ClusterConfig, fleet_serial=2))
+        await stop(rig, *await registered(rig, "b"))
+    name_in_fleet(monkeypatch, "a")
+    (old,) = await registered(rig, "a")
+    await asyncio.sleep(0.3)  # Past the gap that a first start leaves.
+    name_in_fleet(monkeypatch, "a", "b")
+    shutil.rmtree(tmp_path / "b")
+    new, heard = await start_without_store(rig, "b"), await begun(old, 5)
+    await hang_up(old, heard)
+    assert (await new.run(completion(), last_event_id=heard.marks[-1][0])).ending == "length"
+    rig.kill(new)
+    old.core.on_members({"a": old.core.me})
+    await let_deadlines_pass(monkeypatch, old)
+    assert await outcome(old, heard) == UNKNOWN
 
 
 async def test_a_stopped_scheduler_that_a_newer_fleet_file_leaves_out_is_not_waited_for(

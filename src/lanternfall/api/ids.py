@@ -213,8 +213,9 @@ class FleetClock:
     @property
     def has_heard_most(self) -> bool:
         others = len(self._others())
-        if not others:  # This node may just not have read the membership yet.
-            return self._in_fleet() <= 1
+        if not others:  # This node may just not have read the membership yet, and any fleet can gain one.
+            has_read = len(self._node.members) > 1 or _uptime_s() > self._started_s + _SETTLE_S
+            return has_read and self._in_fleet() <= 1
         return 2 * len(self._wall_epochs_s) > others
 
     def ask(self) -> None:

@@ -45,6 +45,7 @@ class ClusterConfig:
     alphabet: Tokens
     model_digest: str = ""
     is_founding: bool = False  # Every node is being started at once, so none is left from before.
+    fleet_serial: int = 0  # Higher for a fleet file that was published later.
 
 
 class StoreEntry(Struct, frozen=True):

@@ -71,6 +71,7 @@ class Watermark(Struct, frozen=True, array_like=True):
     reported_ms: int = 0
     # When the process started, if its fleet file names it. One that is named serves without registering.
     named_since_ms: int = 0
+    fleet_serial: int = 0
 
     def has_gap(self, from_ms: int, until_ms: int) -> bool:
         return any(start <= until_ms and from_ms <= end + _CLOCK_ERROR_MS for start, end in self.gaps_ms)
@@ -113,6 +114,7 @@ class WatermarkReporter:
         self._name, self._table, self._clock = node.io.me.name, _table(archive.connection), clock
         self._archive, self._shipped_through_s = archive, shipped_through_s
         self._is_added = self._name not in fleet_schedulers(node)
+        self._fleet_serial = node.config.fleet_serial
         self._started_s = self._highest_s = time.monotonic()
         self._reported: Watermark | None = None
         self._losses_s: list[tuple[float, float]] = []  # Not yet reported.
@@ -204,6 +206,7 @@ class WatermarkReporter:
                 has_stopped=has_stopped,
                 last_confirmed=self._archive.last_confirmed,
                 named_since_ms=0 if self._is_added else self.started_ms,
+                fleet_serial=self._fleet_serial,
             )
         else:  # A clock that nobody has checked must not vouch for any time.
             watermark = replace(stored or Watermark(), has_stopped=False)
@@ -309,10 +312,16 @@ class WatermarkReader:
         """Whether it has stopped, and would register before it served again.
 
         One that its own fleet file names would not. That ours does not name it counts only if ours is the newer.
+        To have started later does not show that by itself, since a node may start on a copy that it had saved.
         """
         entry = self._entries.get(name, Watermark())
-        is_left_out = name not in self._in_fleet and entry.named_since_ms <= self._own.started_ms
-        return entry.has_stopped and is_left_out
+        is_ours_newer = (
+            entry.named_since_ms <= self._own.started_ms
+            and entry.fleet_serial <= self._node.config.fleet_serial
+        )
+        return (
+            entry.has_stopped and name not in self._in_fleet and (is_ours_newer or not entry.named_since_ms)
+        )
 
     async def with_lost_records(self, page: int, from_ms: int) -> set[str]:
         """The schedulers whose entries vouch for records since that time which the store may no longer have."""
