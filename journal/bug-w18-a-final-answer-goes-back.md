@@ -7,10 +7,12 @@
 **Cause.** Without the store it answered from whatever records it could reach.
 
 **Fix.** It does so only if they must be all: the request cannot be resumed, or every scheduler answers and still
-remembers the time since it arrived. If several connections completed, they must also agree. Otherwise the answer is
-`503`.
+remembers the time since it arrived. They must also add up to the same answer in whatever order the store got them: the
+first fix overlooked that a completion can be stored, and final, before an earlier connection's move. Otherwise the
+answer is `503`.
 
-**Test.** `tests/api/test_true_outcomes.py::test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer` and
+**Test.** `tests/api/test_true_outcomes.py::test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer`,
+`test_without_the_store_no_answer_rests_on_a_move_that_a_final_one_may_lack` and
 `test_without_the_store_a_scheduler_that_has_forgotten_a_resume_does_not_rule_it_out`. `final_answer_goes_back` exits
 with 0.
 

@@ -303,6 +303,23 @@ async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(ri
     assert statuses == [503, 503]
 
 
+async def test_without_the_store_no_answer_rests_on_a_move_that_a_final_one_may_lack(rig, store):
+    first, second = await registered(rig, "a", "b")
+    heard = await begun(first, 2)
+    await shipped(first)
+    first.api_server._background_tasks[1].cancel()
+    first.api_server.streams.placed(first.core.last, replace(PLACEMENT, transport="reuse"))
+    first.core.emit(3)
+    await hang_up(first, await heard.until(lambda heard: len(heard.tokens) == 5))
+    second.core.stepping = False
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    await shipped(second)
+    final = (await second.look_up(heard.id)).json()
+    await store.kill()
+    later = await first.look_up(heard.id)
+    assert final["final"] and (later.status_code == 503 or later.json()["transport"] == final["transport"])
+
+
 async def test_without_the_store_a_scheduler_that_has_forgotten_a_resume_does_not_rule_it_out(
     rig, store, monkeypatch
 ):

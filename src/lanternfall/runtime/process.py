@@ -128,7 +128,8 @@ class DiskThread:
 
     def __init__(self) -> None:
         self._calls: SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None] = SimpleQueue()
-        Thread(target=self._keep_calling, daemon=True).start()
+        self.thread = Thread(target=self._keep_calling, daemon=True)
+        self.thread.start()
 
     async def run(self, function: Callable[..., T], *args: Any) -> T:
         future: Future[T] = Future()

@@ -13,6 +13,7 @@ that writes the final record, so nothing has to watch for it.
 
 import asyncio
 import random
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any
@@ -263,20 +264,29 @@ def _is_sole(records: list[Record]) -> bool:
 
 
 def _agree(signed_id: RequestId, records: list[Record]) -> bool:
-    """Whether a final answer says what these add up to, whichever completion was the first to be stored."""
+    """Whether a final answer says what these add up to, in whatever order they were stored."""
 
     def facts(some: list[Record]) -> list[Any]:
         answer = _response(signed_id, some)
         return [answer[name] for name in ("usage", "prefill_pod", "decode_pod", "transport")]
 
-    def leading_to(last: Record) -> list[Record]:
+    def up_to(last: Record) -> list[Record]:
         own = [r for r in records if (r.scheduler, r.connection) == (last.scheduler, last.connection)]
-        return own + [record for record in records if record.connection_number < last.connection_number]
+        return own if last.event == "completed" else [r for r in own if r.at_ms <= last.at_ms]
+
+    def prefixes(last: Record) -> Iterator[list[Record]]:
+        """Other connections' records may have reached the store before it, or only after."""
+        yield up_to(last) + [r for r in records if r.connection_number < last.connection_number]
+        for plan in plans:
+            yield up_to(last) + acceptances + up_to(plan)
 
     completions = {record for record in records if record.event == "completed"}
-    return len(completions) <= _MAX_COMPARED and all(
-        facts(leading_to(c)) == facts(records) for c in completions
-    )
+    plans = {record for record in records if record.placement}
+    acceptances = [record for record in records if record.event == "accepted"]
+    if len(completions) > _MAX_COMPARED or len(completions) * len(plans) > _MAX_COMPARED**3:
+        return False
+    whole = facts(records)
+    return all(facts(prefix) == whole for last in completions for prefix in prefixes(last))
 
 
 def _unknown(signed_id: RequestId, records: list[Record], unaccounted_for: set[str]) -> dict[str, Any]:
