@@ -38,6 +38,7 @@ from lanternfall.protocol.request import (
     QUIET_S,
     SLOT,
     STOPPED,
+    TAKEN_OVER,
     Delta,
     Ending,
     EngineFailure,
@@ -151,6 +152,7 @@ class OutputProcessor:
 
     # The request log's `Reader.find_completion`. The reader is built later, since it needs these streams.
     find_completion: Callable[[RequestId, Record | None], Awaitable[Record | None]]
+    take_over: Callable[[RequestId, float], Awaitable[list[Record]]]  # Likewise.
 
     def __init__(
         self,
@@ -186,8 +188,9 @@ class OutputProcessor:
 
     def begin(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
         request = parsed.request
-        if parsed.resume_token and not self.records.admit(
-            request.tenant, parsed.signed_id, request.deadline_s
+        cannot_inquire = request.sampling and len(self._inquiries) >= _MAX_INQUIRIES - 1  # It may make two.
+        if parsed.resume_token and (
+            cannot_inquire or not self.records.admit(request.tenant, parsed.signed_id, request.deadline_s)
         ):
             raise errors.no_room_to_resume(request.id, request.give_up_s - time.monotonic())
         if not parsed.resume_token and request.give_up_s <= time.monotonic():
@@ -212,6 +215,10 @@ class OutputProcessor:
                 return
             if request.give_up_s - time.monotonic() < request.deadline_s - request.give_up_s:
                 self._inquire(self._extend_if_completed(stream.parsed))
+            if request.sampling:
+                stream.accept()
+                self._inquire(self._submit_as_only_connection(stream))
+                return
         self.limits.submit(stream)
 
     def _inquire(self, inquiry: Coroutine[None, None, None]) -> bool:
@@ -222,6 +229,25 @@ class OutputProcessor:
         self._inquiries.add(task)
         task.add_done_callback(self._inquiries.discard)
         return True
+
+    async def _submit_as_only_connection(self, stream: ResponseStream) -> None:
+        """A real engine may make another reply each time, and an event id covers only the tokens up to its event.
+
+        So the request's other connections are ended, and this one must agree with the most that any was sent.
+        """
+        if stream.closed:
+            return
+        request = stream.parsed.request
+        self.end_connections(request.id, but=stream)
+        records = await self.take_over(stream.parsed.signed_id, (request.give_up_s - time.monotonic()) / 4)
+        if not stream.closed:
+            stream.note_sent(records)
+            self.limits.submit(stream)
+
+    def end_connections(self, request_id: str, but: ResponseStream | None = None) -> None:
+        for stream in list(self._streams_by_request.get(request_id, ())):
+            if stream is not but:
+                stream.break_off(TAKEN_OVER)
 
     async def _replay_if_completed(self, stream: ResponseStream) -> None:
         """For a resume so late that an earlier connection may have been told that the request timed out.
@@ -239,6 +265,7 @@ class OutputProcessor:
         if stream.closed:
             return
         if completion and request.give_up_s > time.monotonic():
+            stream.note_sent([completion])
             self.limits.submit(stream)
         else:
             stream.fail(errors.DEADLINE)
@@ -445,7 +472,8 @@ class OutputProcessor:
             stream.take_deltas(deltas, from_start=from_start)
 
     def has_sent_tokens(self, request: Request) -> bool:
-        return request.client is None or request.client.parsed.streamed
+        was_answered = request.resume is not None and request.resume.sent is not None
+        return request.client is None or request.client.parsed.streamed or was_answered
 
     def start_afresh(self, request: Request) -> None:
         request.client.start_afresh()

@@ -4,6 +4,7 @@ Nothing that a client has been sent is ever taken back, and the text does not de
 batched. So a stream can be cut after any event, and resumed by a scheduler that has no memory of it.
 """
 
+import dataclasses
 import logging
 import time
 from array import array
@@ -25,7 +26,7 @@ from lanternfall.api.request_log.records import ENDINGS, Event, Outline, Record,
 from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.tokenizer import IncrementalDetokenizer, Tokenizer
-from lanternfall.native.events import HOLE, SseEncoder
+from lanternfall.native.events import HOLE, SseEncoder, digest_of
 from lanternfall.protocol.request import FINISH_REASON_OF, GOES_ON, STOPPED, TOKEN_BYTES, Placement
 
 log = logging.getLogger(__name__)
@@ -245,6 +246,18 @@ class ResponseStream:
             self.cached_tokens = min(cached_tokens, self.prompt_tokens)
         self._correct_plan(cached_tokens)
 
+    def note_sent(self, records: list[Record]) -> None:
+        """Holds a resume to the most that those records show was sent, and points it to the pod that made that."""
+        request = self.parsed.request
+        assert request.resume is not None
+        for outline in [record.inherited for record in records]:
+            if outline and outline.sent and outline.sent[0] > request.resume.furthest[0]:
+                request.resume = dataclasses.replace(
+                    request.resume, sent=outline.sent, decode_pod=outline.decode_pod
+                )
+                self._outline = replace(outline, sent=None)
+        self._sign()
+
     def _correct_plan(self, cached_tokens: int) -> None:
         """Puts the measured hit in the current plan. The first needs no new record: its hit is the request's."""
         if granted := self._placement:
@@ -362,6 +375,12 @@ class ResponseStream:
         is_ending = event in ENDINGS
         # So that an answer names the right pods even if the record of a move is lost.
         shows_plan = event == "resumed" or (is_ending and (resumed or len(self.plans) > 1))
+        outline, request = self._outline if shows_plan else None, self.parsed.request
+        if is_ending and request.sampling and self.parsed.is_resumable:
+            own = self.sse_encoder.position, self.sse_encoder.digest
+            outline = replace(
+                self._outline, sent=max(own, request.resume.furthest) if request.resume else own
+            )
         return Record(
             id=self.parsed.signed_id.id,
             page=self.parsed.signed_id.page,
@@ -376,7 +395,7 @@ class ResponseStream:
             reason=reason,
             placement=placement,
             verdict=cast(Status, event) if is_ending and not self.parsed.is_resumable else None,
-            inherited=self._outline if shows_plan else None,
+            inherited=outline,
             connection=self._number,
         )
 
@@ -437,6 +456,8 @@ class ResponseStream:
 
     def _send_whole(self, body: bytes, reason: str) -> None:
         if self.parsed.is_resumable:
+            digest_key = self._owner.id_signer.digest_key(self.parsed.signed_id.id)
+            self.sse_encoder.digest = digest_of(self._backlog.tobytes(), digest_key)
             send = partial(self.connection.end_events, b"status: 200\ndata: %b\n\n%b" % (body, DONE))
         else:
             headers = self._plan_header() + self._owner.health_headers

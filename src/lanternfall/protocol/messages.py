@@ -365,6 +365,7 @@ class AskOutcome(Message):
     request_id: Annotated[str, Meta(max_length=64)]
     from_ms: Id  # From then to `until_ms` is when the request could have been served.
     until_ms: Id
+    takes_over: bool = False  # The sender has a resume of it, so any other connection must end first.
 
 
 class TellOutcome(Message):

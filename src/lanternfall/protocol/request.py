@@ -290,6 +290,20 @@ class Resume:
     decode_pod: str  # The pod that probably still has them.
     spent_s: float = 0.0  # How much of its allowed time the request has used.
     tokens: bytes = b""  # Those that the client has, packed, if it sent them back and they match.
+    # The position and digest of the most that any connection was sent, if that is more. Only real engines need it.
+    sent: tuple[int, int] | None = None
+
+    @property
+    def furthest(self) -> tuple[int, int]:
+        return self.sent or (self.position, self.digest)
+
+    def is_met_by(self, reply: bytes) -> bool:
+        """Whether it begins with all that this client has, and all that was sent on any connection."""
+        return all(
+            len(reply) >= position * TOKEN_BYTES
+            and digest_of(reply[: position * TOKEN_BYTES], self.digest_key) == digest
+            for position, digest in {(self.position, self.digest), self.furthest}
+        )
 
     def matches(self, tokens: bytes) -> bool:
         """Whether these are exactly the tokens that were delivered."""

@@ -418,7 +418,7 @@ class Dispatcher:
                 reply, continues=True, sampling=replace(reply.sampling, seed=self._io.rng.getrandbits(56))
             )
         if (resume := stream.request.resume) and stream.silent_until:
-            return replace(reply, resumed=(resume.position, resume.digest, resume.digest_key))
+            return replace(reply, resumed=(*resume.furthest, resume.digest_key))
         return reply
 
     def may_continue(self, stream: Stream) -> bool:

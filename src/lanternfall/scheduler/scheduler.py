@@ -211,7 +211,7 @@ class Scheduler(Node):
             self.partitions.watch_admission(stream)
             self.dispatcher.admit(stream)
             return
-        stream.accepted, stream.silent_until = True, request.resume.position
+        stream.accepted, stream.silent_until = True, request.resume.furthest[0]
         self.api_server.accepted(request, stream.slot)
         if self.sequencer.holds(stream):
             self.dispatcher.reattach(stream, request.resume.decode_pod)
@@ -234,7 +234,7 @@ class Scheduler(Node):
 
     def cancel(self, request: Request) -> None:
         if stream := self.sequencer.by_request.get(request):
-            has_begun = stream.silent_until or self.sequencer.position(stream)
+            has_begun = stream.silent_until or stream.has_first_token or self.sequencer.position(stream)
             if request.sampling and request.may_resume and has_begun:
                 self._await_resume(stream, _AWAIT_REAL_RESUME_S)
             elif stream.live and self.health.may_be_losing_clients():
@@ -247,7 +247,7 @@ class Scheduler(Node):
         """A resume elsewhere takes over a running attempt for nothing. A cancelled one needs a failover."""
         if hedge := stream.hedge:  # Event ids still name the first attempt's pod.
             pod, attempt, stream.hedge = hedge.pods[0], hedge.attempt, None
-        elif stream.live:
+        elif stream.live and not (stream.silent_until and stream.offers):  # No event id names such a one.
             pod, attempt, stream.live = stream.pods[0], stream.live, 0
         else:
             return

@@ -169,10 +169,11 @@ class TokenSequencer:
         if stream.silent_until:
             if self.position(stream) < stream.silent_until and end == GOES_ON:
                 return True
-            known, resume, reply = stream.silent_until, stream.request.resume, self.reply(stream)
-            if resume is None or not resume.matches(reply[: known * TOKEN_BYTES]):
+            resume, reply = stream.request.resume, self.reply(stream)
+            if resume is None or not resume.is_met_by(reply):
                 self._on_ended(stream, Ending.MISMATCH)
                 return True
+            known = resume.position
             stream.silent_until, tokens = 0, reply[known * TOKEN_BYTES :]
             self._serial[slot] = stream.live >> 32
         elif known == 0 and tokens:

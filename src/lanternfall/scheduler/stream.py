@@ -203,7 +203,9 @@ class Stream:
     accepted: bool = False
     has_ended: bool = False
     has_first_token: bool = False
-    silent_until: int = 0  # The client of a resume has this many tokens, which are checked and not sent.
+    silent_until: int = (
+        0  # A resume's client may have this many tokens, so none is sent until they are checked.
+    )
 
     # Its attempts.
     live: int = 0  # The attempt that is making its tokens, or 0.

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.engine.vllm.client import VllmClient
-from lanternfall.protocol.messages import Attach, Replay, TokenFrame
+from lanternfall.protocol.messages import AskOutcome, Attach, Replay, TokenFrame
 from lanternfall.protocol.request import AT_LENGTH, attempt_of
 from tests.api.rig import completion, eventually
 from tests.engine.vllm.fake_vllm import reply_to
@@ -63,7 +63,7 @@ async def test_lost_tokens_are_not_replaced_by_those_that_a_pod_kept_of_another_
 
 async def test_a_pod_with_two_attempts_of_a_request_replays_the_one_that_is_asked_for(rig, monkeypatch):
     del rig.engines[1]
-    site, body = await rig.start(), completion(100, **SAMPLED)
+    site, body = await rig.start(), completion(200, **SAMPLED)
     rig.set_all(token_s=0.02, repeats_itself=False)
     heard = await site.open(body)
     (pod,), first_id = rig.pods, (await heard.until(lambda heard: heard.tokens)).marks[0][0]
@@ -71,6 +71,7 @@ async def test_a_pod_with_two_attempts_of_a_request_replays_the_one_that_is_aske
     monkeypatch.setattr(
         other, "reattach", lambda resume, _: other.place(resume)
     )  # As if the claim were lost.
+    lose(monkeypatch, lambda _, sent: isinstance(sent, AskOutcome))
     resumed = asyncio.create_task(rig.sites[1].run(body, last_event_id=first_id))
     await eventually(lambda: len(pod.streams.by_attempt) == 2)
     lose_one_frame(monkeypatch, stream.live)

@@ -6,6 +6,7 @@ import pytest
 
 from lanternfall.scheduler import scheduler
 from tests.api.rig import Heard, Site, completion, eventually
+from tests.engine.vllm.fake_vllm import reply_to
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO, Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
@@ -102,15 +103,95 @@ async def test_a_request_that_no_pod_can_take_ends_no_attempt_that_was_left_runn
     assert site.core._awaiting_resume
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Only a pod that is gone knew of the tokens after the event that is named."
+def lose_pod(rig: Rig, number: int) -> None:
+    del rig.nodes[name := rig.pods[number].io.me.name]
+    for site in rig.sites:
+        site.core.on_peer_down(name)
+        site.core.on_peer_down(name)
+
+
+async def resume_without_its_pod(
+    rig: Rig, number: int, event_id: str, body: dict = BODY, **headers: str
+) -> Heard:
+    lose_pod(rig, number)
+    resumed = asyncio.create_task(rig.sites[1].run(body, last_event_id=event_id, **headers))
+    await eventually(lambda: rig.engines[1 - number].calls)
+    rig.sites[1].core.on_peer_down(rig.pods[number].io.me.name)
+    return await resumed
+
+
+DIED = pytest.param(
+    "died with its scheduler",
+    marks=pytest.mark.xfail(
+        strict=True, reason="Only a pod and a scheduler that are gone knew what was sent."
+    ),
 )
-async def test_a_resume_from_an_earlier_event_sends_no_other_tokens_than_were_sent_before(rig):
+
+
+@pytest.mark.parametrize("first", ["was closed", "is still open", "completed", DIED])
+async def test_a_resume_from_an_earlier_event_sends_no_other_tokens_than_were_sent_before(rig, first):
+    site, heard, number = await begin(rig)
+    if first == "was closed":
+        await heard.response.aclose()
+    elif first == "completed":
+        await heard.until()
+    elif first == "died with its scheduler":
+        del rig.nodes[site.core.io.me.name]
+    again = await resume_without_its_pod(rig, number, heard.marks[0][0])
+    assert (again.tokens, again.ending) == ([], "resume_mismatch")
+
+
+@pytest.mark.parametrize("more", [{}, {"stop": "§"}, {"logprobs": 1}], ids=str)
+async def test_a_resume_from_an_earlier_event_goes_on_where_the_engine_repeats_itself(rig, more):
+    site, body = await rig.start(), BODY | more
+    rig.set_all(token_s=0.02)
+    heard = await (await site.open(body)).until(lambda heard: len(heard.marks) > 5)
+    await heard.response.aclose()
+    (event_id, count), number = heard.marks[2], int(bool(rig.engines[1].calls))
+    rig.set_all(token_s=0.0)
+    again = await resume_without_its_pod(rig, number, event_id, body)
+    assert (heard.tokens[:count] + again.tokens, again.ending) == (reply_to(BODY), "length")
+
+
+@pytest.mark.parametrize("more", [{}, {"logprobs": 1}], ids=str)
+@pytest.mark.parametrize("repeats_itself", [False, True])
+async def test_an_unstreamed_reply_that_completed_is_never_answered_with_another(rig, more, repeats_itself):
+    site, body = await rig.start(), completion(20, stream=False, **SAMPLED, **more)
+    rig.set_all(repeats_itself=repeats_itself)
+    first = await site.run(body, x_resumable_whole="1")
+    event_id, number = first.response.headers["x-resume-from"], int(bool(rig.engines[1].calls))
+    again = await resume_without_its_pod(rig, number, event_id, body, x_resumable_whole="1")
+    if repeats_itself:
+        assert again.events[-2]["choices"] == first.events[-2]["choices"]
+    else:
+        assert again.ending == "resume_mismatch"
+
+
+async def test_a_resume_follows_plain_sampling_to_the_pod_that_continued_it(rig):
+    """The first pod still has its own attempt, with tokens that were never delivered."""
+    site, body = await rig.start(), completion(100)
+    rig.set_all(repeats_itself=False, token_s=0.02, breaks_after=8)
+    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
+    first, other = sorted(rig.engines, key=lambda engine: not engine.calls)
+    first.fails_with, other.breaks_after = 500, None
+    await heard.until(lambda heard: len(heard.tokens) > 12)
+    await heard.response.aclose()
+    again = await rig.sites[1].run(body, last_event_id=heard.marks[0][0])
+    assert (again.tokens[: len(heard.tokens)], again.ending) == (heard.tokens, "length")
+
+
+async def test_a_resume_that_hangs_up_leaves_no_attempt_that_is_still_catching_up(rig):
     _, heard, number = await begin(rig)
     await heard.response.aclose()
-    del rig.nodes[name := rig.pods[number].io.me.name]
-    resumed = asyncio.create_task(rig.sites[1].run(BODY, last_event_id=heard.marks[0][0]))
-    await eventually(lambda: rig.engines[1 - number].calls)
-    rig.sites[1].core.on_peer_down(name)
-    again = (await resumed).tokens
-    assert again[: len(heard.tokens)] == heard.tokens[: len(again)]
+    lose_pod(rig, number)
+    rig.set_all(repeats_itself=True, token_s=1000)
+    other = rig.pods[1 - number]
+    resumed = await rig.sites[1].open(BODY, last_event_id=heard.marks[-1][0])
+    await eventually(
+        lambda: any(each.live and each.offers for each in rig.sites[1].core.sequencer.by_request.values())
+    )
+    rig.sites[1].core.on_peer_down(rig.pods[number].io.me.name)
+    await resumed.response.aclose()
+    await eventually(lambda: not rig.sites[1].core.open_streams)
+    await asyncio.sleep(0.05)
+    assert not other.jobs_now

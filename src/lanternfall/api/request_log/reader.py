@@ -136,6 +136,24 @@ class Reader:
                 task.cancel()
             await asyncio.gather(*sources, return_exceptions=True)
 
+    async def take_over(self, signed_id: RequestId, within_s: float) -> list[Record]:
+        """Ends the request's connections to other schedulers, and gives the records that can be had in that time."""
+        within_s, records = min(within_s, ASK_S), list[Record]()
+
+        async def read() -> None:
+            with suppress(StoreAway, LongHistory, TimeoutError):
+                async with asyncio.timeout(within_s):
+                    records.extend(
+                        await self._archive.read(signed_id.page, signed_id.id, max_records=USUAL_RECORDS)
+                    )
+
+        async with asyncio.TaskGroup() as tasks:
+            reading = tasks.create_task(read())
+            question = await self._ask(signed_id, takes_over=True, within_s=within_s)
+            if not question.silent and all(question.recalls_whole.values()):
+                reading.cancel()
+        return records + question.records
+
     async def _settle(self, signed_id: RequestId, max_records: float) -> dict[str, Any]:
         stored = await self._archive.read(signed_id.page, signed_id.id, max_records=max_records)
         prefix = final_prefix(stored)
@@ -203,11 +221,18 @@ class Reader:
         # The store may hold a final record that says otherwise.
         raise replace(_UNKNOWN)
 
-    async def _ask(self, signed_id: RequestId, needs_all: bool = False) -> Question:
+    async def _ask(
+        self,
+        signed_id: RequestId,
+        needs_all: bool = False,
+        *,
+        takes_over: bool = False,
+        within_s: float = 0.0,
+    ) -> Question:
         """What the schedulers know of the request."""
         io, number = self._node.io, random.getrandbits(63)
         others = set(self._node.names_of("scheduler")) - {io.me.name}
-        ask = AskOutcome(number, signed_id.id, *_lifetime_ms(signed_id))
+        ask = AskOutcome(number, signed_id.id, *_lifetime_ms(signed_id), takes_over)
         question = Question(set(others), [], needs_all)
         question.hear(io.me.name, self._answer(ask))
         if question.settled.is_set():
@@ -216,7 +241,7 @@ class Reader:
         try:
             io.broadcast(sorted(others), ask)
             with suppress(TimeoutError):
-                await asyncio.wait_for(question.settled.wait(), ASK_S)
+                await asyncio.wait_for(question.settled.wait(), within_s or ASK_S)
         finally:
             del self._questions[number]
         return question
@@ -232,6 +257,8 @@ class Reader:
         )
 
     def _on_ask(self, sender: str, ask: AskOutcome) -> None:
+        if ask.takes_over:
+            self._streams.end_connections(ask.request_id)
         self._node.io.send(sender, self._answer(ask))
 
     def _on_tell(self, sender: str, tell: TellOutcome) -> None:

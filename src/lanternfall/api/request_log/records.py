@@ -27,13 +27,15 @@ SOLE = "sole"  # The reason in the `progress` of a stream that cannot be resumed
 ENDINGS = ("completed", "failed", "cancelled")
 
 
-class Outline(Struct, frozen=True, array_like=True, gc=False):
+class Outline(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """As much of a plan as every outcome must show."""
 
     prefill_pod: str
     decode_pod: str
     transport: str
     reason: str
+    # In a resumable stream's ending on a real engine: the position and digest of the most that has been sent.
+    sent: tuple[int, int] | None = None
 
 
 class Record(Struct, frozen=True, array_like=True, gc=False):
