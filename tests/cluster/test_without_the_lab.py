@@ -101,6 +101,7 @@ async def test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_i
 
     async with AsyncExitStack() as stack:
         first, second = FakeVllm(), FakeVllm()
+        first.first_scoring_s = 7.0  # Longer than a scheduler holds a request for want of a pod.
         urls = [await first.start(), await second.start()]
         stack.push_async_callback(first.runner.cleanup)
         stack.push_async_callback(second.runner.cleanup)

@@ -308,7 +308,7 @@ class Machine:
             if monotonic() > complain_at_s:
                 complain_at_s = math.inf
                 print(
-                    f"Still waiting for most of the store's nodes to be reachable; see {logs}",
+                    f"Still waiting for most of the store's nodes to be reachable, or for an engine; see {logs}",
                     file=sys.stderr,
                 )
             await asyncio.sleep(0.02)

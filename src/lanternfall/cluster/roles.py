@@ -49,6 +49,7 @@ _MIGRATION_S = 8.0  # The rest of a pod's drain time is for the migrations that 
 _LAST_FRAMES_S = 0.3
 _MIN_HAND_OVER_S = 3.0  # With less, a pod is stopping with its whole cluster, and just goes.
 _AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
+_AWAIT_ENGINE_S = 120.0  # One that takes longer to show its model is probably hung.
 
 Stopping = asyncio.Future[float]
 
@@ -240,7 +241,7 @@ async def _run_scheduler(
             return
         await server.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
         tune_garbage_collector()
-        async with _in_background(settings.follow(), _report_ready(runtime, pipe)):
+        async with _in_background(settings.follow(), _report_ready(runtime, scheduler, pipe)):
             within_s = await stopping
         await server.drain(within_s)
 
@@ -288,7 +289,7 @@ async def _run_behind_admin_server(
     async with (
         runtime.running(node),
         server.open(runtime.site.http_port),
-        _in_background(*jobs, settings.follow(), _report_ready(runtime, pipe)),
+        _in_background(*jobs, settings.follow(), _report_ready(runtime, node, pipe)),
     ):
         tune_garbage_collector()
         within_s = await stopping
@@ -306,12 +307,15 @@ async def _hand_over(pod: Pod, within_s: float) -> None:
     await asyncio.sleep(_LAST_FRAMES_S)
 
 
-async def _report_ready(runtime: NodeRuntime, pipe: SupervisorPipe) -> None:
+async def _report_ready(runtime: NodeRuntime, node: Node, pipe: SupervisorPipe) -> None:
     while not runtime.membership.in_touch:
         await asyncio.sleep(0.05)
     expected = {name for name, _, _ in starting_nodes(runtime.config.fleet)}
     give_up_at_s = monotonic() + _AWAIT_PEERS_S
     while expected - runtime.io.member_list.members.keys() and monotonic() < give_up_at_s:
+        await asyncio.sleep(0.05)
+    give_up_at_s = monotonic() + _AWAIT_ENGINE_S
+    while isinstance(node, Pod) and node.engine.is_starting() and monotonic() < give_up_at_s:
         await asyncio.sleep(0.05)
     pipe.report("ready")
 

@@ -117,6 +117,10 @@ class Engine(ABC, Generic[S]):
     fault = ""  # Why it cannot serve now, if it cannot.
     window_tokens = 0  # A real engine's context window, once it has reported one.
 
+    def is_starting(self) -> bool:
+        """Whether it is still being examined for the first time, with no sign of a fault."""
+        return False
+
     def model(self) -> EngineModel | None:
         """What a real engine serves, once it has shown that."""
         return None

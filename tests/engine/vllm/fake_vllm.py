@@ -137,6 +137,9 @@ class FakeVllm:
         self.compiled: asyncio.Event | None = None  # If there is one, a new grammar takes until it is set.
         self.compiling, self._grammars = 0, set[str]()
         self.boots = 0  # When this rises, what it was doing stops without a word, as at a power cut.
+        self.started_s = 1e9  # As its metrics show it.
+        self.first_scoring_s = 0.0  # vLLM compiles some code the first time that it is asked for logprobs.
+        self.bad_gateways = 0  # A proxy in front of it answers so many replies with a 502.
         self.hangs_up = False  # On every health check.
         self.dies_of: list[int] | None = None  # A prompt that kills it.
         self.step_tokens, self._prefilling_tokens = STEP_TOKENS, 0
@@ -187,6 +190,7 @@ class FakeVllm:
         if http.path == "/metrics":
             config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
             lines = (
+                f"process_start_time_seconds {self.started_s}",
                 f"vllm:cache_config_info{{{self.cache_config},{config}}} 1.0",
                 f"vllm:kv_cache_usage_perc {self.used}",
                 f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',
@@ -237,7 +241,12 @@ class FakeVllm:
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
         body = self.defaults | await http.json() | ({"weights": self.weights} if self.weights else {})
+        if self.bad_gateways and body.get("stream"):
+            self.bad_gateways -= 1
+            return web.Response(status=502, text="Bad Gateway")
         if "prompt_logprobs" in body:
+            scoring_s, self.first_scoring_s = self.first_scoring_s, 0.0
+            await asyncio.sleep(scoring_s)
             scores = [{token: {"logprob": -10.0 - self.weights}} for token in body["prompt"][1:]]
             return web.json_response({"choices": [{"prompt_logprobs": [None, *scores]}]})
         if http.match_info["chat"] and "kv_transfer_params" not in body:

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.engine.vllm import health
 from lanternfall.protocol.request import EngineModel
 from lanternfall.scheduler.fleet_model import FleetModel
 from tests.api.rig import completion, eventually
@@ -62,6 +63,39 @@ async def test_a_request_that_reaches_an_engines_successor_before_the_pod_does_i
     await eventually(lambda: engine.replies and not pod.jobs_now)
     engine.weights = 0
     assert outcome(await waiting) == reply_to(GREEDY)
+
+
+async def test_an_engine_that_is_replaced_between_two_health_checks_is_noticed(rig, monkeypatch):
+    monkeypatch.setattr(health, "SCRAPE_INTERVAL_S", 0.0)
+    del rig.engines[1]
+    site, (pod,) = await rig.start(), rig.pods
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+    rig.set_all(weights=1, started_s=2e9)
+    await eventually(lambda: "other weights" in pod.engine.fault)
+
+
+async def test_a_request_that_a_proxy_failed_is_not_answered_by_the_engines_successor(rig, monkeypatch):
+    monkeypatch.setattr(health, "CHECK_INTERVAL_S", 0.5)
+    del rig.engines[1]
+    site, (engine,), (pod,) = await rig.start(), rig.engines, rig.pods
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+    rig.set_all(weights=1, bad_gateways=1)
+    waiting = asyncio.create_task(site.run(GREEDY))
+    await eventually(lambda: "other weights" in pod.engine.fault)
+    engine.weights = 0
+    assert outcome(await waiting) != reply_to(GREEDY | {"weights": 1})
+
+
+@pytest.mark.xfail(strict=True, reason="No route shows an engine's weights, and its logprobs have noise.")
+async def test_a_light_fine_tune_at_the_same_path_serves_nothing(rig):
+    del rig.engines[1]
+    site, (engine,), (pod,) = await rig.start(), rig.engines, rig.pods
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+    rig.set_all(is_dead=True, weights=0.1)
+    await eventually(lambda: pod.engine.fault)
+    engine.is_dead = False
+    await eventually(lambda: "other weights" in pod.engine.fault or not pod.engine.fault)
+    assert pod.engine.fault
 
 
 async def test_a_scheduler_that_restarts_takes_the_oldest_model_and_remembers_it(rig):

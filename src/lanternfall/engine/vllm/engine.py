@@ -149,6 +149,9 @@ class VllmEngine(Engine[VllmSequence]):
             log.warning("a request has been silent since before its engine was away")
             sequence.give_up(DeclineReason.BROKEN, EngineError("it is silent").failure)
 
+    def is_starting(self) -> bool:
+        return self._health.is_starting
+
     def model(self) -> EngineModel | None:
         return self._health.model()
 

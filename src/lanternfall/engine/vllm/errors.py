@@ -15,6 +15,7 @@ from msgspec import Struct
 from lanternfall.protocol.request import EngineFailure
 
 _REQUEST_AT_FAULT = (400, 413, 422)
+_FROM_A_PROXY = (502, 503, 504)  # Unless the body is in vLLM's own form.
 _MAX_MESSAGE_CHARACTERS = 500
 _FAILED = EngineFailure(502, "engine_error", "The engines failed this request. The pods' logs say why.")
 
@@ -50,6 +51,8 @@ def error_from(path: str, status: int | None, body: bytes) -> EngineError:
     try:
         complaint = msgspec.json.decode(body, type=_Body).error
     except ValueError:
+        if status in _FROM_A_PROXY:  # The next request may reach another engine.
+            return EngineAway(f"{path} answered {status}: {body[:_MAX_MESSAGE_CHARACTERS]!r}", status=status)
         complaint = _Complaint(body.decode(errors="replace"))
     code, message = status or complaint.code, complaint.message[:_MAX_MESSAGE_CHARACTERS]
     detail = f"{path} answered {code}: {message}"

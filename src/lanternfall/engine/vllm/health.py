@@ -26,6 +26,7 @@ from lanternfall.protocol.request import EngineModel
 log = logging.getLogger(__name__)
 
 _WANTED = re.compile(r"^vllm:(?:cache_config_info|kv_cache_usage_perc)\b.*$", re.M)
+_STARTED = re.compile(r"^process_start_time_seconds (.*)$", re.M)
 
 
 class CacheMetrics(NamedTuple):
@@ -68,6 +69,10 @@ HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead 
 _NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to hand over its work"
 
 
+class _NoToken(EngineError):
+    """It answers health checks, but is hung or busy."""
+
+
 class EngineHealth:
     def __init__(
         self,
@@ -83,6 +88,9 @@ class EngineHealth:
     ) -> None:
         self.fault = "its engine has not answered yet"  # Empty while it can serve.
         self.hands_off = False
+        # Its first examination can take many seconds, since vLLM compiles some code when first asked for logprobs.
+        self.is_starting = True
+        self._started: list[str] = []  # When its process did, if its metrics say.
         self._client, self._expects_handoff, self._only_prefills = client, expects_handoff, only_prefills
         self._queued_s, self._on_restart = queued_s, on_restart
         self._on_metrics, self._scraped_s = on_metrics, float("-inf")
@@ -128,6 +136,7 @@ class EngineHealth:
                 await self._check()
             except EngineError as error:
                 self._is_known, self._doubt = False, error
+                self.is_starting &= isinstance(error, _NoToken)
                 if isinstance(error, EngineAway):
                     self._away_since_s = self._away_since_s or began_s
                 self._on_restart()  # It has probably restarted by the time that it answers again.
@@ -140,6 +149,7 @@ class EngineHealth:
                     self._on_return(time.monotonic() - self._away_since_s)
                     self._away_since_s = None
                 if not self._doubt:
+                    self.is_starting = False
                     self._set_fault(_NO_CONNECTOR if self._only_prefills and not self.hands_off else "")
             await asyncio.sleep(CHECK_INTERVAL_S)
 
@@ -159,6 +169,10 @@ class EngineHealth:
         if not is_known or time.monotonic() - self._scraped_s > SCRAPE_INTERVAL_S:
             self._scraped_s = time.monotonic()
             self._on_metrics(cache_metrics(metrics := await self._client.metrics()))
+            if (started := _STARTED.findall(metrics)) and started != self._started:
+                # Behind a proxy, an engine can be replaced without one failed call.
+                self._started, is_known = started, False
+                self._doubt = self._doubt or EngineError("it has restarted")
         if not is_known:
             self._is_known = True  # First, so that a failure during the probe asks for another.
             self._client.learn_device(metrics)
@@ -187,7 +201,7 @@ class EngineHealth:
                 await probe
         except TimeoutError:
             if time.monotonic() - self._client.last_token_s > within_s:
-                raise EngineError(f"it made no token in {within_s:.0f} s") from None
+                raise _NoToken(f"it made no token in {within_s:.0f} s") from None
             self._is_known = False  # It is only busy, so the probe is tried again.
 
     def _set_fault(self, fault: str) -> None:
