@@ -137,7 +137,7 @@ class Reader:
             await asyncio.gather(*sources, return_exceptions=True)
 
     async def take_over(self, signed_id: RequestId, within_s: float) -> list[Record]:
-        """Ends the request's connections to other schedulers, and gives the records that can be had in that time."""
+        """Ends the request's connections to other schedulers, and gives the records that come in time."""
         within_s, records = min(within_s, ASK_S), list[Record]()
 
         async def read() -> None:
