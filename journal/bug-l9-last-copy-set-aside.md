@@ -10,9 +10,12 @@
 again whatever the store lacks, from its streams and its Raft logs, and only then deletes it. A damaged disk is given back in the same way. Meanwhile
 the others keep their ports shut, so nothing is denied.
 
+A second look found two gaps. A write that NATS had compressed in its Raft log, such as settings of over 8 KB, was not read: `cluster/store/s2.py` now
+unpacks it (`tests/cluster/store/test_disk.py::test_writes_can_be_read_from_a_raft_log`). And a record with a spoiled subject would have been offered for
+ever, keeping the node out (`tests/cluster/store/test_replicas.py::test_a_record_whose_subject_is_spoiled_is_not_given_back_for_ever`).
+
 **Test.** `tests/cluster/store/test_last_copies.py::test_what_only_a_half_learned_disk_has_is_given_back_before_anyone_is_answered`, and the audit's
 plan `last-copy-on-a-learner`. `learners_copy_is_set_aside` exits with 0.
 
 **Cost.** What is given back gets new sequence numbers, so schedulers report a loss and say `unknown` where they cannot be sure. A large copy comes
-back slowly, 16 messages at a time. A write that NATS compressed in its Raft log, and had not yet applied, is not found: that takes settings of over 8
-KB.
+back slowly, 16 messages at a time.

@@ -7,6 +7,7 @@ import shutil
 import signal
 from collections.abc import Iterator
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -35,6 +36,10 @@ from tests.cluster.store.test_store import patiently, table_at
 
 KEYS = 6  # Two to a file.
 RETENTION_S = 4
+# NATS compresses it in its Raft log. It has runs, repeats and noise, each both short and long.
+LONG_VALUE = b"".join(
+    Random(n).randbytes(3**n) * 3 + b"key %d, " % n * 3**n + b"key 0, key 1" for n in (*range(10), 2, 5)
+) + b"".join(b'{"tenant": "t%d", "weight": %d}' % (n * n, n % 7) for n in range(500))
 
 
 @pytest.fixture(scope="module")
@@ -44,6 +49,7 @@ def stopped_disks() -> Iterator[dict[str, Path]]:
     async def write() -> None:
         async with table_at(cluster, 0) as control:
             await patiently(control.put, "first", b"<first>")
+            await patiently(control.put, "long", LONG_VALUE)
             for n in range(KEYS):
                 if n == KEYS - 1:
                     os.kill(store.pid, signal.SIGSTOP)
@@ -154,6 +160,7 @@ def test_writes_can_be_read_from_a_raft_log(stopped_disks):
     logged = {(each.seq, each.at_ns, each.subject, bytes(each.body)) for each in logged_writes(group)}
     *_, last = (each for each in records_of(stream) if each.is_message)
     assert (last.seq, last.at_ns, last.subject, bytes(last.body)) in logged
+    assert any((subject, body) == (b"control.long", LONG_VALUE) for _, _, subject, body in logged)
 
 
 @pytest.mark.live

@@ -121,6 +121,23 @@ async def test_a_vanished_file_of_the_oldest_records_is_copied_again_though_all_
     store.until_all_hold(range(6))
 
 
+@pytest.mark.parametrize("third_lags", [False, True], ids=["which runs", "which lags, and restarts too"])
+async def test_two_damaged_disks_are_copied_again_from_the_third(store, third_lags):
+    await store.append(range(6), size_bytes=2_000_000)
+    store.until_all_hold(range(6))
+    await store.freeze(*[2] * third_lags)
+    async with store.at(0) as connection:
+        await patiently(Table(connection, "control").put, "promise", b"<kept>")
+    with store.stopped(signal.SIGTERM, 0, 1):
+        store.files(0)[0].unlink()
+        store.files(1)[0].unlink()
+        store.signal(signal.SIGKILL, *[2] * third_lags)
+    store.until_all_hold(range(6))
+    assert not await store.denied(range(6))
+    async with store.at(2) as connection:
+        assert (await patiently(Table(connection, "control").get, "promise")).value == b"<kept>"
+
+
 async def test_a_byte_that_flips_under_a_running_leader_is_copied_again(store):
     await store.append(range(3))
     store.until_all_hold(range(3))

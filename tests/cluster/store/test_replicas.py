@@ -5,12 +5,15 @@ import os
 import struct
 import time
 from pathlib import Path
+from types import SimpleNamespace
 from typing import NamedTuple
 
 import pytest
 
+from lanternfall.cluster.store.disk import set_aside
 from lanternfall.cluster.store.keeper import Keeper, Report
 from lanternfall.cluster.store.replicas import Reader, streams_lacking
+from lanternfall.cluster.store.salvage import give_back
 from lanternfall.cluster.store.server import StoreSite
 
 RECORD_BYTES, HOUR_NS, NOW_NS = 1000, 3600 * 10**9, time.time_ns()
@@ -93,6 +96,54 @@ def test_no_key_of_the_control_table_passes_for_expired(tmp_path):
     assert streams_lacking(Reader(tmp_path / "mine").read(), Reader(tmp_path / "theirs").read())
 
 
+@pytest.mark.parametrize(("age_h", "has_lost"), [(24, True), (49, False)])
+def test_a_schedulers_coverage_may_have_been_retired_only_once_it_is_old(tmp_path, age_h, has_lost):
+    write(tmp_path / "mine", keys("alive", start=3), TABLE, "coverage")
+    write(tmp_path / "theirs", keys("dead", age_h=age_h), TABLE, "coverage")
+    lacking = streams_lacking(Reader(tmp_path / "mine").read(), Reader(tmp_path / "theirs").read())
+    assert bool(lacking) == has_lost
+
+
+def write_log(disk: Path, writes: list[tuple[int, bytes]]) -> None:
+    """A Raft log for the stream `log`, with an entry for each sequence number and subject."""
+    (files := disk / "jetstream/$SYS/_js_/group/msgs").mkdir(parents=True)
+    (files.parent / "meta.inf").write_text('{"stream":"log"}')
+    with (files / "1.blk").open("wb") as file:
+        for index, (seq, subject) in enumerate(writes, 1):
+            size_bytes = RECORD_BYTES - 30 - len(subject)
+            operation = b"\0\4" + struct.pack("<QqH", seq - 1, NOW_NS + seq, len(subject)) + subject
+            operation += struct.pack("<HHI", 0, 0, size_bytes) + bytes(size_bytes)
+            entry = struct.pack("<8xQ24xHI", 1, 1, len(operation)) + operation
+            file.write(struct.pack("<IQqH", 30 + len(entry), index, NOW_NS, 0) + entry + bytes(8))
+
+
+def test_a_full_stream_that_a_crash_has_cut_back_has_lost_nothing_that_made_room(tmp_path):
+    write(tmp_path / "mine", span(10, 24), FULL)
+    write_log(tmp_path / "mine", [(seq, b"page") for seq in range(20, 30)])
+    write(tmp_path / "theirs", span(5, 24), FULL)
+    theirs = Reader(tmp_path / "theirs").read()
+    assert not streams_lacking(Reader(tmp_path / "mine").read_with_logs(), theirs)
+    (tmp_path / "mine/jetstream/$G/streams/log/msgs/1.blk").unlink()
+    assert streams_lacking(Reader(tmp_path / "mine").read_with_logs(), theirs)
+
+
+async def test_a_record_whose_subject_is_spoiled_is_not_given_back_for_ever(tmp_path):
+    """No stream would take it, so the node would never be let in."""
+    asked = []
+
+    async def ask(subject, *_):
+        asked.append(subject)
+        assert subject == "log.1"
+        return {"seq": 1}
+
+    write(tmp_path, [], ROOMY)
+    write_log(tmp_path, [(1, b""), (2, b"lo\xe7.1"), (3, b"log. "), (4, b"log.1")])
+    set_aside(tmp_path, "damaged")
+    write(tmp_path, [], ROOMY)
+    await give_back(SimpleNamespace(ask=ask), tmp_path, {})
+    assert asked == ["log.1"]
+
+
 def test_what_made_room_is_not_missed_once_the_stream_has_grown(tmp_path):
     mine, theirs = tmp_path / "mine", tmp_path / "theirs"
     write(mine, span(10, 29), FULL)
@@ -143,16 +194,42 @@ def test_a_keeper_lets_a_stream_grow_and_make_room(tmp_path):
     assert not keeper.look()
 
 
-def test_a_byte_that_flips_before_a_keeper_has_seen_it_is_outvoted(tmp_path):
+@pytest.mark.parametrize(
+    "at",
+    [
+        pytest.param(500, id="in its body"),
+        pytest.param(13, id="in its date"),
+        pytest.param(
+            RECORD_BYTES - 1,
+            id="in its checksum",
+            marks=pytest.mark.xfail(strict=True, reason="each file's checksums have a key of their own"),
+        ),
+    ],
+)
+def test_a_byte_that_flips_before_a_keeper_has_seen_it_is_outvoted(tmp_path, at):
     disks = [tmp_path / name for name in "abc"]
     for disk in disks:
         write(disk, span(1, 5), ROOMY)
     keepers = [keeper_of(disk) for disk in disks]
     files = [write(disk, span(6, 8), ROOMY) for disk in disks]
-    overwrite(files[0] / "0.blk", 6500, b"!")
+    with (files[0] / "0.blk").open("rb") as file:
+        flipped = bytes([os.pread(file.fileno(), 1, 6 * RECORD_BYTES + at)[0] ^ 1])
+    overwrite(files[0] / "0.blk", 6 * RECORD_BYTES + at, flipped)
     for keeper, own in zip(keepers, disks, strict=True):
         keeper._reports = [Report(disk.name, Reader(disk).read()) for disk in disks if disk != own]
     assert [keeper.look() for keeper in keepers] == [{"log"}, set(), set()]
+
+
+def test_a_keeper_lets_a_replica_that_lagged_drop_what_made_room_before_the_stream_grew(tmp_path):
+    files = write(tmp_path, span(1, 20), FULL)
+    keeper = keeper_of(tmp_path)
+    write(tmp_path, [], ROOMY)
+    assert not keeper.look()
+    (files / "0.blk").unlink()
+    write(tmp_path, span(21, 35), ROOMY)
+    assert not keeper.look()
+    (files / "1.blk").unlink()
+    assert keeper.look() == {"log"}
 
 
 def test_a_keeper_waits_for_a_table_to_catch_up_with_its_snapshot(tmp_path):

@@ -2,11 +2,14 @@
 
 import asyncio
 import math
+import os
+import shutil
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from itertools import permutations, product
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -19,11 +22,12 @@ from lanternfall.cluster.store.peers import (
     ask_status,
     awaits_leftovers,
     groups_to_join,
+    holds_all,
     may_learn_first,
     must_start_again,
 )
 from lanternfall.cluster.store.rejoin import Admission
-from lanternfall.cluster.store.server import StoreSite
+from lanternfall.cluster.store.server import StoreSite, allow_direct_reads
 
 RUNNING, BLANK, DAMAGED = (
     PeerStatus(DiskStatus.RUNNING),
@@ -137,6 +141,32 @@ LEFTOVERS = {
 @pytest.mark.parametrize(("me", "peers", "expected"), LEFTOVERS.values(), ids=LEFTOVERS)
 def test_clients_are_kept_out_while_a_peer_may_have_the_last_copy(me, peers, expected):
     assert awaits_leftovers(me, peers) == expected
+
+
+WHOLE, SUSPECT = LogPosition(True, 1, 5), LogPosition(False, 1, 5)
+HOLDERS = {
+    "it has the same logs": ({"a": WHOLE, "b": WHOLE}, True),
+    "it lags in one": ({"a": LogPosition(True, 1, 9), "b": LogPosition(True, 1, 4)}, False),
+    "it never saw one": ({"a": WHOLE}, False),
+    "it is damaged too": ({"a": WHOLE, "b": SUSPECT}, False),
+    "it does not say": ({}, False),
+}
+
+
+@pytest.mark.parametrize(("theirs", "expected"), HOLDERS.values(), ids=HOLDERS)
+def test_a_damaged_disk_makes_way_only_for_one_that_has_all_of_its_writes(theirs, expected):
+    assert holds_all(theirs, {"a": SUSPECT, "b": WHOLE, "empty": LogPosition()}) == expected
+
+
+def test_direct_reads_are_allowed_again_though_the_disk_has_changed_its_size(tmp_path, monkeypatch):
+    """NATS refuses a whole configuration that has less room."""
+    site, path = StoreSite("a", 0, ["a:1"], ["a:2"], LOOPBACK, 1, 2, tmp_path, b""), tmp_path / "nats.conf"
+    monkeypatch.setattr(os, "kill", lambda *_: None)
+    allow_direct_reads(site, 0)
+    before = path.read_text()
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1))
+    allow_direct_reads(site, 0)
+    assert path.read_text() == before
 
 
 @asynccontextmanager

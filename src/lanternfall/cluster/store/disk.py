@@ -23,6 +23,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from lanternfall.cluster.store import s2
 from lanternfall.config.fleet import InputError
 from lanternfall.runtime.process import read_if_present, write_atomically
 
@@ -40,7 +41,7 @@ _HAS_HEADERS, _NOT_A_MESSAGE = 1 << 31, 3 << 62
 _CHECKSUM_BYTES = 8
 _LOG_ENTRY = struct.Struct("<8xQ24xH")  # Its term, and how many operations follow.
 _WRITE = struct.Struct("<2xQq")  # The sequence number before its own, and its date.
-_IS_A_WRITE = b"\0\4"  # How such an operation begins.
+_IS_A_WRITE, _IS_A_PACKED_WRITE = b"\0\4", b"\0\x0e"  # How such operations begin.
 _SNAPSHOT = struct.Struct("<QQI")  # Its term, its index, and the length of the list of peers that follows.
 _STREAM_STATE = b"\x2a\x01"  # Then varints: the count of messages, their bytes, the first and the last.
 
@@ -134,18 +135,22 @@ def _log_entries(group: Path) -> dict[int, memoryview]:
 
 
 def logged_writes(group: Path) -> Iterator[Record]:
-    """The messages in a stream's Raft log, applied or not. It leaves out any that NATS found worth compressing."""
+    """The messages in a stream's Raft log, applied or not."""
     for entry in _log_entries(group).values():
         rest = entry[_LOG_ENTRY.size :]
-        with suppress(struct.error):
+        with suppress(struct.error, ValueError):
             for _ in range(_LOG_ENTRY.unpack_from(entry)[1]):
                 operation, rest = _take(rest, "<I")
+                if bytes(operation[:2]) == _IS_A_PACKED_WRITE:
+                    operation = memoryview(_IS_A_WRITE + s2.decompress(operation[2:]))
                 if bytes(operation[:2]) == _IS_A_WRITE:
                     before_seq, at_ns = _WRITE.unpack_from(operation)
                     subject, fields = _take(operation[_WRITE.size :], "<H")
                     headers, fields = _take(_take(fields, "<H")[1], "<H")  # They follow the reply's subject.
+                    body = _take(fields, "<I")[0]
+                    size_bytes = _RECORD.size + len(subject) + 4 + len(headers) + len(body) + _CHECKSUM_BYTES
                     yield Record(
-                        before_seq + 1, at_ns, bytes(subject), bytes(headers), _take(fields, "<I")[0]
+                        before_seq + 1, at_ns, bytes(subject), bytes(headers), body, True, size_bytes
                     )
 
 

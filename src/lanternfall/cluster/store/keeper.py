@@ -41,7 +41,7 @@ _EVERY_KEEPER, _WITH_LOGS = "replicas.all", b"logs"
 class Report(Struct):
     name: str = ""
     replicas: Replicas = {}
-    logs: set[str] = set()  # If asked: the Raft groups in which it has any log.
+    logs: dict[str, disk.LogPosition] = {}  # If asked: for each Raft group in which it has any.
 
 
 async def ask(site: StoreSite, address: str, name: str, *, with_logs: bool = False) -> Report:
@@ -155,8 +155,9 @@ class Keeper:
                 self._site.name, self._good if request.subject == _EVERY_KEEPER else self._reader.read()
             )
             if request.data == _WITH_LOGS:
-                positions = disk.read_positions(self._site.disk, {})
-                report.logs = {group for group, position in positions.items() if position.last_index}
+                last_seqs = {name: replica.last_seq for name, replica in report.replicas.items()}
+                positions = disk.read_positions(self._site.disk, last_seqs)
+                report.logs = {group: each for group, each in positions.items() if each.last_index}
             await request.respond(msgspec.msgpack.encode(report))
 
         async def hear(reply: Msg) -> None:

@@ -107,10 +107,27 @@ def groups_to_join(me: PeerStatus, peers: Sequence[PeerStatus]) -> set[str]:
     }
 
 
+def holds_all(theirs: dict[str, LogPosition], mine: dict[str, LogPosition]) -> bool:
+    """Whether each of their replicas looks whole, and has a log no earlier than mine."""
+    return bool(theirs) and all(
+        theirs.get(group, LogPosition()) >= position._replace(looks_whole=True)
+        for group, position in mine.items()
+        if position.last_index
+    )
+
+
 def may_learn_first(peers: Sequence[PeerStatus]) -> bool:
     """Whether the others need this blank node before they can commit. Any disk with data goes before it."""
     running = sum(peer.disk_status == DiskStatus.RUNNING for peer in peers)
     return 2 * running <= len(peers) and not any_waits_with_data(peers)
+
+
+def need_a_damaged_vote(peers: Sequence[PeerStatus]) -> bool:
+    """Whether too few of them run, or are about to, for a majority."""
+    voters = sum(
+        peer.disk_status in (DiskStatus.RUNNING, DiskStatus.OLD) or peer.is_learning for peer in peers
+    )
+    return 2 * voters <= len(peers)
 
 
 def any_waits_with_data(peers: Sequence[PeerStatus]) -> bool:

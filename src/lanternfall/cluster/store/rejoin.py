@@ -38,9 +38,11 @@ from lanternfall.cluster.store.peers import (
     ask_status,
     awaits_leftovers,
     groups_to_join,
+    holds_all,
     known_groups,
     may_learn_first,
     must_start_again,
+    need_a_damaged_vote,
 )
 from lanternfall.cluster.store.queries import commit_to_all, list_streams, others_have_any, until_level
 from lanternfall.cluster.store.replicas import Reader, Replicas, streams_lacking
@@ -65,7 +67,8 @@ _POLL_S = 0.2
 MAX_CALLERS = 64
 _REPLICAS_REQUEST = b"replicas\r\n"
 _COMPARING_S = 15.0  # To fetch a peer's replicas across a slow link.
-_STRANDED_S, _LENDING_S = 3.0, 30.0
+_STRANDED_S, _LENDING_S, _DECIDING_S = 3.0, 30.0, 2.0
+_IS_DAMAGED = "this disk is damaged; it will be replaced by a copy of the others"
 _ROUTES_ABOVE = 2000  # As NATS's usual 6222 is above its 4222.
 
 
@@ -121,8 +124,7 @@ class Admission:
             disk.drop_indexes(site.disk)
             await verify_checksums(site)
             found = await asyncio.to_thread(self.reader.read_with_logs)
-            last_seqs = {name: replica.last_seq for name, replica in found.items()}
-            positions = await asyncio.to_thread(disk.read_positions, site.disk, last_seqs)
+            positions = await asyncio.to_thread(self._read_positions, found)
             if positions.get(META_GROUP, LogPosition()).last_index:
                 status, me.positions, replicas = DiskStatus.OLD, positions, found
         self._note_what_is_left()
@@ -153,13 +155,20 @@ class Admission:
 
     async def _rejoin_or_copy(self) -> None:
         me = self.me
-        if me.disk_status == DiskStatus.OLD:
+        if me.disk_status == DiskStatus.DAMAGED:  # NATS cannot read its logs, so they cannot be compared.
+            log.error(_IS_DAMAGED)
+            await self._commit_through_peers()
+        while me.disk_status == DiskStatus.OLD:
             if await self._rejoin():
                 return await self._catch_up()
-            me.disk_status, me.positions = DiskStatus.DAMAGED, {}
+            log.error(_IS_DAMAGED)
+            me.disk_status, me.positions, me.joined = DiskStatus.DAMAGED, {}, set()
+            waits = self._until_stuck(), self._commit_through_peers(), self._until_superfluous()
+            if await _first_of(*waits) == 0:
+                me.disk_status, me.has_compared = DiskStatus.OLD, False
+                self.replicas = await asyncio.to_thread(self.reader.read_with_logs)
+                me.positions = await asyncio.to_thread(self._read_positions, self.replicas)
         if me.disk_status == DiskStatus.DAMAGED:
-            log.error("this disk is damaged; it will be replaced by a copy of the others")
-            await self._commit_through_peers()
             self._set_aside("damaged")
             me.disk_status = DiskStatus.BLANK
         while True:
@@ -170,11 +179,12 @@ class Admission:
     async def _rejoin(self) -> bool:
         """Returns once the node may vote in every group, or with False if it turns out to have lost messages."""
         site, me, replicas = self.site, self.me, self._up_to_snapshots()
-        groups, is_whole = known_groups(me), True
+        groups, makes_way = known_groups(me), False
         # NATS counts the vote of an empty log only when all agree, so it is harmless, and may be needed.
         empty = {group for group, position in me.positions.items() if not position.last_index}
 
         async def until_more_to_join() -> None:
+            nonlocal makes_way
             while True:
                 peers = await self._hear_all()
                 if not me.has_compared:
@@ -182,6 +192,10 @@ class Admission:
                     if me.has_compared:
                         continue
                 elif more := groups_to_join(me, peers) - me.joined:
+                    # If it joined, it might lead, and deny what it has lost.
+                    if self._has_lost and not me.joined and await self._is_superfluous(peers):
+                        makes_way = True
+                        return
                     groups.update(known_groups(*peers))
                     me.joined |= more
                     log.info("joining these Raft groups first", extra={"groups": sorted(me.joined)})
@@ -189,7 +203,6 @@ class Admission:
                 await rest(_POLL_S)
 
         async def commit_and_compare(connection: StoreConnection) -> None:
-            nonlocal is_whole
             async with connection.kept():
                 streams = await commit_to_all(connection, me.wait_for)
                 while not await self._compare(await self._ask_peers()):
@@ -197,11 +210,11 @@ class Admission:
                 # In a table, comparing cannot tell a key that was lost from one whose successor has expired.
                 tables = [each for each in replicas.values() if each.name in streams and each.limits.is_table]
                 gaps = [(table.name, gap) for table in tables for gap in table.gaps]
-                is_whole = not self._has_lost and not any(
+                self._has_lost = self._has_lost or any(
                     await asyncio.gather(*(others_have_any(connection, *gap) for gap in gaps))
                 )
 
-        while groups - me.joined:
+        while not makes_way and (groups - me.joined or self._has_lost):
             async with AsyncExitStack() as stack:
                 connection, exits = site.connection_to(site.peers), []
                 if me.joined or empty:
@@ -210,7 +223,30 @@ class Admission:
                     connection, exits = server.connection(), [server.raise_on_exit()]
                 if await _first_of(commit_and_compare(connection), until_more_to_join(), *exits) == 0:
                     break
-        return is_whole
+        return not self._has_lost
+
+    async def _until_superfluous(self) -> None:
+        """With a second bad disk, the others cannot commit before this one has begun to copy."""
+        positions = await asyncio.to_thread(self._read_positions, {})
+        while not any(holds_all(logs, positions) for logs in (await self._logs_of_open_peers()).values()):
+            await rest(_DECIDING_S)
+
+    async def _until_stuck(self) -> None:
+        """Returns if the nodes that are open have no majority, and lack a write of this one. It must vote again."""
+        while True:
+            await rest(3 * _DECIDING_S)
+            peers = await self._hear_all()
+            if any(peer.server_name for peer in peers) and need_a_damaged_vote(peers):
+                return
+
+    async def _is_superfluous(self, peers: list[PeerStatus]) -> bool:
+        """Whether a peer has every confirmed write that this node had at its start."""
+        waiting = [peer.positions for peer in peers if peer.disk_status == DiskStatus.OLD]
+        running = (await self._logs_of_open_peers()).values()
+        return any(holds_all(logs, self.me.positions) for logs in (*waiting, *running))
+
+    def _read_positions(self, replicas: Replicas) -> dict[str, LogPosition]:
+        return disk.read_positions(self.site.disk, {name: each.last_seq for name, each in replicas.items()})
 
     async def _compare(self, peers: dict[str, PeerStatus]) -> bool:
         """False if one of them could not be asked yet."""
@@ -338,7 +374,9 @@ class Admission:
 
         while True:
             await rest(_STRANDED_S)
-            logs = await self._logs_of_running_peers()
+            logs = {address: set(each) for address, each in (await self._logs_of_open_peers()).items()}
+            if len(logs) < len(site.peers):
+                continue
             for holder, held in logs.items():
                 if stranded := held.difference(*(logs[other] for other in logs.keys() - {holder})):
                     log.warning("only one node has these Raft groups", extra={"groups": sorted(stranded)})
@@ -351,16 +389,16 @@ class Admission:
                         self.me.is_learning = False
                     break
 
-    async def _logs_of_running_peers(self) -> dict[str, set[str]]:
-        """The groups in which each has any log. Empty unless all are open to clients, and say."""
-        peers, logs = await self._ask_peers(), {}
-        with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
-            async with asyncio.timeout(_COMPARING_S):
-                for address, peer in peers.items():
+    async def _logs_of_open_peers(self) -> dict[str, dict[str, LogPosition]]:
+        """By address, and then for each group in which it has any. It leaves out a peer that does not say."""
+        logs = {}
+        for address, peer in (await self._ask_peers()).items():
+            with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
+                async with asyncio.timeout(_COMPARING_S):
                     if peer.server_name:
                         report = await keeper.ask(self.site, address, peer.server_name, with_logs=True)
                         logs[address] = report.logs
-        return logs if sum(map(bool, logs.values())) == len(self.site.peers) else {}
+        return {address: each for address, each in logs.items() if each}
 
     def _set_aside(self, label: str) -> None:
         disk.set_aside(self.site.disk, label)

@@ -21,15 +21,17 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
+from lanternfall.api.request_log.archive import RETENTION_S
 from lanternfall.cluster.store import disk
 from lanternfall.runtime.process import read_if_present
 
 MAX_MESSAGE_BYTES = 8 * 2**20
 _RUN_MESSAGES = 1024
 _EXPIRY_SLACK_NS = 60 * 10**9
+_GROWING_S = 60.0
 _FLOORS = "floors"
-# No key of these is ever replaced by one that expires sooner.
-_STEADY_TABLES = ("control", "coverage")
+# No key of these is replaced by one that expires sooner: ever (0), or for that long, less an hour for clocks.
+_STEADY_TABLES = {"control": 0, "coverage": RETENTION_S - 3600}
 
 
 class Run(NamedTuple):
@@ -203,16 +205,17 @@ class _Block:
             self.size_bytes += record.size_bytes
             self.held.last_seq = max(self.held.last_seq, record.seq)
             if record.is_message:
-                self._add(record, is_table)
+                self._add(record, path.parents[1].name if is_table else None)
         self.crc = zlib.crc32(content[start : self.size_bytes], self.crc)
 
-    def _add(self, record: disk.Record, is_table: bool) -> None:
-        held, checksum = self.held, zlib.crc32(record.body, zlib.crc32(record.subject + record.headers))
+    def _add(self, record: disk.Record, table: str | None) -> None:
+        label = b"%d%b%b" % (record.at_ns, record.subject, record.headers)
+        held, checksum = self.held, zlib.crc32(record.body, zlib.crc32(label))
         _extend(held.runs, Run(record.seq, record.seq, record.at_ns, checksum))
         held.size_bytes += record.size_bytes
         held.largest_bytes = max(held.largest_bytes, record.size_bytes)
-        if is_table:
-            keep_s = keep_s_of(record.headers)
+        if table:
+            keep_s = keep_s_of(record.headers) or _STEADY_TABLES.get(table, 0)
             held.keys[key_digest(record.subject)] = Value(
                 record.seq, keep_s and record.at_ns + keep_s * 10**9
             )
@@ -224,6 +227,7 @@ class Reader:
     def __init__(self, root: Path) -> None:
         self._root, self._blocks, self._turn = root, dict[Path, _Block](), 0
         self._reading = threading.Lock()  # A thread that was reading goes on when its caller is cancelled.
+        self._sizes: dict[str, tuple[int, float]] = {}  # By stream: `max_bytes`, and when it was last that.
         self._floors: dict[str, int] | None = None  # `None` on a disk that has never had any.
         with suppress(OSError, ValueError, msgspec.DecodeError):
             self._floors = msgspec.json.decode(read_if_present(root / _FLOORS) or b"", type=dict[str, int])
@@ -241,10 +245,11 @@ class Reader:
         for group, stream in disk.groups_in(self._root).items():
             if replica := replicas.get(stream or ""):
                 replica.snapshot_seq = disk.snapshot_seq(group)
-                writes = disk.logged_writes(group) if replica.limits.is_table else ()
-                replica.logged_keys = {
-                    key_digest(each.subject) for each in writes if each.seq > replica.last_seq
-                }
+                writes = [each for each in disk.logged_writes(group) if each.seq > replica.last_seq]
+                if replica.limits.is_table:
+                    replica.logged_keys = {key_digest(each.subject) for each in writes}
+                else:  # Room may have been made for them already.
+                    replica.size_bytes += sum(each.size_bytes for each in writes)
         return replicas
 
     def spoiled_files(self) -> set[Path]:
@@ -267,8 +272,17 @@ class Reader:
                 file.flush()
                 os.fsync(file.fileno())
 
+    def _limits_of(self, stream: Path) -> Limits:
+        """A stream that has grown keeps its old size for a while: a replica that lags has yet to make room."""
+        limits, now_s = read_limits(stream), time.monotonic()
+        size_bytes, seen_s = self._sizes.get(stream.name, (0, now_s))
+        if 0 < size_bytes < limits.max_bytes and now_s < seen_s + _GROWING_S:
+            return msgspec.structs.replace(limits, max_bytes=size_bytes)
+        self._sizes[stream.name] = limits.max_bytes, now_s
+        return limits
+
     def _read_stream(self, folder: Path, earlier: dict[Path, _Block]) -> Replica:
-        replica = Replica(folder.name, read_limits(folder))
+        replica = Replica(folder.name, self._limits_of(folder))
         for path in disk.blocks_in(folder):
             block = earlier.get(path) or _Block()
             try:

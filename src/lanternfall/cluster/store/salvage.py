@@ -7,6 +7,7 @@ again unless the store has a later value. A write that was sent but never confir
 
 import asyncio
 import logging
+import re
 import shutil
 import time
 from collections.abc import Iterable, Iterator
@@ -44,10 +45,11 @@ async def give_back(connection: StoreConnection, root: Path, replicas: Replicas)
             logs = [group for group, stream in groups.items() if stream == name]
             logged = {write.at_ns: write for group in logs for write in disk.logged_writes(group)}
             if read_limits(current.get(name, folder)).is_table:
-                count = await _restore_keys(connection, name, [*_messages(folder), *logged.values()])
+                records = _addressed_to(name, [*_messages(folder), *logged.values()])
+                count = await _restore_keys(connection, name, records)
             else:
                 missing = _missing(folder, logged, current.get(name), replicas.get(name, Replica()))
-                count = await _append_all(connection, missing)
+                count = await _append_all(connection, _addressed_to(name, missing))
             if count:
                 log.warning("gave back what the store had lost", extra={"stream": name, "messages": count})
         shutil.rmtree(root / data)
@@ -55,6 +57,12 @@ async def give_back(connection: StoreConnection, root: Path, replicas: Replicas)
 
 def _messages(folder: Path | None) -> Iterator[Record]:
     return (record for record in (disk.records_of(folder) if folder else ()) if record.is_message)
+
+
+def _addressed_to(stream: str, records: Iterable[Record]) -> Iterator[Record]:
+    """Leaves out any whose subject is spoiled, which the store would refuse for ever."""
+    subject = re.compile(re.escape(stream.encode()) + rb"\.[\w%~-]+")
+    return (record for record in records if subject.fullmatch(record.subject))
 
 
 def _missing(old: Path, logged: dict[int, Record], new: Path | None, replica: Replica) -> Iterator[Record]:

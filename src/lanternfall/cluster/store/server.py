@@ -97,7 +97,11 @@ def become_server(site: StoreSite, *, may_be_behind: bool) -> NoReturn:
 
 
 def allow_direct_reads(site: StoreSite, server_pid: int) -> None:
-    _command(site, _settings(site))
+    """Nothing else may change, or NATS refuses it all. The size of a disk can, where file systems share one."""
+    settings, path = _settings(site), site.disk / "nats.conf"
+    with suppress(OSError, msgspec.DecodeError):
+        settings["jetstream"] = msgspec.json.decode(path.read_bytes())["jetstream"]
+    _command(site, settings)
     os.kill(server_pid, signal.SIGHUP)  # It reads its configuration again.
 
 
