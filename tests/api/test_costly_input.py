@@ -8,6 +8,7 @@ import pytest
 
 from lanternfall.api.errors import ApiError
 from lanternfall.api.openai import read_options
+from lanternfall.api.tenants import CpuBudget
 from lanternfall.runtime.process import return_free_memory
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.api.test_quotas import is_served
@@ -100,3 +101,11 @@ async def test_all_that_a_stream_keeps_of_its_request_is_charged(rig):
     assert site.api_server.quotas.prompt_bytes.used > 28_000
     await heard.response.aclose()
     await eventually(lambda: site.api_server.quotas.prompt_bytes.used == 0)
+
+
+def test_a_flood_of_work_that_could_not_be_made_to_wait_is_forgotten_soon_after():
+    """Such as the first request of each new connection. Scrapes would be refused for hours after it."""
+    cpu, now_s = CpuBudget(0.05), time.monotonic()
+    for _ in range(10_000):
+        cpu.charge(time.monotonic(), 0.01)
+    assert not cpu.is_free(now_s + 5) and cpu.is_free(time.monotonic() + 15)

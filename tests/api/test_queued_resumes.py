@@ -3,9 +3,13 @@
 import asyncio
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 
+from lanternfall.api import task_pool
+from lanternfall.api.errors import ApiError
+from lanternfall.api.tenants import CpuBudget
 from tests.api.rig import completion, eventually
 from tests.api.test_quotas import LARGE, exhaust, head
 from tests.api.test_quotas import send as send
@@ -65,3 +69,28 @@ async def test_a_resume_that_cannot_get_cpu_time_ends_in_time(rig, send, is_whol
     sent = head(key="ada", length=2 if is_whole else 100, more=f"Last-Event-ID: {event_id}\r\n") + b"{}"
     reader, _ = await send(site, sent)
     await asyncio.wait_for(reader.readuntil(b"resume_timed_out"), deadline_s - time.monotonic())
+
+
+async def test_so_does_a_call_that_turns_out_to_have_been_accepted(rig, block_thread):
+    site, call = await rig.start(stepping=True), {"x_call_key": "one", "x_deadline_ms": f"{DEADLINE_S}000"}
+    first = await (await site.open(LARGE, **call)).until(lambda heard: heard.marks)
+    await first.response.aclose()
+    (blocker,), turns = await block_thread(site, 1)
+    again = await asyncio.wait_for(site.run(LARGE, x_sent_before="1", **call), DEADLINE_S)
+    assert again.ending == "resume_timed_out"
+    turns.release()
+    await blocker
+
+
+async def test_work_that_was_given_up_still_earns_its_thread_a_rest():
+    """Otherwise resumes that time out would keep a tenant's thread busy, with their bodies queued for free."""
+    worker, connection = task_pool._Worker(), SimpleNamespace(last_call=True, closing=False)
+    quota, begun, may_end = SimpleNamespace(cpu=CpuBudget(1e-9)), threading.Event(), threading.Event()
+    first = asyncio.create_task(worker.run(connection, quota, lambda: (begun.set(), may_end.wait(20))))
+    await eventually(begun.is_set)
+    first.cancel()
+    second = asyncio.create_task(worker.run(connection, quota, int))
+    await asyncio.sleep(0.05)
+    may_end.set()
+    with pytest.raises(ApiError):
+        await second

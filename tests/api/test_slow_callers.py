@@ -3,6 +3,7 @@
 import asyncio
 import json
 import socket
+import sys
 import time
 import tracemalloc
 from contextlib import suppress
@@ -161,3 +162,35 @@ async def test_a_slow_reader_has_until_its_deadline_and_no_longer(site, send, en
     await eventually(lambda: not listener.connections)
     with suppress(OSError):
         await read_on(late)[0].read()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="asks the kernel what it holds")
+async def test_the_kernel_is_not_left_holding_an_unread_answer_for_free(site, send):
+    await send(head("/v1/models", "bob"))
+    await eventually(lambda: responses(site) == 1)
+    (connection,) = site.api_server.listener.connections
+    # As the kernel does by itself for a caller that has been reading quickly.
+    connection.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**21)
+    connection.busy = True
+    connection.respond(200, bytes(200_000))
+    await asyncio.sleep(0.05)
+    assert site.api_server.quotas.unread_bytes.used == 200_000
+
+
+async def test_an_answer_stays_charged_while_its_ending_is_held(site, send, monkeypatch):
+    held, pool = [], site.api_server.quotas.unread_bytes
+    monkeypatch.setattr(site.api_server._writer, "when_safe", lambda send, until_s: held.append(send))
+    caller = await send(post(completion(40_000, stream=False), more="X-Resumable-Whole: 1\r\n"))
+    await eventually(lambda: held)
+    (connection,) = site.api_server.listener.connections
+    connection.resume_writing()  # What it was sent before has gone.
+    held[0]()
+    assert pool.used > 300_000
+    await read_on(caller)[0].readuntil(b"[DONE]")
+    await eventually(lambda: pool.used == 0)
+
+
+async def test_a_caller_that_is_still_sending_hears_its_refusal(site, send):
+    reader, writer = await send(post(bytes(12_000_000)))
+    await asyncio.wait_for(writer.drain(), 20)
+    assert await status(read_on((reader, writer))) == 413

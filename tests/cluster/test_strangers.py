@@ -14,6 +14,7 @@ from lanternfall.cluster import admin
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.launch import tls_from
 from lanternfall.cluster.store import rejoin
+from lanternfall.cluster.store.replicas import Replica
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime import tls as listening
 from tests.runtime.test_rpc import PORTS, member, start
@@ -108,6 +109,26 @@ async def test_strangers_keep_to_their_share_of_the_cpu_and_delay_no_probe_or_op
         await reader.readuntil(b"\r\n\r\n3")
 
 
+async def test_a_first_request_that_comes_in_pieces_does_not_wait_behind_strangers(
+    port, call, tls, monkeypatch
+):
+    monkeypatch.setattr(admin, "_REQUEST_S", 10.0)
+    await (await call(port, LIVE + b"\r\n", tls))[0].readuntil(b"200 OK")
+    async with asyncio.timeout(SOONER_THAN_ANY_TIMEOUT_S):
+        # With TLS, its key is in a record that takes several reads.
+        await (await call(port, order(b"key", b'"%b"' % (b"x" * 20_000)), tls))[0].readuntil(b"\r\n20000")
+        reader, writer = await call(port, LIVE, tls)
+        await asyncio.sleep(0.05)
+        writer.write(b"\r\n")
+        await reader.readuntil(b"200 OK")
+
+
+async def test_a_length_of_thousands_of_digits_is_not_logged_as_a_bug(port, call, tls, caplog):
+    sent = LIVE + b"Connection: close\r\nContent-Length: %b\r\n\r\n" % (b"0" * 5000)
+    await until_dropped(await call(port, sent, tls))
+    assert not caplog.records
+
+
 async def test_padding_is_refused_from_a_caller_that_has_not_shown_the_secret(call, tls):
     node = await start(member("bob"), tls=tls)
     await until_dropped(await call(int(node.io.me.address.split(":")[1]), b"\0\0\0\x80" * 100, tls))
@@ -164,3 +185,14 @@ async def test_callers_make_way_at_a_store_node_that_waits_to_be_let_in(call, tm
             await until_dropped(oldest)
         for _, writer in callers:
             writer.close()
+
+
+async def test_a_store_node_describes_its_replicas_only_to_its_own_cluster(tmp_path):
+    def node_with(secret):
+        return rejoin.Admission(StoreSite("store-0", 0, (), (), "127.0.0.1", 1, 1, tmp_path, secret))
+
+    node = node_with(b"secret")
+    node.replicas = {"requests": Replica()}
+    async with await asyncio.start_server(node._greet, "127.0.0.1", port := PORTS.take()):
+        for secret, told in ((b"secret", node.replicas), (b"guess", {})):
+            assert await node_with(secret)._replicas_of(f"127.0.0.1:{port}", node.me) == told

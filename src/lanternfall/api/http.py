@@ -39,6 +39,7 @@ MAX_PIPELINED = 16
 _FREE_HEAD_BYTES = 4096
 _HEADER_OVERHEAD_BYTES = 128  # Of the Python objects around a header's name and value.
 CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
+_KERNEL_UNSENT_BYTES = 64 * 1024
 _TCP_ESTABLISHED = 1
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
 MAX_WAIT_FOR_CPU_S = 5.0
@@ -115,6 +116,14 @@ def _unsent_bytes(transport: asyncio.Transport) -> int:
         return size_bytes
     queued = fcntl.ioctl(transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
     return int.from_bytes(queued, sys.byteorder)
+
+
+def limit_unsent(transport: asyncio.Transport) -> None:
+    """The kernel would take megabytes for a caller that does not read. They count against a container's memory."""
+    transport.set_write_buffer_limits(CONGESTED_BYTES)
+    if not transport.is_closing():
+        option = socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _KERNEL_UNSENT_BYTES
+        transport.get_extra_info("socket").setsockopt(*option)
 
 
 def reset_on_close(transport: asyncio.BaseTransport, resets: bool = True) -> None:
@@ -233,6 +242,11 @@ class HttpConnection(asyncio.Protocol):
     def last_call(self) -> LastCall | None:
         """Of the request that is being served."""
         return self._serving.last_call if self._serving else None
+
+    def treat_as_resume(self, last_call: LastCall | None) -> None:
+        """For the request that is being served, whose headers did not show that it is one."""
+        if self._serving:
+            self._serving.last_call, self._serving.on_refused = last_call, None
 
     @property
     def is_owed(self) -> bool:
@@ -487,7 +501,7 @@ class HttpConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self.transport.set_write_buffer_limits(CONGESTED_BYTES)
+        limit_unsent(self.transport)
         self._listener.connections.add(self)
         self._listener.add_unauthenticated(self)
 
@@ -537,7 +551,7 @@ class HttpConnection(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self.congested, self._is_full = self.is_unheard, False
-        if self._unread:
+        if self._unread and not self.busy:  # Otherwise it has still to be written.
             self._release_unread()
             self.transport.set_write_buffer_limits(CONGESTED_BYTES)
         asyncio.get_running_loop().call_soon(self._on_writable)  # uvloop may be inside one of our writes.

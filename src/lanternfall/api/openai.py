@@ -290,7 +290,7 @@ def read_options(
 
 _WITH_SCHEMAS = ("tools", "response_format", "structured_outputs")
 _ELSEWHERE = re.compile(r"[^#]*[:/\\]")  # A reference that leads out of its own schema.
-_IMPORT = re.compile(r"%import\s+(?!\s|common\b)")  # In a Lark grammar.
+_IMPORT = re.compile(r"%import\s*(?!\s|common\b)")  # In a Lark grammar.
 
 
 def _refuse_places(given: dict[str, Any], unknown: Collection[str]) -> None:

@@ -187,7 +187,7 @@ class PassthroughStream(ResponseStream):
             self.fail(UNREAD, "cancelled")
         elif self.end and not waiting:
             if self.parsed.with_usage:
-                last += self._formatter.usage_event(self._usage())
+                last += self._formatter.usage_event(self._usage(self.sse_encoder.position))
             ending = partial(connection.end_events, self._with_preamble(last + DONE))
             self._complete(self._transcript.finish_reason, ending)
 
@@ -216,17 +216,18 @@ class PassthroughStream(ResponseStream):
         choices = msgspec.json.Decoder(Choice).decode_lines(b"".join([delta.choice for delta in deltas]))
         for choice in () if self.parsed.with_token_ids else choices:
             del choice["token_ids"]
-        self.sse_encoder.position += len(self._backlog)
-        body = b'%b,"usage":%b}' % (self._formatter.of(choices)[:-1], to_json(self._usage()))
+        position = self.sse_encoder.position + len(self._backlog)
+        body = b'%b,"usage":%b}' % (self._formatter.of(choices)[:-1], to_json(self._usage(position)))
         if self._reserve_unread(len(body)):
+            self.sse_encoder.position = position
             self._send_whole(body, choices[-1]["finish_reason"])
 
     def _note_details(self, delta: Delta) -> None:
         if delta.reasoning_tokens is not None:
             self._token_details = {"reasoning_tokens": delta.reasoning_tokens}
 
-    def _usage(self) -> dict[str, Any]:
-        used = usage(self.prompt_tokens, self.cached_tokens, self.sse_encoder.position)
+    def _usage(self, completion_tokens: int) -> dict[str, Any]:
+        used = usage(self.prompt_tokens, self.cached_tokens, completion_tokens)
         return used | ({"completion_tokens_details": self._token_details} if self._token_details else {})
 
 

@@ -372,11 +372,16 @@ class ApiServer:
         routed = Routed(quota, partial(self._serve, route, account), has_body, path in (b"/health", b"/live"))
         if account and has_body and route.access is Access.TENANT and not http.headers.get(b"last-event-id"):
             routed.on_refused = partial(self._count_refusal, account)
-        elif account and has_body and (resumed := self._preprocessor.resumed_id(http, account)):
-            left_s = resumed.deadline_ms / 1000 - self._clock.now_s() - _LAST_CALL_S
-            ending = replace(errors.DEADLINE.for_a_resume(), ends_stream_of=resumed.id)
-            routed.last_call = LastCall(time.monotonic() + left_s, ending)
+        elif account and has_body:
+            routed.last_call = self._last_call_for(account, http)
         return routed
+
+    def _last_call_for(self, account: Account, http: HttpRequest) -> LastCall | None:
+        if not (resumed := self._preprocessor.resumed_id(http, account)):
+            return None
+        left_s = resumed.deadline_ms / 1000 - self._clock.now_s() - _LAST_CALL_S
+        ending = replace(errors.DEADLINE.for_a_resume(), ends_stream_of=resumed.id)
+        return LastCall(time.monotonic() + left_s, ending)
 
     def _count_refusal(self, account: Account, error: ApiError, was_served: bool) -> None:
         """The core counts its own refusals, and never hears of a request that is refused here."""
@@ -437,6 +442,7 @@ class ApiServer:
         started_s, cpu_s = time.monotonic(), time.thread_time()
         if event_id:
             http.headers[b"last-event-id"] = event_id
+            connection.treat_as_resume(self._last_call_for(account, http))
         try:
             self._read(account, connection, http, chat)
         finally:

@@ -61,6 +61,9 @@ class _Worker:
 
         give_up_s = time.monotonic() + _MAX_WAIT_FOR_THREAD_S
         async with nullcontext() if connection.last_call else self._queue, self._turn:
+            await asyncio.wrap_future(
+                self._thread.submit(int)
+            )  # A job that was given up may still be running.
             if connection.closing or max(self._rested_s, time.monotonic()) > give_up_s:
                 raise replace(CROWDED)
             await asyncio.sleep(self._rested_s - time.monotonic())

@@ -31,6 +31,8 @@ _MAX_DELIVERY_DEBT_S, _MAX_DELIVERY_CHARGE_S = 0.25, 0.005
 _MAX_CHARGE_S = (
     0.1  # Work that only seems to take longer was interrupted: the process was paused or preempted.
 )
+# Of waiting. Some work cannot be made to wait, and a flood of it must not be paid for long after it has ended.
+_MAX_DEBT_S = 10.0
 _RECENT_S = 1.0
 
 
@@ -95,7 +97,9 @@ class CpuBudget:
         """
         self._refill(started_s)
         used_s = max(min(time.monotonic() - started_s, _MAX_CHARGE_S), cpu_s) + unmeasured_s
-        self._credit_s -= used_s
+        self._credit_s = max(
+            self._credit_s - used_s, min(-self._share * _MAX_DEBT_S, -used_s, self._credit_s)
+        )
         self._recent_s += used_s
 
     def charge_delivery(self, started_s: float) -> None:

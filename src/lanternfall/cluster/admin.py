@@ -25,7 +25,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
-from lanternfall.api.http import CONGESTED_BYTES, MAX_HEAD_BYTES
+from lanternfall.api.http import MAX_HEAD_BYTES, limit_unsent
 from lanternfall.api.tenants import PROBES_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE, CpuBudget
 from lanternfall.cluster.layout import Setup
 from lanternfall.config.fleet import InputError
@@ -36,6 +36,7 @@ _IDLE_S = 30.0
 _CALL_S = 2.0
 MAX_IDLE_CONNECTIONS = 1024
 _READ_BYTES, _MAX_PIPELINED = 4096, 8
+_PROMPT_READS = 8  # For the first request's headers, which may be a probe's or show a key. They do not wait.
 # What they cost outside the code that is timed, roughly. The dashboard's picture is a long answer.
 _READ_S, _REQUEST_S, _ANSWER_S_PER_BYTE = 20e-6, 200e-6, 50e-9
 
@@ -46,11 +47,12 @@ class _Connection(web.RequestHandler):
         super().__init__(server, loop=asyncio.get_running_loop(), read_bufsize=_READ_BYTES, **options)
         self._strangers, self._is_keyed = strangers, False
         self._held_bytes = 0  # Of heads that have not been answered.
+        self._prompt_reads = _PROMPT_READS
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._transport = cast(asyncio.Transport, transport)  # aiohttp forgets it at a close.
-        self._transport.set_write_buffer_limits(CONGESTED_BYTES)
+        limit_unsent(self._transport)
         self._strangers.add(self)
 
     def connection_lost(self, exc: BaseException | None) -> None:
@@ -81,11 +83,12 @@ class _Connection(web.RequestHandler):
             self._strangers.remove(self)
             return
         cpu.charge(started_s, _READ_S + len(requests) * _REQUEST_S)
+        self._prompt_reads = 0 if requests else self._prompt_reads - 1
         # A body is read only as fast as it is used or thrown away, so its sender can be left to hear the answer.
         self._held_bytes += len(data) - sum(map(_body_bytes, requests))
         if self._held_bytes > MAX_HEAD_BYTES or len(self._messages) > _MAX_PIPELINED:
             transport.abort()
-        elif not (cpu.is_free(started_s) or transport.is_closing()):
+        elif self._prompt_reads <= 0 and not (cpu.is_free(started_s) or transport.is_closing()):
             transport.pause_reading()
             cpu.wait(self.read_on)
 
@@ -124,7 +127,7 @@ class _Connection(web.RequestHandler):
 def _body_bytes(request: Any) -> int:
     """What follows an offer to change protocol is not read as a body, whatever its length is said to be."""
     is_plain = hasattr(request, "headers") and not request.upgrade and request.method != "CONNECT"
-    return int(request.headers.get("Content-Length", 0)) if is_plain else 0
+    return int(request.headers.get("Content-Length", "").lstrip("0") or 0) if is_plain else 0
 
 
 class _Strangers:

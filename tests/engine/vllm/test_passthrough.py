@@ -7,6 +7,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.http import HttpConnection
 from lanternfall.api.passthrough import Transcript
 from lanternfall.engine.vllm import client
 from lanternfall.protocol.messages import PassthroughDeltas, TokenFrame
@@ -298,3 +299,11 @@ async def test_deltas_that_are_not_being_read_are_charged_to_their_tenant(rig, h
     assert pool.used > 2000 if has_room else stream.closed
     stream.connection.resume_writing()
     assert (await heard.until()).ending == ("tool_calls" if has_room else "reply_not_read") and not pool.used
+
+
+async def test_a_whole_answer_that_there_is_no_room_to_send_is_not_billed(rig, monkeypatch):
+    site = await rig.start()
+    monkeypatch.setattr(HttpConnection, "reserve_unread", lambda self, size_bytes: size_bytes < 500)
+    response = (await site.open(AGENT | {"stream": False})).response
+    assert response.json()["error"]["code"] == "reply_not_read"
+    assert site.api_server._keyring.accounts["ada"].totals.output_tokens == 0

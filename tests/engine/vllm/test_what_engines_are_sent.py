@@ -63,6 +63,7 @@ async def test_a_field_that_is_passed_on_may_name_no_place(rig):
         ("response_format", {"type": "json_schema", "json_schema": {"schema": {"$ref": "file:///a"}}}),
         ("structured_outputs", {"json": '{"\\u0024ref": "../a.json"}'}),
         ("structured_outputs", {"grammar": "%import .secret.A\nstart: A"}),
+        ("structured_outputs", {"grammar": "%import.secret.A\nstart: A"}),
     ):
         response = (await site.open(CHAT | {name: value})).response
         assert (response.status_code, response.json()["error"]["param"]) == (400, name)
@@ -113,3 +114,18 @@ async def test_short_deadlines_buy_no_more_of_the_engines_time(rig):
     assert (await site.open(saying("a " * 500_000), x_deadline_ms="1500")).response.status_code == 429
     assert renders.locked()
     await eventually(lambda: not renders.locked())
+
+
+@pytest.mark.xfail(strict=True, reason="each scheduler knows only of the bodies that it has sent itself")
+async def test_a_tenants_long_texts_leave_an_engine_free_whichever_schedulers_it_uses(rig):
+    await rig.start()
+    asked = overhear(rig, loses=lambda ask: True)
+    waiting = []
+    for site, pod in zip(rig.sites, rig.pods, strict=False):
+        site.api_server.quotas.of_tenant["ada"].cpu.set_share(0.5, 1)  # As if it had neighbours.
+        site.api_server._rendering._choose_pod = lambda asked, name=pod.io.me.name: name  # By chance.
+        waiting.append(asyncio.create_task(site.open(saying("words " * 300_000))))
+    await eventually(lambda: len(asked) == len(waiting))
+    for each in waiting:
+        each.cancel()
+    assert len({pod for pod, _ in asked}) < len(rig.pods)

@@ -15,6 +15,7 @@ which another has, copies everything before it counts as in. `docs/guarantees.md
 """
 
 import asyncio
+import hmac
 import logging
 import os
 import signal
@@ -59,13 +60,12 @@ from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.config.fleet import STORE_COUNTS, Fleet, InputError
 from lanternfall.runtime.process import log_to, rest
 from lanternfall.runtime.store import TIMEOUT_S, StoreAway, StoreConnection
-from lanternfall.runtime.tls import Tls
+from lanternfall.runtime.tls import Tls, key_for
 
 log = logging.getLogger(__name__)
 
 _POLL_S = 0.2
 MAX_CALLERS = 64
-_REPLICAS_REQUEST = b"replicas\r\n"
 _COMPARING_S = 15.0  # To fetch a peer's replicas across a slow link.
 _STRANDED_S, _LENDING_S, _DECIDING_S = 3.0, 30.0, 2.0
 _IS_DAMAGED = "this disk is damaged; it will be replaced by a copy of the others"
@@ -102,6 +102,7 @@ class Admission:
         self._has_lost = False  # Something that a peer has, and that its own Raft logs cannot give it again.
         self._peers: list[PeerStatus] = []  # As all last answered.
         self._callers: list[asyncio.StreamWriter] = []  # Oldest first.
+        self._replicas_request = f"{key_for('replicas', site.secret)}\r\n".encode()
 
     async def run(self) -> None:
         site = self.site
@@ -139,9 +140,10 @@ class Admission:
         with suppress(OSError, asyncio.CancelledError):
             writer.write(bytes(self.me))
             async with asyncio.timeout(TIMEOUT_S):
-                request = await reader.read(len(_REPLICAS_REQUEST))
+                request = await reader.read(len(self._replicas_request))
             if request:  # 0.2.0 asks for something else.
-                writer.write(msgspec.json.encode(self.replicas if request == _REPLICAS_REQUEST else {}))
+                is_ours = hmac.compare_digest(request, self._replicas_request)
+                writer.write(msgspec.json.encode(self.replicas if is_ours else {}))
             writer.close()
             async with asyncio.timeout(_COMPARING_S):
                 await writer.wait_closed()
@@ -277,7 +279,7 @@ class Admission:
                 reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
                 with closing(writer):
                     await reader.readline()
-                    writer.write(_REPLICAS_REQUEST)
+                    writer.write(self._replicas_request)
                     answer = await reader.read()  # 0.2.0 gives none.
                     return msgspec.json.decode(answer or b"{}", type=Replicas | None)
         return None
