@@ -11,7 +11,8 @@ from lanternfall.api.openai import read_options
 from lanternfall.api.tenants import CpuBudget
 from lanternfall.runtime.process import return_free_memory
 from tests.api.rig import TOKENIZER, completion, eventually
-from tests.api.test_quotas import is_served
+from tests.api.test_quotas import exhaust, head, is_served
+from tests.api.test_quotas import send as send
 
 
 @pytest.mark.parametrize(
@@ -109,3 +110,14 @@ def test_a_flood_of_work_that_could_not_be_made_to_wait_is_forgotten_soon_after(
     for _ in range(10_000):
         cpu.charge(time.monotonic(), 0.01)
     assert not cpu.is_free(now_s + 5) and cpu.is_free(time.monotonic() + 15)
+
+
+@pytest.mark.parametrize("has_time", [True, False])
+async def test_tiny_chunks_are_read_only_while_their_sender_has_cpu_time(site, send, has_time):
+    """A connection's first read cannot wait, so a crowd of them would stop the event loop for a second."""
+    if not has_time:
+        exhaust(site.api_server.quotas.of_tenant["bob"])
+    await send(site, head(key="bob", more="Transfer-Encoding: chunked\r\n") + b"1\r\n \r\n" * 500)
+    connections = site.api_server.listener.connections
+    await eventually(lambda: any(each._chunks for each in connections))
+    assert max(each._chunks for each in connections) in ([500] if has_time else range(100))

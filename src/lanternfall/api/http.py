@@ -47,6 +47,7 @@ _NEXT_TRY_S = 0.5  # The longest that the shipped client pauses between tries.
 _MIN_LAST_CALL_S = 0.1  # A resume that comes late may still be owed the end of a reply that completed.
 # Each chunk of a body is a call from the parser, and one read of one-byte chunks would hold 40,000 of them.
 _FREE_CHUNKS, _MIN_MEAN_CHUNK_BYTES = 2048, 128
+_CHUNKS_ON_CREDIT = 64  # For a quota that is out of CPU time, since a connection's first read cannot wait.
 # What a system call and its copy cost, roughly. They happen outside the code that is timed.
 _CALL_S, _COPY_S_PER_BYTE = 20e-6, 0.5e-9
 
@@ -634,8 +635,13 @@ class HttpConnection(asyncio.Protocol):
         self._chunks += 1
         if self._body_bytes > MAX_BODY_BYTES:
             raise replace(_BODY_TOO_LARGE)
-        if self._chunks > _FREE_CHUNKS + self._body_bytes // _MIN_MEAN_CHUNK_BYTES:
+        if (tiny_chunks := self._chunks - self._body_bytes // _MIN_MEAN_CHUNK_BYTES) > _FREE_CHUNKS:
             raise replace(_CHUNKS_TOO_SMALL)
+        if tiny_chunks > _CHUNKS_ON_CREDIT and not routed.quota.cpu.is_free(time.monotonic()):
+            error = _no_room_for(routed)
+            if routed.on_refused:
+                routed.on_refused(error, False)
+            raise replace(error)
         if not routed.keeps_body:
             return
         if routed.quota.buffered_bytes.has_room(len(part)):
