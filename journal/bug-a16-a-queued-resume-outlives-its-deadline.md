@@ -10,6 +10,9 @@
 waits for CPU time or the thread, it gets `resume_timed_out` 0.4 s before. It also passes all but one of the bodies that
 wait for the thread.
 
+Review found two gaps. A job that was given up ran on, while the next skipped its rest and queued its body for free: now
+the next waits for it. And a call that is sent again, and turns out to have been accepted, had no such ending.
+
 **Test.** `tests/api/test_queued_resumes.py`. `queued_resume_outlives_deadline` now exits with 0.
 
 **Cost.** A timer for each resume.

@@ -9,7 +9,7 @@ fetched the URL, and its error told the caller the status.
 
 **Fix.** The engine gets a body that is encoded again, with each message cut down to the keys that were checked, at
 every depth. Fields that are passed on are searched too: an unknown one may hold no slash, a schema no `$ref` that leads
-out of itself, and a grammar no `%import` of a file. No engine was seen to follow those.
+out of itself, and a grammar no `%import` of a file, with or without a space. No engine was seen to follow those.
 
 **Test.** `tests/engine/vllm/test_what_engines_are_sent.py::test_keys_that_were_not_checked_never_reach_an_engine` and
 `tests/engine/vllm/test_what_engines_are_sent.py::test_a_field_that_is_passed_on_may_name_no_place`.

@@ -10,7 +10,11 @@ stalled every stream for 0.5 s.
 **Fix.** Work is charged its thread's whole time. A saturated scheduler refuses the tenants who have lately used most of
 its time, `/tokenize` included, and goes by streams only if none stands out. A body may have a million digits.
 
-**Test.** `tests/api/test_costly_input.py::test_long_work_is_charged_in_full` and the one after it.
+Review found that a crowd of connections with tiny chunks held the event loop, since a first read cannot wait: beyond 64
+such chunks, a caller that is out of CPU time is now refused. Such work could also run up hours of debt, during which
+scrapes were refused. Debt now ends 10 s after the work.
+
+**Test.** `tests/api/test_costly_input.py::test_long_work_is_charged_in_full` and the tests after it.
 `costly_text_gets_others_refused` now exits with 0: 160 of 160 are served.
 
 **Cost.** Two readings of the thread's clock for each request.

@@ -11,7 +11,7 @@ good.
 on the HTTP ports is a flood of tiny or empty TLS records: decrypting is now charged, and a caller whose records
 outweigh their data by 64 KiB is dropped.
 
-**Test.** `tests/cluster/test_strangers.py::test_padding_is_refused_from_a_caller_that_has_not_shown_the_secret`.
+**Test.** `tests/api/test_strangers.py::test_padding_is_refused_from_a_caller_that_has_not_shown_the_secret`.
 `keyless_padding_freezes_nodes` now exits with 0: 75 of 75 are good.
 
 **Cost.** None known.

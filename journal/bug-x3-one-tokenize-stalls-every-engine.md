@@ -1,6 +1,6 @@
 # X3: One long text stalled every engine
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** One `/tokenize` of 4 MB, with no key, held up every chat for 30 s. A tenant could do the same.
 
@@ -14,7 +14,12 @@ pods, other bodies avoid those, and a body counts until the engine has answered,
 **Test.**
 `tests/engine/vllm/test_what_engines_are_sent.py::test_a_text_that_would_hold_an_engine_for_seconds_is_refused_here` and
 the two after it. `keyless_tokenize_stops_every_chat` now exits with 0: the slowest chat takes 0.18 s.
+`tests/engine/vllm/test_what_engines_are_sent.py::test_a_tenants_long_texts_leave_an_engine_free_whichever_schedulers_it_uses`
+is expected to fail.
 
 **Cost.** A frozen pod delays a text of 100 KB by 1 s, where it was 0.5 s. With several tenants, one's bodies over 16
-KiB are rendered by half of the pods at once. Each scheduler knows only of its own bodies, so a prompt may still meet
-another's long one, and be sent elsewhere after 0.5 s. With one engine it waits for that body.
+KiB are rendered by half of the pods at once. Each scheduler knows only of its own bodies, so one tenant that uses several can still
+occupy every renderer, and with one engine a prompt waits for the body before it. The lead is for the pod to decline a
+tenant's long body, since it sees them all. One engine would need a second rendering thread.
+
+**Known issue.** With real engines, a tenant that sends megabytes of text through several schedulers, or to a fleet of one engine, can delay other tenants' text prompts by seconds; prompts given as token ids do not wait.

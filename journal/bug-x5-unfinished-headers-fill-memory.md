@@ -12,7 +12,7 @@ their objects' size, and a tenant's waiting headers are charged to it. At other 
 valid key may hold 32 KiB. The NetworkPolicy opens only the schedulers' API to all.
 
 **Test.** `tests/api/test_slow_callers.py::test_a_header_that_never_ends_is_not_kept`,
-`tests/cluster/test_strangers.py::test_a_node_keeps_little_of_what_a_stranger_sends` and
+`tests/api/test_strangers.py::test_a_node_keeps_little_of_what_a_stranger_sends` and
 `tests/deploy/test_exposure.py`. `unfinished_headers_fill_memory` (28 KB a connection) and
 `unfinished_headers_fill_other_nodes` (17 MB) now exit with 0.
 

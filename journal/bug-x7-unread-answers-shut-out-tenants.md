@@ -12,7 +12,12 @@ write was stuck.
 Without room, `/tokenize` gets `429` and a reply `reply_not_read`. A finished stream's unread tokens count too. Our TLS
 layer writes straight to the socket, so congestion shows.
 
-**Test.** `tests/api/test_slow_callers.py::test_answers_that_one_tenant_does_not_read_keep_to_its_share` and the one
-after it. `unread_answers_shut_out_tenants` and `unread_answers_over_tls_are_uncharged` now exit with 0.
+Review found three gaps. The kernel took megabytes of an answer, which was then not charged: it now takes about 64 KiB
+beyond what is in flight. An answer could lose its charge while its ending was held. And a passthrough answer that got
+`reply_not_read` was billed.
 
-**Cost.** A tenant with 128 MiB unread at one scheduler has further large replies end with an error.
+**Test.** `tests/api/test_slow_callers.py::test_answers_that_one_tenant_does_not_read_keep_to_its_share` and the
+tests after it. `unread_answers_shut_out_tenants` and `unread_answers_over_tls_are_uncharged` now exit with 0.
+
+**Cost.** A tenant with 128 MiB unread at one scheduler has further large replies end with an error. A slow
+reader counts as congested sooner.

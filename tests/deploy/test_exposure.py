@@ -12,6 +12,7 @@ KIB, MIB = 2**10, 2**20
 # These were measured, and rounded up.
 HANDSHAKE_BYTES, CONNECTION_BYTES = 220 * KIB, 64 * KIB  # The second is with TLS, and an open stream.
 SCHEDULER_BYTES, TENANT_BYTES, OTHER_NODE_BYTES = 900 * MIB, 100 * MIB, 250 * MIB
+THROWAWAY_TOKENIZERS_BYTES, UNSHIPPED_RECORDS_BYTES = 400 * MIB, 200 * MIB  # These two are estimates.
 TENANTS = 5
 
 STRANGER_BYTES = CONNECTION_BYTES + CONGESTED_BYTES + 3 * MAX_HEAD_BYTES
@@ -25,13 +26,23 @@ def limit_bytes(kind, name):
     return int(limit[:-2]) * {"Mi": MIB, "Gi": 1024 * MIB}[limit[-2:]]
 
 
-def test_a_scheduler_fits_its_container_with_every_quota_full():
+def full_scheduler_bytes():
     pools = tenants.MAX_PROMPT_BYTES + tenants.MAX_BUFFERED_BYTES + tenants.MAX_UNREAD_BYTES
     pools += tenants.MAX_HEADS_BYTES + 5 * tenants.MAX_UNAUTHENTICATED_BYTES
     connections = tenants.MAX_CONNECTIONS * (CONNECTION_BYTES + CONGESTED_BYTES)
     strangers = tenants.MAX_UNAUTHENTICATED_CONNECTIONS * STRANGER_BYTES + HANDSHAKES_BYTES
-    own = SCHEDULER_BYTES + TENANTS * TENANT_BYTES
-    assert own + pools + connections + strangers <= limit_bytes("StatefulSet", "scheduler")
+    own = SCHEDULER_BYTES + TENANTS * TENANT_BYTES + THROWAWAY_TOKENIZERS_BYTES + UNSHIPPED_RECORDS_BYTES
+    return own + pools + connections + strangers
+
+
+def test_a_scheduler_fits_its_container_with_every_quota_full():
+    assert full_scheduler_bytes() <= limit_bytes("StatefulSet", "scheduler")
+
+
+@pytest.mark.xfail(strict=True, reason="what the kernel keeps for a stalled connection is charged to no quota")
+def test_a_scheduler_fits_its_container_with_the_kernels_buffers_full_too():
+    buffers_bytes = tenants.MAX_CONNECTIONS * (64 + 128) * KIB  # Unsent, and Linux's default for unread.
+    assert full_scheduler_bytes() + buffers_bytes <= limit_bytes("StatefulSet", "scheduler")
 
 
 @pytest.mark.parametrize(

@@ -119,7 +119,7 @@ class TlsInlet(Inlet, asyncio.Transport):
         context: ssl.SSLContext,
         queue: HandshakeQueue,
     ) -> None:
-        self.settled = asyncio.Event()  # The handshake has ended, well or badly.
+        self.settled = asyncio.Event()  # The handshake has ended, well or badly, or is to be given up.
         self.is_secure = self._has_ended = False
         self.read_at_s = 0.0
         self._accept, self._buffer, self._context = accept, buffer, context

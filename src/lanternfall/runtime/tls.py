@@ -119,11 +119,13 @@ class Acceptor:
         self._listening, self._accept, self._ssl = listening, accept, ssl
         self._buffer, self._queue = memoryview(bytearray(read_bytes)), HandshakeQueue()
         limit = min(limit, MAX_HANDSHAKES) if ssl else limit
-        self._limit = limit if ssl else _BACKLOG
+        self._limit = limit
         # A connection takes a few turns to show its key, and those accepted meanwhile must not displace it.
         self._max_per_turn = max(limit // 4, _MIN_ACCEPTS_PER_TURN)
         self._accepted_s = monotonic()
-        self._handshakes: dict[asyncio.Task[None], None] = {}  # Oldest first.
+        self._handshakes: dict[TlsInlet, None] = {}  # Oldest first.
+        # Never cancelled: uvloop would close a connection that has been made, and not tell its protocol.
+        self._openings: set[asyncio.Task[None]] = set()
         self._loop = asyncio.get_running_loop()
         listening.setblocking(False)
         self._loop.add_reader(listening.fileno(), self._on_connection)
@@ -133,7 +135,7 @@ class Acceptor:
             self._loop.remove_reader(self._listening.fileno())
             self._listening.close()
         for handshake in self._handshakes:
-            handshake.cancel()
+            handshake.settled.set()
 
     def _on_connection(self) -> None:
         before_s, self._accepted_s = self._accepted_s, monotonic()
@@ -143,24 +145,32 @@ class Acceptor:
                 self._begin(self._listening.accept()[0])
 
     def _begin(self, client: socket.socket) -> None:
+        opening = self._loop.create_task(self._open(client))
+        self._openings.add(opening)
+        opening.add_done_callback(self._openings.discard)
+
+    async def _open(self, client: socket.socket) -> None:
+        with suppress(OSError):
+            if self._listening.fileno() < 0:
+                client.close()
+            elif self._ssl:
+                await self._shake_hands(client, self._ssl)
+            else:
+                await self._loop.connect_accepted_socket(lambda: Inlet(self._accept(), self._buffer), client)
+
+    async def _shake_hands(self, client: socket.socket, ssl: SSLContext) -> None:
         if len(self._handshakes) >= self._limit:
             oldest = next(iter(self._handshakes))
             del self._handshakes[oldest]
-            oldest.cancel()
-        handshake = self._loop.create_task(self._shake_hands(client))
-        self._handshakes[handshake] = None
-        handshake.add_done_callback(lambda _: self._handshakes.pop(handshake, None))
-
-    async def _shake_hands(self, client: socket.socket) -> None:
-        with suppress(OSError):
-            if self._ssl is None:
-                await self._loop.connect_accepted_socket(lambda: Inlet(self._accept(), self._buffer), client)
-                return
-            inlet = TlsInlet(self._accept, self._buffer, self._ssl, self._queue)
-            await self._loop.connect_accepted_socket(lambda: inlet, client)
-            try:
-                async with asyncio.timeout(_HANDSHAKE_S):
-                    await inlet.settled.wait()
-            finally:
-                if not inlet.is_secure:
-                    inlet.abort()
+            oldest.settled.set()
+        inlet = TlsInlet(self._accept, self._buffer, ssl, self._queue)
+        self._handshakes[inlet] = None
+        transport = None
+        try:
+            transport, _ = await self._loop.connect_accepted_socket(lambda: inlet, client)
+            async with asyncio.timeout(_HANDSHAKE_S):
+                await inlet.settled.wait()
+        finally:
+            self._handshakes.pop(inlet, None)
+            if transport and not inlet.is_secure:
+                transport.abort()

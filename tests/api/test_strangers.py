@@ -8,7 +8,6 @@ from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
-import uvloop
 
 from lanternfall.cluster import admin
 from lanternfall.cluster.admin import AdminServer
@@ -21,10 +20,6 @@ from tests.runtime.test_rpc import PORTS, member, start
 
 LIVE = b"GET /live HTTP/1.1\r\nHost: x\r\n"
 SOONER_THAN_ANY_TIMEOUT_S = 4
-
-
-def pytest_asyncio_loop_factories(config, item):
-    return {"uvloop": uvloop.new_event_loop}
 
 
 @pytest.fixture(params=["plain", "tls"])
@@ -196,3 +191,22 @@ async def test_a_store_node_describes_its_replicas_only_to_its_own_cluster(tmp_p
     async with await asyncio.start_server(node._greet, "127.0.0.1", port := PORTS.take()):
         for secret, told in ((b"secret", node.replicas), (b"guess", {})):
             assert await node_with(secret)._replicas_of(f"127.0.0.1:{port}", node.me) == told
+
+
+async def test_a_connection_that_is_accepted_as_its_port_closes_is_served_or_ended():
+    """Were it closed behind its protocol's back, its stream would stay for ever, and break every sweep."""
+    made, lost = asyncio.Event(), asyncio.Event()
+
+    class Last(asyncio.Protocol):
+        def connection_made(self, transport):
+            acceptor.close()
+            made.set()
+
+        def connection_lost(self, exc):
+            lost.set()
+
+    acceptor, port = await listening.listen(Last, "127.0.0.1", 0, None, 10)
+    async with asyncio.timeout(SOONER_THAN_ANY_TIMEOUT_S):
+        with socket.create_connection(("127.0.0.1", port)):
+            await made.wait()
+        await lost.wait()
