@@ -12,7 +12,7 @@ write was stuck.
 Without room, `/tokenize` gets `429` and a reply `reply_not_read`. A finished stream's unread tokens count too. Our TLS
 layer writes straight to the socket, so congestion shows.
 
-Review found three gaps. The kernel took megabytes of an answer, which was then not charged: it now takes about 64 KiB
+Review found three gaps. The kernel took megabytes of an answer, which was then not charged: it now takes about 256 KiB
 beyond what is in flight. An answer could lose its charge while its ending was held. And a passthrough answer that got
 `reply_not_read` was billed.
 

@@ -172,9 +172,9 @@ async def test_the_kernel_is_not_left_holding_an_unread_answer_for_free(site, se
     # As the kernel does by itself for a caller that has been reading quickly.
     connection.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**21)
     connection.busy = True
-    connection.respond(200, bytes(200_000))
+    connection.respond(200, bytes(380_000))
     await asyncio.sleep(0.05)
-    assert site.api_server.quotas.unread_bytes.used == 200_000
+    assert site.api_server.quotas.unread_bytes.used == 380_000
 
 
 async def test_an_answer_stays_charged_while_its_ending_is_held(site, send, monkeypatch):

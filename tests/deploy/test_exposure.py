@@ -39,9 +39,11 @@ def test_a_scheduler_fits_its_container_with_every_quota_full():
     assert full_scheduler_bytes() <= limit_bytes("StatefulSet", "scheduler")
 
 
-@pytest.mark.xfail(strict=True, reason="what the kernel keeps for a stalled connection is charged to no quota")
+@pytest.mark.xfail(
+    strict=True, reason="what the kernel keeps for a stalled connection is charged to no quota"
+)
 def test_a_scheduler_fits_its_container_with_the_kernels_buffers_full_too():
-    buffers_bytes = tenants.MAX_CONNECTIONS * (64 + 128) * KIB  # Unsent, and Linux's default for unread.
+    buffers_bytes = tenants.MAX_CONNECTIONS * (256 + 128) * KIB  # Unsent, and Linux's default for unread.
     assert full_scheduler_bytes() + buffers_bytes <= limit_bytes("StatefulSet", "scheduler")
 
 

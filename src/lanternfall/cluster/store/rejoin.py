@@ -102,7 +102,7 @@ class Admission:
         self._has_lost = False  # Something that a peer has, and that its own Raft logs cannot give it again.
         self._peers: list[PeerStatus] = []  # As all last answered.
         self._callers: list[asyncio.StreamWriter] = []  # Oldest first.
-        self._replicas_request = f"{key_for('replicas', site.secret)}\r\n".encode()
+        self._replicas_request = f"{key_for('store-replicas', site.secret)}\r\n".encode()
 
     async def run(self) -> None:
         site = self.site
