@@ -122,6 +122,38 @@ async def test_the_end_of_a_reply_that_completed_can_be_fetched_until_its_deadli
     assert (late.tokens, late.ending) == (whole.tokens[position:], "length")
 
 
+@pytest.mark.parametrize(
+    ("silent", "asked"),
+    [
+        ("a", "c"),
+        ("b", "a"),
+        pytest.param(
+            "bc", "a", marks=pytest.mark.xfail(strict=True, reason="nobody else knows of the completion")
+        ),
+    ],
+)
+async def test_so_can_it_while_a_scheduler_is_silent(rig, monkeypatch, silent, asked):
+    """`a` accepts it, `b` completes it, `c` has the copy of that, and the store is away."""
+    monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
+    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 2.0)  # So that a busy machine has time.
+    for name in ("reader.ASK_S", "copies.ADOPT_S", "copies._ANSWER_S"):
+        monkeypatch.setattr(f"lanternfall.api.request_log.{name}", 60)
+    sites = {name: await rig.start(name, stepping=name == "a") for name in "abc"}
+    heard = await (await sites["a"].open(completion(), x_deadline_ms="60000")).until(
+        lambda heard: heard.marks
+    )
+    await heard.response.aclose()
+    await eventually(lambda: not sites["a"].core.jobs)
+    whole = await sites["b"].run(completion(), last_event_id=heard.marks[0][0])
+    await eventually(lambda: not sites["b"].api_server._writer._copies._unsent)
+    for name in silent:
+        rig.kill(sites[name])
+    set_clock(sites[asked], monkeypatch, sites["a"].core.last, 0.2)
+    sites[asked].core.stepping = False
+    late = await sites[asked].run(completion(), last_event_id=heard.marks[0][0])
+    assert (late.tokens, late.ending) == (whole.tokens, "length")
+
+
 @pytest.mark.parametrize("has_completed", [True, False])
 async def test_so_can_it_by_a_resume_that_comes_just_before_it_would_be_given_up(
     rig, monkeypatch, has_completed

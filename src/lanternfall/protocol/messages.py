@@ -366,6 +366,7 @@ class AskOutcome(Message):
     from_ms: Id  # From then to `until_ms` is when the request could have been served.
     until_ms: Id
     takes_over: bool = False  # The sender has a resume of it, so any other connection must end first.
+    wants_copies: bool = False  # Also what it holds of other schedulers' records.
 
 
 class TellOutcome(Message):

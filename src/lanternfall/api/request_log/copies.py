@@ -15,7 +15,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
-from lanternfall.api.request_log.records import split
+from lanternfall.api.request_log.records import Record, find, split
 from lanternfall.api.request_log.wal import GATHER_S, Safeguard
 from lanternfall.protocol.messages import KeepRecords, RecordsKept, RecordsStored
 from lanternfall.protocol.node import Node
@@ -132,6 +132,9 @@ class CopyHolder:
         self._held: dict[tuple[int, float], tuple[float, KeepRecords]] = {}
         self._is_closed = False
         node.handlers |= {KeepRecords: self._on_keep, RecordsStored: self._on_stored}
+
+    def find(self, request_id: str) -> list[Record]:
+        return [record for _, keep in self._held.values() for record in find(keep.records, request_id)]
 
     def adopt_overdue(self) -> None:
         while self._held:

@@ -13,7 +13,7 @@ that writes the final record, so nothing has to watch for it.
 
 import asyncio
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any
@@ -71,7 +71,7 @@ class Question:
 
     silent: set[str]
     records: list[Record]
-    needs_all: bool  # Even once a completion is known.
+    is_enough: Callable[[list[Record]], object]  # To settle it while some are silent.
     # By each that has answered: whether it recalls all that it wrote of the request.
     recalls_whole: dict[str, bool] = field(default_factory=dict)
     # The schedulers that have reported, or stored, all that they wrote.
@@ -84,7 +84,7 @@ class Question:
         self.recalls_whole[scheduler] = tell.is_whole
         if tell.is_complete:
             self.complete.add(scheduler)
-        if not self.silent or _is_sole(self.records) or (final_prefix(self.records) and not self.needs_all):
+        if not self.silent or _is_sole(self.records) or self.is_enough(self.records):
             self.settled.set()
 
 
@@ -119,17 +119,22 @@ class Reader:
     async def find_completion(self, signed_id: RequestId, other_than: Record | None = None) -> Record | None:
         """A record that the reply was written whole, from the store or a scheduler, whichever shows one first."""
 
+        def among(records: list[Record]) -> Record | None:
+            return next(
+                (r for r in records if r.event == "completed" and not _is_same_ending(r, other_than)), None
+            )
+
         async def told() -> list[Record]:
-            return (await self._ask(signed_id)).records
+            # Copies are slow to search, and only a resume that waits for the answer is worth that.
+            return (await self._ask(signed_id, among, wants_copies=other_than is None)).records
 
         stored = self._archive.read(signed_id.page, signed_id.id, max_records=USUAL_RECORDS)
         sources = [asyncio.ensure_future(each) for each in (told(), stored)]
         try:
             for source in asyncio.as_completed(sources, timeout=STORE_S):
                 with suppress(StoreAway, LongHistory, TimeoutError):
-                    for record in await source:
-                        if record.event == "completed" and not _is_same_ending(record, other_than):
-                            return record
+                    if completion := among(await source):
+                        return completion
             return None
         finally:
             for task in sources:
@@ -212,7 +217,7 @@ class Reader:
         stored = self._archive.known(signed_id.page, signed_id.id)
         if prefix := final_prefix(stored):
             return _response(signed_id, prefix, is_final=_has_acceptance(prefix))
-        question = await self._ask(signed_id, needs_all=True)
+        question = await self._ask(signed_id, lambda _: False)
         records = stored + question.records
         has_all = all(map(question.recalls_whole.get, self._watermarks.may_be_serving()))
         is_sure = _is_sole(records) or (has_all and _agree(signed_id, records))
@@ -224,16 +229,17 @@ class Reader:
     async def _ask(
         self,
         signed_id: RequestId,
-        needs_all: bool = False,
+        is_enough: Callable[[list[Record]], object] = final_prefix,
         *,
         takes_over: bool = False,
+        wants_copies: bool = False,
         within_s: float = 0.0,
     ) -> Question:
         """What the schedulers know of the request."""
         io, number = self._node.io, random.getrandbits(63)
         others = set(self._node.names_of("scheduler")) - {io.me.name}
-        ask = AskOutcome(number, signed_id.id, *_lifetime_ms(signed_id), takes_over)
-        question = Question(set(others), [], needs_all)
+        ask = AskOutcome(number, signed_id.id, *_lifetime_ms(signed_id), takes_over, wants_copies)
+        question = Question(set(others), [], is_enough)
         question.hear(io.me.name, self._answer(ask))
         if question.settled.is_set():
             return question
@@ -251,6 +257,8 @@ class Reader:
         packed = request_log.recall(ask.request_id) + b"".join(
             map(pack, self._streams.progress(ask.request_id))
         )
+        if ask.wants_copies:
+            packed += request_log.recall_copies(ask.request_id)
         is_complete = request_log.recalls_all_unstored(ask.from_ms, ask.until_ms)
         return TellOutcome(
             ask.question, packed, is_complete, request_log.recalls_whole(ask.request_id, ask.from_ms)

@@ -466,6 +466,9 @@ class Writer:
         """A recent request's records, for readers who ask before the store knows."""
         return self._recent.get(request_id, _NOTHING)[1]
 
+    def recall_copies(self, request_id: str) -> bytes:
+        return b"".join(map(pack, self._others_copies.find(request_id)))
+
     def recalls_all_unstored(self, from_ms: int, until_ms: int) -> bool:
         """Whether each record written between those times is in the store, or can be recalled."""
         return self._forgotten_s < self._caught_up_s and not self.watermark.may_have_lost(from_ms, until_ms)
