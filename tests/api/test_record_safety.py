@@ -9,12 +9,13 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.api.request_log import copies, wal, writer
 from lanternfall.api.request_log.records import Record, pack, salvage, unpack
 from lanternfall.protocol.messages import KeepRecords
 from tests.api import test_request_log
-from tests.api.rig import completion, eventually
+from tests.api.rig import FLEET, completion, eventually
 from tests.api.test_request_log import (
     UNKNOWN,
     begun,
@@ -109,6 +110,36 @@ async def test_a_completion_outlasts_its_schedulers_disk_while_the_store_is_away
     await asyncio.gather(*map(shipped, holders))
     assert await outcome(other, heard) == COMPLETED
     assert (await other.look_up(heard.id)).json()["plan"]
+
+
+async def in_two_regions(rig):
+    sites = [await rig.start(name) for name in "abc"]
+    sites[2].core.me = replace(sites[2].core.me, region=FLEET.regions[1].name)
+    for site in sites:
+        site.core.on_members({each.core.me.name: each.core.me for each in sites})
+    return sites
+
+
+async def test_a_completion_outlasts_its_region_while_the_store_is_away(rig, store, monkeypatch):
+    monkeypatch.setattr(copies, "ADOPT_S", 0.1)
+    await store.kill()
+    site, neighbour, far = await in_two_regions(rig)
+    heard = await site.run(completion())
+    await eventually(lambda: log_of(far).wal.size_bytes == log_of(site).wal.size_bytes)
+    rig.kill(site)
+    rig.kill(neighbour)
+    await store.start()
+    await shipped(far)
+    assert await outcome(far, heard) == COMPLETED
+
+
+@pytest.mark.xfail(strict=True, reason="an ending does not wait for a round trip to another region")
+async def test_no_reply_is_seen_complete_before_another_region_has_its_record(rig, store, patient):
+    await store.kill()
+    site, _, far = await in_two_regions(rig)
+    del far.core.handlers[KeepRecords]
+    _, held = await asyncio.wait([asyncio.ensure_future(site.run(completion()))], timeout=20)
+    assert held
 
 
 async def test_a_peer_lets_go_of_its_copies_once_the_store_has_them(rig):

@@ -5,6 +5,9 @@ records to the nearest other that answers, and later tells it how far the store 
 second. If no such word comes, the holder adopts the copies: it logs and ships them as it does its own. It need not
 know whether their sender or the store is away, since a record may be stored twice.
 
+A whole region can be lost too. So if that peer is a neighbour, another region gets a copy as well, which no ending
+waits for.
+
 The keys of calls travel with the records (see `api.calls`), so the peer knows of a call before it is completed.
 """
 
@@ -14,6 +17,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from zlib import crc32
 
 from lanternfall.api.request_log.records import Record, find, split
 from lanternfall.api.request_log.wal import GATHER_S, Safeguard
@@ -25,6 +29,7 @@ _ANSWER_S = (
     0.1  # Beyond the round trip. An ending can then still wait for the next peer. The last gets double.
 )
 _PROBE_S = 0.25
+_FAR_GATHER_S = 0.1  # So that copies leave most of the quota on a link to prompts.
 _MAX_UNSENT = 50_000  # Records. Beyond that, the oldest rest on this scheduler's disk alone.
 _MESSAGE_BYTES = 32 * 1024
 
@@ -33,6 +38,8 @@ Call = tuple[bytes, bytes]  # Its key, and its first event id.
 
 class CopySender:
     """One message is under way at a time, and takes all that gathered while the last was."""
+
+    _gather_s = GATHER_S
 
     def __init__(self, node: Node, on_progress: Callable[[], None]) -> None:
         self.copied = Safeguard(on_progress)
@@ -45,7 +52,6 @@ class CopySender:
         self._probed_s = 0.0
         self._sorted: list[str] = []
         self._sorted_from: object = None
-        node.handlers[RecordsKept] = self._on_kept
 
     def add(self, news: bytes | Call, written_s: float) -> None:
         self._unsent.append((written_s, news))
@@ -62,7 +68,7 @@ class CopySender:
             self._has_news.clear()
             while self._unsent:
                 await self._send()
-                await asyncio.sleep(GATHER_S)
+                await asyncio.sleep(self._gather_s)
 
     async def _send(self) -> None:
         peers = self._peers()
@@ -97,18 +103,20 @@ class CopySender:
         return self._is_kept.is_set()
 
     def _peers(self) -> list[str]:
-        """The nearest first, and among those the next by name, so that each holds the copies of one other."""
         if self._sorted_from is not self._node.members:  # There may be thousands.
             me, self._sorted_from = self._node.io.me.name, self._node.members
-            others = [name for name in self._node.names_of("scheduler") if name != me]
-            self._sorted = sorted(others, key=lambda name: (self._rtt_s(name), name < me))
+            self._sorted = self._rank(me, [name for name in self._node.names_of("scheduler") if name != me])
         return self._sorted
+
+    def _rank(self, me: str, others: list[str]) -> list[str]:
+        """The nearest first, and among those the next by name, so that each holds the copies of one other."""
+        return sorted(others, key=lambda name: (self._rtt_s(name), name < me))
 
     def _rtt_s(self, peer: str) -> float:
         here, there = self._node.io.me.region, self._node.members[peer].region
         return 0.0 if here == there else self._node.config.fleet.rtt_s(here, there)
 
-    def _on_kept(self, sender: str, kept: RecordsKept) -> None:
+    def on_kept(self, sender: str, kept: RecordsKept) -> None:
         if kept.process == self._process:
             self._silent.discard(sender)
             self._discard(kept.through_s)
@@ -119,6 +127,22 @@ class CopySender:
     def _discard(self, through_s: float) -> None:
         while self._unsent and self._unsent[0][0] <= through_s:
             self._unsent.popleft()
+
+
+class FarCopySender(CopySender):
+    """Sends to another region, unless the first copy already goes there for want of a neighbour."""
+
+    _gather_s = _FAR_GATHER_S
+
+    def add(self, news: bytes | Call, written_s: float) -> None:
+        if self._peers():
+            super().add(news, written_s)
+
+    def _rank(self, me: str, others: list[str]) -> list[str]:
+        far = [name for name in others if self._node.members[name].region != self._node.io.me.region]
+        if len(far) == len(others):
+            return []
+        return sorted(far, key=lambda name: (self._rtt_s(name), crc32(f"{me} {name}".encode())))
 
 
 class CopyHolder:

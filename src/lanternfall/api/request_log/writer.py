@@ -22,9 +22,10 @@ from lanternfall.api.calls import Calls
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed, Pages
-from lanternfall.api.request_log.copies import CopyHolder, CopySender
+from lanternfall.api.request_log.copies import CopyHolder, CopySender, FarCopySender
 from lanternfall.api.request_log.records import Record, pack, split, unpack
 from lanternfall.api.request_log.wal import HOLD_S, Safeguard, WriteAheadLog, read
+from lanternfall.protocol.messages import RecordsKept
 from lanternfall.protocol.node import Node, starting_nodes
 from lanternfall.runtime.process import DiskThread, rest, write_atomically
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
@@ -418,11 +419,17 @@ class Writer:
         self.held_endings = HeldEndings()
         self.wal = WriteAheadLog(folder, self.held_endings.review)
         self._copies = CopySender(node, self.held_endings.review)
+        self._senders = self._copies, FarCopySender(node, lambda: None)
+        node.handlers[RecordsKept] = self._on_kept
         self.calls = Calls(node)
         self._others_copies = CopyHolder(node, self.wal.append, self.calls.note)
         self.held_endings.safeguards += self.wal.written, self.wal.synced, self._copies.copied
         # These must run for as long as records are written, and until `close` has returned.
-        self.safekeeping = self.wal.keep_writing, self.wal.keep_syncing, self._copies.keep_sending
+        self.safekeeping = (
+            self.wal.keep_writing,
+            self.wal.keep_syncing,
+            *(s.keep_sending for s in self._senders),
+        )
         self.pages = Pages(node.config.fleet, archive)
         self._recent: OrderedDict[str, tuple[float, bytes]] = OrderedDict()  # By when last written.
         self._archive, self._metrics, self._clock = archive, metrics, clock
@@ -448,7 +455,8 @@ class Writer:
     def write(self, record: Record) -> None:
         packed, self._written_s = pack(record), time.monotonic()
         self._remember(record.id, packed)
-        self._copies.add(packed, self._written_s)
+        for copies in self._senders:
+            copies.add(packed, self._written_s)
         if not self.wal.append(packed):
             self._metrics.dropped_records += 1
             self.watermark.note_loss(since_s=self._written_s)
@@ -530,7 +538,8 @@ class Writer:
         self.wal.roll()
         await self._ship_closed()
         self._caught_up_s = started_s
-        self._copies.note_stored(started_s)
+        for copies in self._senders:
+            copies.note_stored(started_s)
         while (
             len(self._recent) > KEPT_REQUESTS and next(iter(self._recent.values()))[0] < started_s - RECENT_S
         ):
@@ -560,6 +569,10 @@ class Writer:
         for result in await asyncio.gather(*appends, return_exceptions=True):
             if isinstance(result, BaseException):
                 raise result
+
+    def _on_kept(self, sender: str, kept: RecordsKept) -> None:
+        for copies in self._senders:
+            copies.on_kept(sender, kept)
 
     def _remember(self, request_id: str, packed: bytes) -> None:
         self._recent[request_id] = time.monotonic(), self._recent.pop(request_id, _NOTHING)[1] + packed
