@@ -289,6 +289,37 @@ async def test_a_leader_that_is_cut_off_denies_no_write_that_its_successor_has_c
             await cut_off.get("key")
 
 
+async def test_a_deposed_leader_with_many_unconfirmed_writes_makes_way_for_a_node_that_waits(start_cluster):
+    """NATS takes two seconds to undo each, and until then the two that run cannot commit."""
+
+    async def write_blindly(connection: StoreConnection, count: int) -> None:
+        for _ in range(count):
+            await patiently(lambda: connection.client.publish("log.0", b""))
+            await asyncio.sleep(0.02)
+
+    cluster = start_cluster(small_fleet())
+    store = Store(cluster)
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    async with store.at(0) as connection:
+        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.log", b"")
+    deposed = store.names.index(info["cluster"]["leader"])
+    async with store.at(deposed) as cut_off, store.at(deposed - 1) as other:
+        await patiently(cut_off.ask, "log.0", b"")
+        cluster.apply(Partition(regions=(cluster.nodes("store")[deposed].region,), for_s=8))
+        await write_blindly(cut_off, 80)
+        await store.freeze(deposed)
+        while "error" in await patiently(other.ask, "log.0", b""):
+            await asyncio.sleep(0.1)
+        await write_blindly(other, 200)
+    await store.append(range(1, 2), node=deposed - 1)
+    store.restart(deposed - 2)
+    store.signal(signal.SIGCONT, deposed)
+    async with asyncio.timeout(75):
+        await store.append(range(2, 3), node=deposed - 1)
+    assert not await store.denied(range(3), node=deposed - 1)
+
+
 @pytest.mark.parametrize("nodes", [2, 7])
 def test_a_count_of_nodes_that_cannot_work_is_refused_by_name(tmp_path, nodes):
     (secret := tmp_path / "secret").write_text("0123456789abcdef" * 4)

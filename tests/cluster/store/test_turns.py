@@ -23,6 +23,7 @@ from lanternfall.cluster.store.peers import (
     awaits_leftovers,
     groups_to_join,
     holds_all,
+    keeps_out,
     may_learn_first,
     must_start_again,
 )
@@ -156,6 +157,14 @@ HOLDERS = {
 @pytest.mark.parametrize(("theirs", "expected"), HOLDERS.values(), ids=HOLDERS)
 def test_a_damaged_disk_makes_way_only_for_one_that_has_all_of_its_writes(theirs, expected):
     assert holds_all(theirs, {"a": SUSPECT, "b": WHOLE, "empty": LogPosition()}) == expected
+
+
+def test_a_running_node_makes_way_only_for_a_later_term_that_is_kept_out():
+    waiting = PeerStatus(DiskStatus.OLD, positions={"a": LogPosition(True, 2, 3)}, has_compared=True)
+    assert keeps_out({"a": WHOLE}, waiting) == {"a"}
+    assert not keeps_out({"a": LogPosition(True, 2, 1)}, waiting)
+    assert not keeps_out({"a": WHOLE}, replace(waiting, joined={"a"}))
+    assert not keeps_out({"a": WHOLE}, replace(waiting, has_compared=False))
 
 
 def test_direct_reads_are_allowed_again_though_the_disk_has_changed_its_size(tmp_path, monkeypatch):

@@ -23,7 +23,7 @@ from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
 from lanternfall.cluster.store import disk
-from lanternfall.cluster.store.peers import ask_status
+from lanternfall.cluster.store.peers import ask_status, keeps_out
 from lanternfall.cluster.store.queries import until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads
@@ -34,7 +34,7 @@ from lanternfall.runtime.store import StoreAway
 _LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
 _CPU_SHARE = 0.1
 _EXCHANGE_S, _EXCHANGE_BYTES_PER_S = 2.0, 10_000
-_STARTING_S, _ANSWER_S = 2.0, 15.0
+_STARTING_S, _ANSWER_S, _BEHIND_S = 2.0, 15.0, 3.0
 _EVERY_KEEPER, _WITH_LOGS = "replicas.all", b"logs"
 
 
@@ -121,14 +121,34 @@ class Keeper:
         while os.getppid() == self._server_pid and not await ask_status(self._site.own_address):
             await rest(_POLL_S)  # A client that is refused waits two seconds.
         async with self._connection.kept(), asyncio.TaskGroup() as group:
-            exchanging = group.create_task(self._keep_exchanging())
+            jobs = [group.create_task(job()) for job in (self._keep_exchanging, self._make_way_if_behind)]
             # After a crash NATS cuts each stream back to its snapshot, and replays the rest once there is a leader.
             await until_level(self._connection, self._site.name, self._reader.read, lambda _: None)
             self._spoiled_at_start = self._reader.spoiled_files()
             if may_be_behind:
                 allow_direct_reads(self._site, self._server_pid)
             await self._keep_looking()
-            exchanging.cancel()
+            for job in jobs:
+                job.cancel()
+
+    async def _make_way_if_behind(self) -> None:
+        """NATS takes two seconds to undo each unconfirmed write of a deposed leader, which meanwhile confirms none.
+
+        A peer that waits for it to commit would wait as long. Once both wait, the later log goes first.
+        """
+        site, before = self._site, set[str]()
+        while True:
+            await rest(_BEHIND_S)
+            groups = set[str]()
+            if len(self._reports) < len(site.peers):
+                answers = await asyncio.gather(*map(ask_status, [site.own_address, *site.peers]))
+                statuses = [status for status in answers if status]
+                if len(statuses) == len(answers) and not all(status.server_name for status in statuses):
+                    logs = disk.read_positions(site.disk, {})
+                    groups = groups.union(*(keeps_out(logs, status) for status in statuses))
+            if groups & before:
+                self._end_server("it is a term behind a node that waits for it", "makes way")
+            before = groups
 
     async def _keep_looking(self) -> None:
         while os.getppid() == self._server_pid:
@@ -177,11 +197,10 @@ class Keeper:
                     self._reports, heard[:] = heard[:], []
             await rest(_POLL_S)
 
-    def _end_server(self, why: str) -> None:
+    def _end_server(self, why: str, act: str = "stops") -> None:
+        line = f"This store node {act}, to start again and be compared with the others: {why}\n"
         with suppress(OSError):
-            os.write(
-                2, f"This store node stops, to start again and be compared with the others: {why}\n".encode()
-            )
+            os.write(2, line.encode())
         if os.getppid() == self._server_pid:
             os.kill(self._server_pid, signal.SIGKILL)
             os.kill(

@@ -122,6 +122,17 @@ def may_learn_first(peers: Sequence[PeerStatus]) -> bool:
     return 2 * running <= len(peers) and not any_waits_with_data(peers)
 
 
+def keeps_out(logs: dict[str, LogPosition], peer: PeerStatus) -> set[str]:
+    """The groups in which that peer waits for a commit, with a log of a later term than a running node's."""
+    if peer.disk_status != DiskStatus.OLD or not peer.has_compared:
+        return set()
+    return {
+        group
+        for group in peer.positions.keys() & logs.keys() - peer.joined
+        if peer.positions[group].looks_whole and peer.positions[group].term > logs[group].term > 0
+    }
+
+
 def need_a_damaged_vote(peers: Sequence[PeerStatus]) -> bool:
     """Whether too few of them run, or are about to, for a majority."""
     voters = sum(
