@@ -154,3 +154,12 @@ async def test_a_key_that_goes_and_comes_back_between_reports_is_not_withdrawn(r
     await rig.shows(3)
     (change,), hashes = rig.kv_publisher.take_changes(), HASHER.chain(ROOT, packed(0))
     assert (len(change.added), change.removed) == (24, hashes[24:])
+
+
+async def test_where_engines_hand_off_only_blocks_of_the_present_era_are_followed(rig):
+    await rig.subscribe()
+    await rig.publish(stored(0))
+    await rig.shows(4)
+    rig.index.start_era(b"new")
+    await rig.publish(stored(1, root=ROOT + b"old"), stored(2, root=ROOT + b"new"))
+    await rig.shows(0, 0, 4)

@@ -66,3 +66,10 @@ async def test_a_cancelled_fetch_costs_a_running_engine_none_of_its_cache(rig, m
     await heard.response.aclose()
     await eventually(lambda: not own._unfinished)
     assert own.era() == era
+
+
+@pytest.mark.xfail(strict=True, reason="An export says when its lease ends only by its own engine's clock.")
+async def test_a_reply_is_exact_where_the_operator_has_shortened_the_lease(rig, monkeypatch):
+    site = await start(rig, monkeypatch, lease_s=30)
+    rig.set_all(lease_s=0.05, fetch_s=0.1)
+    assert outcome(await site.run(BODY)) == reply_to(BODY)
