@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import writer
 from lanternfall.api.request_log.archive import RETENTION_S
+from lanternfall.api.request_log.records import Record, timeline
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.runtime.store import StoreConnection, Table
 from tests.api import rig as rig_module
@@ -375,8 +376,21 @@ async def test_a_resumes_first_token_is_the_requests_only_if_its_client_had_none
     first.api_server.streams.request_log.write = lambda record: None  # A kill leaves no time for an ending.
     rig.kill(first)
     await second.run(completion(), last_event_id=heard.marks[-1][0])
-    timeline = (await second.look_up(heard.id)).json()["timeline"]
-    assert [step["scheduler"] for step in timeline if step["event"] == "first_token"] == first_tokens
+    steps = (await second.look_up(heard.id)).json()["timeline"]
+    assert [step["scheduler"] for step in steps if step["event"] == "first_token"] == first_tokens
+
+
+@pytest.mark.parametrize(("resumes_ms", "first_tokens"), [(1100, [1.1]), (0, [])])
+def test_a_first_token_that_was_written_after_its_client_had_left_is_not_the_requests(
+    resumes_ms, first_tokens
+):
+    records = [
+        Record("id", 0, "accepted", 10, "frozen"),
+        Record("id", 0, "cancelled", 7000, "frozen", first_token_ms=6900),
+        Record("id", 0, "resumed", 1000, "other", 1),
+        Record("id", 0, "completed", 9000, "other", 1, first_token_ms=resumes_ms),
+    ]
+    assert [step["at"] for step in timeline(records) if step["event"] == "first_token"] == first_tokens
 
 
 _SO_ATTACH_FILTER, _SO_DETACH_FILTER, _RETURN = 26, 27, 6

@@ -8,6 +8,7 @@ outcome needs a final record (the event `verdict`), which a reader writes once i
 import struct
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import groupby
 from math import inf
 from typing import Any, Literal
 from zlib import crc32
@@ -187,6 +188,18 @@ def find(packed: bytes | bytearray, request_id: str, max_records: float = inf) -
 
 
 _SHOWN_OF_A_PLAN = ("source_pod", "prefill_pod", "decode_pod", "moved_tokens")
+_CLOCK_ERROR_MS = 250
+
+
+def _with_first_token(in_order: list[Record]) -> Record | None:
+    """A scheduler that was frozen may write its first token long after its client has resumed elsewhere."""
+    first, left_ms = None, inf
+    for _, group in groupby(reversed(in_order), key=lambda record: record.connection_number):
+        records = list(group)
+        in_time = [record for record in records if 0 < record.first_token_ms < left_ms + _CLOCK_ERROR_MS]
+        first = in_time[-1] if in_time else first
+        left_ms = min(left_ms, *(record.at_ms for record in records))
+    return first
 
 
 def timeline(records: list[Record]) -> list[dict[str, Any]]:
@@ -199,7 +212,7 @@ def timeline(records: list[Record]) -> list[dict[str, Any]]:
     in_order = sorted(dict.fromkeys(records), key=lambda record: (record.connection_number, record.at_ms))
     shown = [r for r in in_order if r.event not in ("measured", "progress", "verdict")]
     steps = [step(record.event, record.at_ms, record) for record in shown]
-    if first := next((record for record in in_order if record.first_token_ms), None):
+    if first := _with_first_token(in_order):
         before = sum(
             (r.connection_number, r.at_ms) <= (first.connection_number, first.first_token_ms)
             and not r.first_token_ms
