@@ -13,7 +13,7 @@ copy of the request's records, for which a completion already waits. A first try
 recognised by a scheduler that knows the key. A key is hashed with its tenant's name, and the id that it leads to is
 signed for that tenant.
 
-That fails if both schedulers are dead or cut off, as when their region is lost. To wait for them would stop the client
+That fails if both schedulers are dead or cut off. To wait for them would stop the client
 from leaving a frozen scheduler, and to let the client choose the id would let a request skip admission as a resume. A
 key in the store would come half a second too late, and not at all from a region that is cut off. The best lead is to
 hold a completion until the client has confirmed its `200`, which costs every call a second request.
@@ -27,5 +27,5 @@ review has no script for it.
 scheduler waits up to 0.3 s more, or a tenth of its time, which the simulator does not model. A scheduler keeps up to
 50,000 keys, its peer's included, for ten minutes.
 
-**Known issue.** If no byte of an answer reaches the shipped client, and both the scheduler that wrote it and its nearest
-peer are then out of reach (or have since had ten minutes, or 50,000 calls, to forget it), the call is sent again and a reply that had already been completed is billed twice.
+**Known issue.** If no byte of an answer reaches the shipped client, and both the scheduler that wrote it and the peer
+with its copy are then out of reach (or have since had ten minutes, or 50,000 calls, to forget it), the call is sent again and a reply that had already been completed is billed twice.
