@@ -15,6 +15,8 @@ _MAX_WORKERS = 8  # With more, the run would still last as long as its longest t
 _WORKER_BYTES = 1.5e9  # With a cluster.
 # Fixtures that are clusters, whose users go to one worker so that it starts once.
 _SHARED = ("cluster", "frontends")
+# Their live tests keep starting processes under load. Side by side on two cores, each takes twice as long.
+_BUSIEST = ("test_rollout.py", "test_audit.py")
 _LONGEST = (
     "test_rollout.py",
     "test_audit.py",
@@ -58,6 +60,8 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
     for item in items:
         if fixture := next((name for name in _SHARED if name in item.fixturenames), None):
             item.add_marker(pytest.mark.xdist_group(fixture))
+        elif item.path.name in _BUSIEST and item.get_closest_marker("live"):
+            item.add_marker(pytest.mark.xdist_group("busiest"))
     items.sort(key=turn)
 
 
