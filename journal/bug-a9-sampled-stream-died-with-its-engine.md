@@ -8,8 +8,8 @@ killed.
 **Cause.** We invented a seed, and then insisted on it.
 
 **Fix.** The reply is still made again first, so an engine that repeats itself gives the same sample. If that differs,
-and the first attempt is gone or stays silent, plain sampling goes on from the last delivered token with a new seed. A
-resume never does, since its client may have had later tokens. The model's defaults count, and only vLLM's
+and the first attempt is gone or stays silent, plain sampling goes on from the last delivered token with a new seed, and
+does so again if that attempt never begins. A resume never does, since its client may have had later tokens. The model's defaults count, and only vLLM's
 `/v1/completions/render` shows them. Without that route we continue only a request that states every setting. Reading
 `generation_config.json` would miss `--override-generation-config`, and a probe could miss a small penalty, so both
 could give wrong answers.

@@ -512,7 +512,7 @@ class Dispatcher:
             stream.failed_at_position = stream.engine_failures = 0
             self.fail_over(stream, None)
             return
-        if failure == DIVERGED and stream.continues_at != position and self.may_continue(stream):
+        if failure == DIVERGED and self.may_continue(stream):
             stream.continues_at = position
             self.fail_over(stream, None)
             return

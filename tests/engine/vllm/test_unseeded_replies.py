@@ -1,12 +1,13 @@
 """A request with no seed names no particular sample, so plain sampling outlives engines that do not repeat it."""
 
+import asyncio
 from typing import Any
 
 import pytest
 
 from lanternfall.scheduler import dispatcher
 from tests.api.rig import Heard, completion, eventually
-from tests.engine.vllm.fake_vllm import reply_to
+from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
 from tests.engine.vllm.test_real_engine_paths import Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
@@ -101,3 +102,19 @@ async def test_plain_sampling_leaves_an_engine_that_stays_frozen_and_takes_nothi
     first.is_paused, given = False, len(other.calls[-1]["prompt"]) - 3
     await heard.until()
     assert (heard.tokens, heard.ending) == (first.replies[0][:given] + other.replies[-1], "length")
+
+
+async def test_plain_sampling_is_continued_again_if_its_continuation_never_begins(rig, monkeypatch):
+    monkeypatch.setattr(dispatcher, "_TIMEOUT_S", 0.3)
+    site, stream, frozen = await rig.start(), FakeVllm._stream, []
+
+    async def freeze_the_first_continuation(engine: FakeVllm, http: Any, body: Any, usage: Any) -> Any:
+        if len(body["prompt"]) > 3 and not frozen:
+            frozen.append(body)
+            await asyncio.Future()
+        return await stream(engine, http, body, usage)
+
+    monkeypatch.setattr(FakeVllm, "_stream", freeze_the_first_continuation)
+    rig.set_all(repeats_itself=False, breaks_after=8, token_s=0.005)
+    heard = await site.run(BODY)
+    assert (len(heard.tokens), heard.ending, len(frozen)) == (40, "length", 1)
