@@ -1,5 +1,6 @@
 import asyncio
-from contextlib import AsyncExitStack, closing, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
+from functools import partial
 
 import pytest
 
@@ -35,6 +36,8 @@ class FakeServer:
 
     def __init__(self, has_leader: bool) -> None:
         self.has_leader, self.probes = has_leader, 0
+        self.on_probe = lambda: None
+        self.owed = []  # Each sends the answer to a write.
 
     async def serve(self, reader, writer):
         writer.write(b'INFO {"max_payload": 1000}\r\n')
@@ -42,16 +45,19 @@ class FakeServer:
             while words := (await reader.readline()).split():
                 if words[0] == b"PING":
                     writer.write(b"PONG\r\n")
+                elif words[:2] == [b"PUB", b"write"]:
+                    self.owed.append(partial(writer.write, b"MSG %s 1 2\r\n{}\r\n" % words[2]))
                 elif words[0] == b"PUB":
                     self.probes += 1
+                    self.on_probe()
                     body = b'{"error": {"err_code": %d}}' % (NO_MESSAGE if self.has_leader else 10008)
                     writer.write(b"MSG %s 1 %d\r\n%s\r\n" % (words[2], len(body), body))
 
 
-async def test_a_server_that_reaches_no_leader_is_left_but_only_for_one_that_does(monkeypatch):
+@asynccontextmanager
+async def probing(servers, monkeypatch):
     monkeypatch.setattr(store, "_RETRY_S", 0.01)
     monkeypatch.setattr(store, "_RETRY_NEAREST_S", 0.02)
-    nearest, _, last = servers = [FakeServer(has_leader=False) for _ in range(3)]
     async with AsyncExitStack() as stack:
         listeners = [
             await stack.enter_async_context(await asyncio.start_server(each.serve, "127.0.0.1", 0))
@@ -59,7 +65,13 @@ async def test_a_server_that_reaches_no_leader_is_left_but_only_for_one_that_doe
         ]
         ports = [listener.sockets[0].getsockname()[1] for listener in listeners]
         connection = StoreConnection([f"127.0.0.1:{port}" for port in ports], b"", 3, probe_s=0.01)
-        await stack.enter_async_context(connection.kept())
+        async with connection.kept():
+            yield connection, ports
+
+
+async def test_a_server_that_reaches_no_leader_is_left_but_only_for_one_that_does(monkeypatch):
+    nearest, _, last = servers = [FakeServer(has_leader=False) for _ in range(3)]
+    async with probing(servers, monkeypatch) as (connection, ports):
         await until(lambda: last.probes > 2)
         assert connection.count == 1
         last.has_leader = True
@@ -67,3 +79,27 @@ async def test_a_server_that_reaches_no_leader_is_left_but_only_for_one_that_doe
         assert connection.client.connected_url.port == ports[2]
         nearest.has_leader = True
         await until(lambda: connection.client.connected_url.port == ports[0])
+
+
+async def test_an_election_that_ends_between_two_probes_moves_nobody(monkeypatch):
+    nearest, far = FakeServer(has_leader=False), FakeServer(has_leader=True)
+    far.on_probe = lambda: setattr(nearest, "has_leader", True)
+    async with probing([nearest, far], monkeypatch) as (connection, _):
+        await until(lambda: nearest.probes > 5)
+        assert (far.probes, connection.count) == (1, 1)
+
+
+@pytest.mark.parametrize("stops_first", [False, True])
+async def test_a_request_that_is_in_flight_at_a_move_gets_its_answer(stops_first, monkeypatch):
+    nearest, far = FakeServer(has_leader=False), FakeServer(has_leader=True)
+    async with probing([nearest, far], monkeypatch) as (connection, _):
+        await until(lambda: connection.count == 2)
+        old, asking = connection.client, asyncio.create_task(connection.ask("write", b"{}"))
+        await until(lambda: far.owed)
+        nearest.has_leader = True
+        await until(lambda: connection.count == 3)
+        far.owed[0]()
+        assert await asking == {}
+        if not stops_first:
+            await until(lambda: old.is_closed)
+    assert old.is_closed

@@ -69,6 +69,7 @@ class StoreConnection:
         self._tls = tls.dialling if tls else None
         logging.getLogger("asyncio").addFilter(_is_worth_logging)
         self._client: Client | None = None
+        self._former: dict[Client, float] = {}  # Each stays open until its last request would time out.
         self.name = secrets.token_hex(8)  # By which the servers' advisories refer to it.
         # How many connections have been made. Subscriptions end with the one that they were made on.
         self.count = 0
@@ -93,9 +94,10 @@ class StoreConnection:
                 if await self._move_to(address):
                     await self._while_up()
                     log.warning("lost the store")
+                await self._close_former()
                 await rest(_RETRY_S)
         finally:
-            await _close(self._client)
+            await asyncio.gather(*map(_close, (self._client, *self._former)))
 
     @asynccontextmanager
     async def kept(self) -> AsyncIterator[None]:
@@ -184,20 +186,37 @@ class StoreConnection:
         while self._client and self.is_up:
             if time.monotonic() > probe_at_s:
                 if not await _reaches_leader(self._client):
-                    await self._seek_leader()
+                    await self._seek_leader(self._client)
                 probe_at_s = time.monotonic() + self._probe_s
             if self._address != nearest and time.monotonic() > try_at_s:
-                await self._move_to(nearest, must_reach_leader=is_probing)
+                await self._move_to(nearest, _reaches_leader if is_probing else None)
                 try_at_s = time.monotonic() + _RETRY_NEAREST_S
+            await self._close_former()
             await rest(_RETRY_S)
 
-    async def _seek_leader(self) -> None:
+    async def _close_former(self) -> None:
+        for client in [each for each, until_s in self._former.items() if time.monotonic() > until_s]:
+            await _close(client)
+            del self._former[client]
+
+    async def _seek_leader(self, current: Client) -> None:
         """If no server reaches one it stays, since each new connection costs a whole read of the membership."""
+        has_recovered = False
+
+        async def is_better(other: Client) -> bool:
+            nonlocal has_recovered
+            if not await _reaches_leader(other):
+                return False
+            has_recovered = await _reaches_leader(current)  # An election may have ended since it was asked.
+            return not has_recovered
+
         for address in [each for each in self._addresses if each != self._address]:
-            if not self.is_up or await self._move_to(address, must_reach_leader=True):
+            if not self.is_up or await self._move_to(address, is_better) or has_recovered:
                 return
 
-    async def _move_to(self, address: str, *, must_reach_leader: bool = False) -> bool:
+    async def _move_to(
+        self, address: str, only_if: Callable[[Client], Awaitable[bool]] | None = None
+    ) -> bool:
         async def on_error(error: Exception) -> None:
             log.debug("store connection: %r", error)
 
@@ -216,9 +235,11 @@ class StoreConnection:
                     ping_interval=2,  # A frozen or cut-off server gives no other sign.
                     max_outstanding_pings=2,
                 )
-            if must_reach_leader and not await _reaches_leader(client):
+            if only_if and not await only_if(client):
                 return False
-            unwanted, self._client, self._address = self._client, client, address
+            if self._client:
+                self._former[self._client] = time.monotonic() + TIMEOUT_S
+            unwanted, self._client, self._address = None, client, address
             self.count += 1
             log.info("connected to the store", extra={"address": address})
         except (OSError, NatsError) as error:
