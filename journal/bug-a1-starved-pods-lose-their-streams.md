@@ -13,6 +13,10 @@ replaced only after a timeout that doubles. A region in which most pods keep sta
 stalls are waited out, nothing in it is ejected, and it gets no new requests. Since a scheduler no longer cancels a stream that waits for
 memory, its pod gives up the shortest of those after a second. A pod that stood still does not count that time against its schedulers.
 
+A review found two more. A hiccup, and a freeze of 9 s some seconds later, counted as starvation, so a well region refused all for 9 s: now
+the run between two stalls must be shorter than both. And one pod that woke for a moment every 1.5 s won every race by a token and was never
+ejected, so its stream missed its deadline beside an idle pod: such a pod is now ejected, if half of its region has had no stall for 10 s.
+
 **Test.** `tests/scheduler/test_starved_pods.py`. `starved_pods_lose_their_streams` exits with 0.
 
 **Cost.** A starved region refuses new requests with `429`, or sends them elsewhere, and notices a real loss later by two stalls. An overdue

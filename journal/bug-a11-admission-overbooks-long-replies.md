@@ -12,9 +12,13 @@ memory for the longer. If a known length needs quicker steps than the objective 
 lanes and its mixed prefills all work to that target until the reply ends. It declines a request that it cannot give them to, unless that
 request was too long for its deadline even alone, when it arrived. A guess at a length is never held against a deadline.
 
+A review found that the guess was shared: after one tenant's long replies, 150 of another's 200 short ones were refused for memory that they
+would never use. Each tenant now has its own guess, which `ignore_eos` replies do not move.
+
 **Test.** `tests/scheduler/test_what_can_finish.py`. `long_replies_are_overbooked` (18 of 18 complete) and `admission_ignores_deadlines` (8
 of 8) exit with 0. Two tests of replies that outgrow memory, and one of what a whole reply reserves, now ask for replies of unknown length,
 since known ones no longer can.
+The shared guess: `tests/scheduler/test_other_tenants.py`, its first test.
 
 **Cost.** Simulated near goodput, with this and the other fixes to admission together (`--scale 0.025`, seed 11, 40 s after 100 s, one run
 each), the good share went from 99.51% to 99.47% on racks and from 99.99% to 99.97% on servers for `peak` (loads 1.0 and 0.85), and from

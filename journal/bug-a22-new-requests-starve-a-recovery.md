@@ -9,7 +9,11 @@
 **Fix.** A pod that declines a recovery for memory or decode time leaves that much free of new work, until it has taken it or has not been
 asked for 2 s.
 
+A review found that one tenant could so empty every pod, by hanging up on a long reply and resuming it: 136 of another's 150 requests were
+refused. Beside another active tenant, such resumes now have room left for them on one pod at a time, for each scheduler, and none is.
+
 **Test.** `tests/scheduler/test_accepted_work_first.py::test_new_requests_leave_room_for_a_long_recovery`. `new_requests_starve_a_recovery`
 exits with 0.
+The hang-up: the last test of `tests/scheduler/test_other_tenants.py`.
 
-**Cost.** A pod may hold room for 2 s for a recovery that has found it elsewhere.
+**Cost.** A pod may hold room for 2 s for a recovery that has found it elsewhere. `Offer` has a new last field.

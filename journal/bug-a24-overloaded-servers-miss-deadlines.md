@@ -18,7 +18,7 @@ cut off made no difference, and was dropped. The best lead for (5) is to race a 
 time. A client that sends its text back, as the shipped one does, is spared making the reply again.
 
 **Test.** `tests/scheduler/test_mass_failure.py`, whose last test is expected to fail. `overloaded_servers_miss_deadline` is a matter of
-chance: LIVE
+chance, and still exits with 1: in its last run, 1 of 1,434 accepted streams timed out.
 
 **Cost.** Running streams on a server slow to about half speed while it recovers streams whose deadlines are near, and it refuses new
 requests while recoveries queue for it.

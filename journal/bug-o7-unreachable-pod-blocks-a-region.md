@@ -12,6 +12,9 @@ as best-effort work, of the same pods.
 reports and does not answer gets no work, and `status` says why, until it does. Each pair on the route is kept apart for 2 s, then 8, 32 and
 60. A request whose offer was lost inside the region asks again as if it were on time.
 
+A review found that a scheduler which could not reach its pods told other regions that they were closed, though those could reach them. Its
+summaries now leave that verdict out, and each scheduler finds out for itself.
+
 **Test.** `tests/scheduler/test_unreachable_pods.py`. `undiallable_pod_blocks_region` and `cut_between_two_pods_blocks_requests` exit with
 0.
 

@@ -91,7 +91,7 @@ def test_a_request_that_comes_as_the_last_pod_goes_waits_for_word_of_a_new_one(r
 
 def test_replies_that_outgrow_memory_together_all_finish_within_it():
     rig = Rig(decode=1, memory_bytes=memory_of(16), decode_d_ms=5)
-    rig.schedulers()[0].counters.mean_reply_tokens = 100  # Nothing foretells their length.
+    rig.schedulers()[0].counters.usual_reply_tokens["large"] = 100  # Nothing foretells their length.
     clients = [rig.ask(10, 1000, ignore_eos=False, sim_output_tokens=1000) for _ in range(6)]
     rig.finish()
     assert {client.outcome for client in clients} == {"length"}

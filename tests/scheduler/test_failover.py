@@ -113,12 +113,13 @@ def test_a_pod_with_a_long_notice_prefills_for_its_neighbour_but_takes_no_stream
     assert not rig.pod(doomed).open
 
 
-def test_a_stream_that_is_out_of_memory_moves_though_its_scheduler_is_far():
+@pytest.mark.parametrize("ignore_eos", [True, False], ids=["known length", "unknown length"])
+def test_a_stream_that_is_out_of_memory_moves_though_its_scheduler_is_far(ignore_eos):
     rig = Rig(regions=2, rtt_ms=150, memory_bytes=memory_of(16))
     rig.faults.apply(Preempt(region="r0", fraction=1.0))
     rig.faults.apply(Kill(region="r1", role="decode", for_s=4))  # So that all start on the other.
     rig.run_for(2)
-    clients = [rig.ask(10, 700, flex=True, ignore_eos=False, sim_output_tokens=700) for _ in range(4)]
+    clients = [rig.ask(10, 700, flex=True, ignore_eos=ignore_eos, sim_output_tokens=700) for _ in range(4)]
     rig.finish()
     assert len({pod_of(client) for client in clients}) == 2
     assert rig.schedulers()[0].counters.failovers == 0

@@ -102,3 +102,28 @@ def test_fewer_pods_stay_ejected_once_most_of_their_region_is_lost():
         rig.cluster.kill(f"r0-pod-{number}")
     stutter(rig, bad, 1.4, stopped_s=0.5, period_s=0.7)
     assert len(ejected(rig)) == 1
+
+
+def test_a_hiccup_and_a_long_freeze_some_seconds_later_are_no_starvation():
+    rig = Rig(decode=3)
+    for stopped_s, running_s in ((0.6, 6), (9, 0.5)):
+        stutter(
+            rig, [f"r0-pod-{n}" for n in range(3)], stopped_s + running_s, stopped_s, stopped_s + running_s
+        )
+    client = rig.ask(100)
+    rig.finish()
+    assert client.outcome == "length"
+
+
+@pytest.mark.parametrize("stopped_s", [1.5, 2.5])
+def test_a_pod_that_wakes_just_often_enough_to_win_each_race_loses_its_streams(stopped_s):
+    rig = Rig()
+    client = rig.ask(30_000, 1500, deadline_s=60)
+    rig.run_for(4)
+    host = rig.cluster.hosts[pod_of(client)]
+    while not client.outcome:
+        host.pause()
+        rig.run_for(stopped_s)
+        host.wake()
+        rig.run_for(0.03)
+    assert client.outcome == "length"

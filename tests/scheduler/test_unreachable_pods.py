@@ -53,3 +53,17 @@ def test_a_pod_that_cannot_be_reached_is_shown_as_such_until_it_can():
     rig.tamper = lambda sender, to, message: message
     rig.run_for(1)
     assert pod.usable
+
+
+def test_pods_that_their_own_scheduler_cannot_reach_still_serve_other_regions():
+    rig = Rig(regions=2)
+    for name in ("r0-pod-0", "r0-pod-1"):
+        rig.cluster.kill(name)
+    rig.tamper = lambda sender, to, message: None if sender == "r1-scheduler-0" and "pod" in to else message
+    for _ in range(20):
+        rig.ask(500, region="r1")
+        rig.run_for(0.25)
+    assert not rig.schedulers()[1].has_pods()
+    client = rig.ask(500)
+    rig.run_for(3)
+    assert client.outcome == "length"

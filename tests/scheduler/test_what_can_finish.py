@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.config.fleet import Fleet
 from lanternfall.scheduler.admission import QuotaStatus
 from tests.scheduler.rig import Rig, memory_of
 
@@ -32,7 +33,7 @@ def test_a_large_limit_alone_reserves_nothing():
 
 def test_memory_is_reserved_for_as_long_a_reply_as_recent_ones():
     rig = Rig(decode=1, memory_bytes=memory_of(256), **SERVER)
-    rig.schedulers()[0].counters.mean_reply_tokens = 1500
+    rig.schedulers()[0].counters.usual_reply_tokens["large"] = 1500
     assert burst(rig, 60, 50, 4000, sim_output_tokens=1500, deadline_s=60, **UNKNOWN_LENGTH) == ["stop"] * 18
 
 
@@ -121,3 +122,16 @@ def test_memory_that_is_reserved_for_long_replies_counts_against_their_tenants_s
     rig.run_for(3)
     fair_share = rig.schedulers()[0].dispatcher.fair_share
     assert fair_share.quota_status("large") is QuotaStatus.DOMINANT
+
+
+@pytest.mark.parametrize(("prompt", "max_tokens"), [(9000, 20), (7000, 1200)])
+def test_what_only_another_regions_pods_can_hold_is_served_there(monkeypatch, prompt, max_tokens):
+    def with_small_pods_at_home(**keys):
+        (home, away), profiles = keys["regions"], keys["profiles"]
+        profiles["small"] = replace(profiles["default"], memory_bytes=memory_of(64))
+        home = replace(home, decode_profile="small", prefill_profile="small")
+        return Fleet(**keys | {"regions": (home, away)})
+
+    monkeypatch.setattr("tests.scheduler.rig.Fleet", with_small_pods_at_home)
+    rig = Rig(decode=8, prefill=4, regions=2, memory_bytes=memory_of(2000))
+    assert burst(rig, 3, prompt, max_tokens, gap_s=3) == ["length"] * 3

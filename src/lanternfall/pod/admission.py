@@ -118,7 +118,7 @@ class Claim:
     def note(self, limits: dict[Urgency, float], job: Job, share: float, *, fits: bool) -> None:
         """The largest claim stands. One that an empty pod could not meet would only keep it idle."""
         is_largest = share >= self.share or job.offered_s > self.until_s
-        if is_largest and share <= limits[Urgency.RECOVERY]:
+        if is_largest and (fits or job.offer.may_claim_room) and share <= limits[Urgency.RECOVERY]:
             self.share, self.until_s = share, -inf if fits else job.offered_s + _CLAIM_LASTS_S
 
 
@@ -155,7 +155,7 @@ class Admission:
             load_s = self.engine.profile.host_load_s(sequence.host_blocks * BLOCK_TOKENS)
             job.answer.ready_in_s = max(job.answer.ready_in_s, load_s)
         if job.task and not self.can_prefill(job):
-            if job.task.urgent:
+            if job.task.urgent and offer.may_claim_room:
                 self._recoveries_wait_until_s = job.offered_s + _RECOVERY_WAIT_S
             return DeclineReason.PREFILL
         limit = 1.0 if job.only_supplies else self._memory_claim.limit(MEMORY_LIMIT, job)

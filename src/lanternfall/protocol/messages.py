@@ -110,7 +110,7 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     resumed: tuple[TokenCount, int, int] | None = None
     continues: bool = False  # A real engine is to take `so_far` as the end of the prompt.
     known_tokens: TokenCount = 0  # Its request says that it will be at least this long.
-    expected_tokens: TokenCount = 0  # How long recent replies have been.
+    expected_tokens: TokenCount = 0  # How long its tenant's recent replies have been.
     give_up_in_s: Seconds | None = None  # When its scheduler will end it, a little before its deadline.
     waited_s: Seconds = 0.0  # Since its request arrived.
     tenant: str = ""  # Only in a fleet that has several.
@@ -143,6 +143,7 @@ class Offer(Message):
     model: EngineModel | None = None  # The fleet's, if its engines are real. A pod with another declines.
     # For a recovery: how soon another pod would have prefilled it, which declined only because of its queue.
     rival_in_s: Seconds | None = None
+    may_claim_room: bool = True  # For a recovery: a pod that declines it keeps new work out of its way.
 
 
 class Granted(Message):

@@ -20,7 +20,7 @@ from lanternfall.protocol.request import TOKEN_BYTES, Request
 from lanternfall.scheduler.cluster_state import ClusterState
 from lanternfall.scheduler.scoring import cached_tokens_of
 from lanternfall.scheduler.sequencer import TokenSequencer
-from lanternfall.scheduler.stream import SchedulerCounters
+from lanternfall.scheduler.stream import SchedulerCounters, Stream
 
 _FAIRNESS_DECAY = 0.7  # Of what each tenant asked, and of the share served, from one second to the next.
 _FULL_REFUSED_SHARE = (
@@ -344,6 +344,7 @@ _SHORT_PREFILL_S = 0.6
 _ACTIVE_S = 60.0  # A tenant that asked for something this recently is expected back.
 _REPORT_LASTS_S, _MIN_REPORT_GAP_S = 3.0, 0.5
 _HELD_BACK_LASTS_S = 1.5  # From one report to the next.
+_CLAIMED_POD_KEPT_S = 2.0  # As long as the pod keeps the room.
 _SAMPLED_STREAMS = 500  # To add up all of a busy scheduler's would stall it for milliseconds.
 # A tenant may have this many times its weighted share against its heaviest rival. Between equals that is 70% of
 # the fleet: ordinary traffic is uneven, and a tenant with half of it is left to `Fairness`, which throttles no
@@ -389,6 +390,7 @@ class FairShareLimiter:
         self._unreported_resumed_s: defaultdict[str, float] = defaultdict(float)
         self._unreported_held_back: set[str] = set()
         self._held_back_s: dict[str, float] = {}  # By tenant: when a resume last had to give way, anywhere.
+        self._claimed_pods: dict[str, tuple[str, float]] = {}  # By tenant, with when it was last asked.
         self._reports: dict[str, tuple[float, dict[str, float]]] = {}  # By scheduler: when, and decode lanes.
         # These four are fleet-wide, as of the last review, with what is known to have been granted since.
         self._prefill_s: defaultdict[str, float] = defaultdict(float)
@@ -433,14 +435,24 @@ class FairShareLimiter:
     def is_holding_back(self, tenant: str) -> bool:
         return self._node.io.now_s() - self._held_back_s.get(tenant, -math.inf) < _HELD_BACK_LASTS_S
 
-    def note_granted(self, request: Request, context_tokens: int, cached_tokens: int) -> None:
-        tenant = request.tenant
+    def may_claim_room(self, tenant: str, pod: str) -> bool:
+        """Resumes after hanging up keep new work off one pod at a time, or one of them could empty the fleet."""
+        now_s = self._node.io.now_s()
+        claimed, at_s = self._claimed_pods.get(tenant, (pod, -math.inf))
+        if is_allowed := claimed == pod or now_s - at_s > _CLAIMED_POD_KEPT_S:
+            self._claimed_pods[tenant] = pod, now_s
+        return is_allowed or tenant not in self._max_shares
+
+    def note_granted(self, stream: Stream, context_tokens: int, cached_tokens: int) -> None:
+        request, tenant = stream.request, stream.request.tenant
         prefill_s = self._profile.work_s(max(context_tokens - cached_tokens, 0), cached_tokens)
         self._unreported_s[tenant] += prefill_s
         self._prefill_s[tenant] += prefill_s
         if request.resume:
-            self._unreported_resumed_s[tenant] += prefill_s
-            self._resumed_s[tenant] += prefill_s
+            # Only a failure entitles it to a share of the lanes that decode, so a hang-up costs that much more.
+            resumed_s = prefill_s * (max(self._lanes / self._prefill_lanes, 1) if stream.was_hung_up else 1)
+            self._unreported_resumed_s[tenant] += resumed_s
+            self._resumed_s[tenant] += resumed_s
         if prefill_s <= _SHORT_PREFILL_S or request.resume:
             self._unreported_short_s[tenant] += prefill_s
             self._short_prefill_s[tenant] += prefill_s

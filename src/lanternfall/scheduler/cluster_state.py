@@ -210,6 +210,7 @@ class PodState:
     up: bool = True
     has_answered: bool = False  # Once it has answered an offer of ours, there are connections both ways.
     is_deaf: bool = False  # It reports, but what this scheduler sends does not reach it.
+    load_for_others: Load | None = None  # While it is deaf, since other schedulers may reach it all the same.
     # By name: the pods that it is not paired with until then, and for how long that was, since an offer was lost.
     cuts: dict[str, tuple[float, float]] = field(default_factory=dict)
     partner: "PodState | None" = None  # Where its requests decode by preference, so that they share prefixes.
@@ -335,6 +336,7 @@ class ClusterState:
         if pod.load.window_tokens != load.window_tokens:
             self._pods_by_window[load.window_tokens] += 1
             self._pods_by_window[pod.load.window_tokens] -= 1
+        pod.load_for_others = load if pod.is_deaf else None
         if pod.is_deaf:
             load = replace(load, open=False, fault=load.fault or "it reports, but cannot be reached")
         pod.load, pod.heard_s, pod.up = load, now_s, True

@@ -106,9 +106,11 @@ class Dispatcher:
         self.replica_holders = self.replica_holders_kind(planner.cluster_state, node.io)
         self.reachability = Reachability(node.io, planner.cluster_state)
         fleet = node.config.fleet
-        self._largest_memory_blocks = max(
-            [memory_blocks(fleet.profile_of(region.name, "decode")) for region in fleet.regions]
-        )
+        self._memory_blocks = {
+            region: memory_blocks(fleet.profile_of(name, "decode"))
+            for name, region in planner.cluster_state.regions.items()
+        }
+        self._largest_memory_blocks = max(self._memory_blocks.values())
         self._hasher = PrefixHasher(node.config.secret)
         self._serial = node.io.rng.randrange(1, 2**31)
         self._late_queue: dict[Stream, None] = {}  # Oldest first. A timer runs while it is not empty.
@@ -368,6 +370,11 @@ class Dispatcher:
             routing.room_tokens |= dict.fromkeys(self.flex.busy_regions(), -1.0)
         if not stream.accepted:
             routing.room_tokens |= dict.fromkeys(self._cluster_state.starved_regions(), -1.0)
+        if not request.sampling:  # Or it would spend all of its offers on pods that can never hold it.
+            least_tokens = max(length + 1, len(request.tokens) // TOKEN_BYTES + request.known_tokens)
+            for region, blocks in self._memory_blocks.items():
+                if blocks < self._largest_memory_blocks and room_tokens_in(blocks, urgency) < least_tokens:
+                    routing.room_tokens[region] = -1.0
         routing.can_wait = self._is_patient(stream)
         plan = self._plan(stream, routing)
         if plan is None:
@@ -395,11 +402,13 @@ class Dispatcher:
             rtt_s=rtts_s[0],
             timeout_s=timeout_s,
             tpot_s=self._objectives.tpot_s,
-            expected_tokens=output_tokens,
+            expected_tokens=min(self._counters.usual_tokens_of(request.tenant), request.max_tokens),
             tenant=request.tenant if len(self._cluster_state.fleet.tenants) > 1 else "",
             now_s=now_s,
         )
         offer.model = fleet_model.for_offer(now_s)
+        if urgency is Urgency.RECOVERY and stream.was_hung_up and not stream.was_granted:
+            offer.may_claim_room = self.fair_share.may_claim_room(request.tenant, route[0].name)
         if offer.reply and request.sampling:
             offer.reply = self._for_real_engine(stream, offer.reply, continues=continues)
         self._io.send(plan.route[0].pod, offer)
@@ -461,7 +470,7 @@ class Dispatcher:
         self._sequencer.expect_by(stream, max(due_s, now_s + 1.5 * granted.ready_in_s) + timeout_s)
         placement = placement_of(pending, granted, stream.offers)
         if not stream.was_granted:  # A failover or a migration is not its tenant's doing.
-            self.fair_share.note_granted(stream.request, pending.context_tokens, granted.cached_tokens)
+            self.fair_share.note_granted(stream, pending.context_tokens, granted.cached_tokens)
         stream.was_granted = True
         if stream.hedge:
             stream.hedge.placement, stream.hedge.cached_tokens = placement, None

@@ -242,14 +242,16 @@ class HealthRecord:
     ejected_until_s: float = float("-inf")
     ejection_s: float = 0.0
     woke_s: float = float("-inf")  # When its last stall ended.
-    stall_s: float = 0.0  # How long that was, while it stands still for more time than it runs.
+    last_stall_s: float = 0.0  # How long that was.
+    stall_s: float = 0.0  # How long its stalls are, while it stands still for more time than it runs.
 
     def note_lateness(self, late_s: float, now_s: float) -> None:
         ran_s = now_s - max(late_s, 0.0) - self.woke_s
         if late_s > _MIN_STALL_S:
             late_s = min(late_s, _MAX_STALL_S)
-            self.stall_s = max(late_s, self.stall_s * 0.8) if ran_s < max(late_s, self.stall_s) else 0.0
-            self.woke_s = now_s
+            is_habit = ran_s < max(min(late_s, self.last_stall_s), self.stall_s)
+            self.stall_s = max(late_s, self.stall_s * 0.8) if is_habit else 0.0
+            self.woke_s, self.last_stall_s = now_s, late_s
         elif ran_s > self.stall_s + MAX_STATUS_GAP_S:
             self.stall_s = 0.0
 
@@ -399,10 +401,16 @@ class PodHealth:
         self._note_worst(name, late_s, now_s)
         record.late = [each for each in record.late if now_s - each[0] < _STUTTER_WINDOW_S]
         record.late.append((now_s, late_s))
-        if record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S and not record.fault:
+        if record.fault:
+            return
+        if record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S:
             late_pods = sum([self._is_late(each, now_s) for each in self._awaited.values()])
             if 2 * late_pods <= len(self._awaited):
                 self._eject(name, record, "its reports keep coming late", now_s)
+        elif record.stall_s:  # Its stalls are too long for two to fall in the window.
+            steady_pods = sum([each.woke_s < now_s - _MAX_STALL_S for each in self._awaited.values()])
+            if 2 * steady_pods >= len(self._records):
+                self._eject(name, record, "it stands still for longer than it runs", now_s)
 
     @staticmethod
     def _is_late(record: HealthRecord, now_s: float) -> bool:

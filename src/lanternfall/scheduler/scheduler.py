@@ -420,7 +420,7 @@ class Scheduler(Node):
             stream.was_granted, stream.replica_holder = True, replay.replica_holder
         elif not stream.pending and replay.end == GOES_ON:
             # The pod is well, so if this is a resume, it was probably the client that hung up.
-            stream.yields_until_s = self.io.now_s() + RESUME_YIELDS_S
+            stream.was_hung_up, stream.yields_until_s = True, self.io.now_s() + RESUME_YIELDS_S
             self.dispatcher.fail_over(stream, None)
 
     def _on_claimed(self, _: str, claimed: Claimed) -> None:
@@ -450,7 +450,11 @@ class Scheduler(Node):
 
     def _on_cache_hit(self, sender: str, hit: CacheHit) -> None:
         stream = self.sequencer.find(hit.attempt)
-        if stream and stream.live == hit.attempt and sender == stream.pods[0]:
+        if (
+            stream and stream.hedge and stream.hedge.attempt == hit.attempt
+        ):  # The record still names its plan.
+            self.api_server.measured(stream.request, hit.cached_tokens)
+        elif stream and stream.live == hit.attempt and sender == stream.pods[0]:
             if stream.hedge:
                 stream.hedge.cached_tokens = hit.cached_tokens
             else:
@@ -458,7 +462,7 @@ class Scheduler(Node):
 
     def _end(self, stream: Stream, ending: Ending) -> None:
         if ending in (Ending.STOP, Ending.LENGTH):
-            self.counters.note_reply(self.sequencer.position(stream))
+            self.counters.note_reply(stream.request, self.sequencer.position(stream))
             if not stream.replaced:
                 stream.live = 0  # It ended by itself, and needs no cancelling.
         if stream.live or stream.pending:

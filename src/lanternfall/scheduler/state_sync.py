@@ -171,7 +171,7 @@ class StateSync:
 
     def _send_summaries(self) -> None:
         local, now_s = self._cluster_state.local, self._io.now_s()
-        loads = [pod.load for pod in self._direct[local.spec.name].values() if pod.up]
+        loads = [pod.load_for_others or pod.load for pod in self._direct[local.spec.name].values() if pod.up]
         self._followers = {name: until_s for name, until_s in self._followers.items() if until_s > now_s}
         self._summaries_sent += 1
         self._has_bad_news = False

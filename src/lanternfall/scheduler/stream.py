@@ -15,6 +15,8 @@ from lanternfall.protocol.messages import DeclineReason, Hop, Urgency
 from lanternfall.protocol.request import Alternative, EngineFailure, Placement, Request
 from lanternfall.scheduler.cluster_state import ClusterState, PodState, RegionState
 
+_FIRST_GUESS_TOKENS, _REPLY_WEIGHT = 300.0, 0.01
+
 
 @dataclass(slots=True)
 class SchedulerCounters:
@@ -32,15 +34,24 @@ class SchedulerCounters:
     suspicions: int = 0  # Pods, and not streams, as with ejections.
     ejections: int = 0
     declines: Counter[DeclineReason] = field(default_factory=Counter)
-    mean_reply_tokens: float = 300.0
+    mean_reply_tokens: float = _FIRST_GUESS_TOKENS
+    # By tenant, of the replies that could end by themselves.
+    usual_reply_tokens: dict[str, float] = field(default_factory=dict)
 
     def note_accepted(self, prompt_tokens: int, placement: Placement, is_forwarded: bool) -> None:
         self.prompt_tokens += prompt_tokens
         self.cached_tokens += placement.cached_tokens
         self.forwarded += is_forwarded
 
-    def note_reply(self, tokens: int) -> None:
-        self.mean_reply_tokens += 0.01 * (tokens - self.mean_reply_tokens)
+    def note_reply(self, request: Request, tokens: int) -> None:
+        self.mean_reply_tokens += _REPLY_WEIGHT * (tokens - self.mean_reply_tokens)
+        if not request.ignore_eos:
+            usual = self.usual_tokens_of(request.tenant)
+            self.usual_reply_tokens[request.tenant] = usual + _REPLY_WEIGHT * (tokens - usual)
+
+    def usual_tokens_of(self, tenant: str) -> float:
+        """Pods reserve memory for this many, so no other tenant's replies may move it."""
+        return self.usual_reply_tokens.get(tenant, _FIRST_GUESS_TOKENS)
 
     def expected_output_tokens(self, request: Request) -> float:
         return min(self.mean_reply_tokens, request.max_tokens)
@@ -233,6 +244,7 @@ class Stream:
     is_deferred: bool = False  # It is flex work that waits for idle pods, or that started on them.
     throttled: bool = False  # Its tenant is over its share.
     was_granted: bool = False  # A pod has taken it on, or kept it, for this connection.
+    was_hung_up: bool = False  # It is a resume that a working pod had let go of, as a client can arrange.
     yields_until_s: float = -inf  # Until then, it asks for no more than a new request would.
     missed_slo: bool = False
     excused_s: float = 0.0  # The time that it has spent on offers that were lost.
