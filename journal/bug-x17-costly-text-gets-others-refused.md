@@ -17,4 +17,11 @@ scrapes were refused. Debt now ends 10 s after the work.
 **Test.** `tests/api/test_costly_input.py::test_long_work_is_charged_in_full` and the tests after it.
 `costly_text_gets_others_refused` now exits with 0: 160 of 160 are served.
 
+A whole run of `tools.audit.tenants`, on four shared virtual cores, broke two rounds. "Tiny chunks" gave 96.7% and 92.0%
+before the bound on them, and 91.0%, 100% and 100% after. "All at once" gave 85.2% and 99.0% before, and 90.7% and 99.5%
+after. The cores had almost no idle time in the failing runs that were watched, and the host took almost none from the
+last run, but that does not prove that the machine was the cause. Most refusals were for want of a pod, just after the
+kill. Three were for want of CPU time: the lead is that a starved scheduler, on which no tenant reaches a fifth of a
+core, goes by streams.
+
 **Cost.** Two readings of the thread's clock for each request.

@@ -17,7 +17,9 @@ beyond what is in flight. An answer could lose its charge while its ending was h
 `reply_not_read` was billed.
 
 **Test.** `tests/api/test_slow_callers.py::test_answers_that_one_tenant_does_not_read_keep_to_its_share` and the
-tests after it. `unread_answers_shut_out_tenants` and `unread_answers_over_tls_are_uncharged` now exit with 0.
+tests after it. `unread_answers_over_tls_are_uncharged` now exits with 0. `unread_answers_shut_out_tenants` did, but
+its control can no longer be set up: since X16 each of its 80 one-word texts takes a new tokenizer, and most wait too
+long. A copy with a space every 1,000 characters, and the same answers, exits with 0.
 
 **Cost.** A tenant with 128 MiB unread at one scheduler has further large replies end with an error. A slow
 reader counts as congested sooner.
