@@ -11,6 +11,7 @@ the same, and a resume did not wait for a silent pod.
 is gone if the next connection fails too. A resume asks a silent pod anyway, and races it. Its successor's pod checks
 the client's digest before it sends any token, so one that differs does not displace the first. An attempt that
 is still catching up is not kept, since no event names it, and each resume that hung up would have left one more.
+A scheduler that restarted at once cancelled its predecessor's attempts at their next frame, and now leaves them for 10 s.
 
 **Test.** `tests/engine/vllm/test_resumes.py`. The review's `sampled_stream_dies_on_resume` now exits with 0.
 

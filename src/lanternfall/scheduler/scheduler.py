@@ -360,7 +360,11 @@ class Scheduler(Node):
         if not stream or attempt not in (stream.live, stream.replaced):
             # The grant of an attempt that is on offer may be just behind its first token.
             is_offered = stream and stream.pending and stream.pending.attempt == attempt
-            if not (is_offered or attempt in self._awaiting_resume):
+            # Soon after a restart it may be a predecessor's, whose client is resuming elsewhere.
+            may_be_inherited = (
+                self.config.fleet.has_real_engines and now_s < self.started_s + _AWAIT_REAL_RESUME_S
+            )
+            if not (is_offered or may_be_inherited or attempt in self._awaiting_resume):
                 self.io.send(sender, Cancel(attempt))
         elif not self.sequencer.take(stream, position, tokens, end, now_s):
             self._rewind(stream, now_s)

@@ -47,6 +47,21 @@ async def test_a_reply_that_is_not_streamed_is_resumed_too(rig, more):
     assert resumed.tokens in [reply for engine in rig.engines for reply in engine.replies]
 
 
+async def test_a_scheduler_that_has_just_restarted_leaves_its_predecessors_attempts_for_a_resume(
+    rig, monkeypatch
+):
+    monkeypatch.setattr(scheduler, "_AWAIT_REAL_RESUME_S", 600)
+    site, heard, number = await begin(rig)
+    (stream,) = site.core.sequencer.by_request.values()
+    site.core.sequencer.remove(stream)  # It remembers nothing, and the pod's frames go on coming.
+    await asyncio.sleep(0.3)
+    event_id, count = heard.marks[-1]
+    resumed = await rig.sites[1].run(BODY, last_event_id=event_id)
+    assert [heard.tokens[:count] + resumed.tokens] == rig.engines[
+        number
+    ].replies and resumed.ending == "length"
+
+
 async def test_one_reset_of_the_connection_to_a_pod_ends_nothing(rig):
     site, heard, number = await begin(rig)
     site.core.on_peer_down(rig.pods[number].io.me.name)
