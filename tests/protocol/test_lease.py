@@ -122,3 +122,34 @@ def test_a_former_owner_does_not_trust_its_own_claim_in_a_store_that_was_rolled_
     cluster.store.entries.update(backup)
     former.wake()
     assert_one_owner_at_most(cluster, [owner, former])
+
+
+SOON = pytest.mark.xfail(strict=True, reason="a gap of under a term passes for an unbroken watch")
+
+
+@pytest.mark.parametrize(
+    ("was_owner", "later_s"),
+    [(True, 0), (False, TERM_S), pytest.param(False, 0, marks=SOON)],
+    ids=["the former owner", "a standby", "a standby, briefly"],
+)
+def test_a_node_that_missed_a_takeover_does_not_trust_a_backup_from_just_before_it(was_owner, later_s):
+    cluster, hosts = contest()
+    (former,) = owners(hosts)
+    rival, standby = (host for host in hosts if host is not former)
+    cluster.clock.run_until(1 + TERM_S)
+    former.pause()
+    cluster.clock.run_until(1 + 1.8 * TERM_S)
+    backup, missed = dict(cluster.store.entries), []
+    read, standby.store.read = standby.store.read, lambda key, then: missed.append((key, then))
+    while not rival.node.lease.held:
+        cluster.clock.run_until(cluster.clock.now_s + 0.05)
+    cluster.clock.run_until(cluster.clock.now_s + later_s)
+    rival.pause()
+    cluster.clock.run_until(cluster.clock.now_s + 0.3)
+    cluster.store.entries.update(backup)
+    if was_owner:
+        former.wake()
+    else:
+        standby.store.read = read
+        read(*missed[0])
+    assert_one_owner_at_most(cluster, hosts)

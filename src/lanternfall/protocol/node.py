@@ -168,7 +168,8 @@ class Lease:
 
     A store that has lost its disks has no key, though the owner's term still runs, and then it takes any write. So
     a missing key is waited out like any other, and nobody but a current owner writes without having just read.
-    One that was rolled back may show a claim of our own that we have since lost, which is waited out too.
+    One that was rolled back may show a claim of our own that we have since lost, which is waited out too. It may
+    even show just what we last saw, so whoever has not heard from the store for a term starts watching afresh.
     """
 
     def __init__(
@@ -189,7 +190,7 @@ class Lease:
         self._takeover_s = term_s * CLOCK_RATE_MARGIN + handover_s
         self._claim = f"{io.me.name} {io.me.incarnation}".encode()
         self._seen: StoreEntry | None = None
-        self._seen_at_s = self._read_at_s = 0.0
+        self._seen_at_s = self._heard_at_s = 0.0
         self._founding_until_s = io.now_s() + _FOUNDING_S if is_founding else float("-inf")
         self._held_until_s = float("-inf")
         self._ours_from = float("inf")  # A claim of ours with a lower revision is from the past.
@@ -206,12 +207,12 @@ class Lease:
     def _on_read(self, entry: StoreEntry | None) -> None:
         now_s = self._io.now_s()
         if entry is not None:
-            # Revisions go back if the store loses every disk. That is a change like any other: wait it out. And a
-            # key that is missing again may have been there while we were not watching.
-            if entry != self._seen or (not entry.revision and now_s > self._read_at_s + self._term_s):
+            # Revisions go back if the store loses every disk. That is a change like any other: wait it out.
+            was_away = now_s > self._heard_at_s + self._term_s
+            if entry != self._seen or was_away:
                 self._seen, self._seen_at_s = entry, now_s
-            self._read_at_s = now_s
-            if entry.value != self._claim:
+            self._heard_at_s = now_s
+            if entry.value != self._claim or was_away:
                 self._ours_from = float("inf")
             if entry.revision:
                 self._founding_until_s = float("-inf")
@@ -239,7 +240,7 @@ class Lease:
             if not self.held:
                 self.term = new_revision
             self._seen, self._seen_at_s = StoreEntry(self._claim, new_revision), self._io.now_s()
-            self._held_until_s = sent_at_s + self._term_s
+            self._heard_at_s, self._held_until_s = sent_at_s, sent_at_s + self._term_s
             self._io.call_at(next_s, lambda: self._write(new_revision) if self.held else self.start())
 
         self._ours_from = revision
