@@ -206,6 +206,19 @@ async def test_settings_that_a_disk_refused_are_saved_once_it_has_room(tmp_path)
     assert restarted.takes("first") and not restarted.takes("leaked")
 
 
+@pytest.mark.xfail(strict=True, reason="a disk that takes no write cannot show that its settings are old")
+async def test_a_key_stays_revoked_at_a_node_that_restarts_alone_with_its_disk_still_full(tmp_path):
+    node = Follower(tmp_path, FakeTable(settings(2, "first"), 5))
+    (tmp_path / "settings/.node.draft").mkdir()
+    async with node.following():
+        await until(lambda: not node.takes("leaked"))
+        await asyncio.sleep(0.05)
+    restarted = Follower(tmp_path, FakeTable(is_away=True))
+    await restarted.settings.load_copy()
+    await restarted.settings.catch_up()
+    assert not restarted.takes("leaked")
+
+
 async def test_a_damaged_copy_is_not_passed_on_and_one_without_a_checksum_is_still_read(tmp_path):
     async def serial_after_restart():
         restarted = Follower(tmp_path, FakeTable(is_away=True))

@@ -340,6 +340,18 @@ async def test_a_node_with_a_whole_disk_restarts_while_another_is_dead(store):
         assert is_confirmed
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing gives an existing table more copies")
+async def test_a_table_that_was_made_with_one_copy_gets_three(store):
+    async with store.at(0) as connection:
+        table = Table(connection, "old")
+        for replicas in 1, 3:  # As 0.2.0 did with `stores = 1`, and then as this release does.
+            connection.replicas = replicas
+            await patiently(table.create)
+            await patiently(table.put, "key", b"value")
+        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.old", b"")
+    assert info["config"]["num_replicas"] == 3
+
+
 @pytest.mark.parametrize("plan", ["one-disk", "rotting-file"])
 def test_a_round_of_the_audit_finds_nothing(plan, tmp_path):
     counts = audit(1, 3, tmp_path, plan, 2)
