@@ -43,13 +43,13 @@ def patient(monkeypatch):
 @pytest.fixture
 def disk(monkeypatch):
     """`disk.stall(call)` makes that system call wait for `disk.thaw`."""
-    calls, thawed = SimpleNamespace(**vars(os)), threading.Event()
+    calls, stalled, thawed = SimpleNamespace(**vars(os)), threading.Event(), threading.Event()
     monkeypatch.setattr(wal, "os", calls)
 
     def stall(name):
-        setattr(calls, name, lambda *args: thawed.wait() and getattr(os, name)(*args))
+        setattr(calls, name, lambda *args: stalled.set() or (thawed.wait() and getattr(os, name)(*args)))
 
-    yield SimpleNamespace(calls=calls, stall=stall, thaw=thawed.set)
+    yield SimpleNamespace(calls=calls, stall=stall, has_stalled=stalled.is_set, thaw=thawed.set)
     thawed.set()
 
 
@@ -157,7 +157,12 @@ async def test_a_stalled_disk_and_a_silent_peer_stop_neither_streams_nor_shippin
     site, peer = await rig.start("a"), await rig.start("b")
     del peer.core.handlers[KeepRecords]
     disk.stall(call)
+    site.api_server._background_tasks[
+        1
+    ].cancel()  # Or the store might take the first before the disk is asked.
     streams = [await site.run(completion(), x_resumable="0")]
+    await eventually(disk.has_stalled)
+    site.api_server._background_tasks[1] = asyncio.create_task(log_of(site).keep_shipping())
     monkeypatch.setattr(writer, "HOLD_S", 60)  # Only the first ending waits for them.
     streams += [await site.run(completion(), x_resumable="0") for _ in range(5)]
     await shipped(site)
