@@ -52,8 +52,9 @@ def test_a_recovery_waits_for_an_idle_server_rather_than_crawl_on_a_full_one(see
     assert [(client.outcome, stall_s(client) < 15) for client in clients] == [("length", True)] * 2
 
 
-def test_an_idle_pod_takes_a_recovery_whose_prefix_is_slow_to_load():
-    tiers = {"memory_bytes": 10**10, "host_memory_bytes": 2 * 10**11, "host_read_bytes_per_s": 2e9}
+@pytest.mark.parametrize("bytes_per_s", [2e9, 2e7])
+def test_an_idle_pod_takes_a_recovery_whose_prefix_is_slow_to_load(bytes_per_s):
+    tiers = {"memory_bytes": 10**10, "host_memory_bytes": 2 * 10**11, "host_read_bytes_per_s": bytes_per_s}
     rig = Rig(decode=1, **SERVER | tiers)
     client = rig.ask(9000, 300, deadline_s=60)
     run_until(rig, lambda: len(client.tokens) > 50)
