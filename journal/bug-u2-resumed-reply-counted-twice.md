@@ -12,8 +12,13 @@ one. Its tokens are counted when it ends.
 At first a completion on a [merged connection](bug-a17-resume-refused-everywhere.md) took its own record for an earlier
 one, and was never counted (`test_a_reply_that_completes_on_a_merged_connection_is_counted`).
 
+Two resumes that completed together each found the other's record, so neither was counted: 35 of 2,681 replies in a calm
+run with many such twins. Completions are now put in one order, and only an earlier one counts against a later
+(`test_of_two_resumes_that_complete_together_one_is_counted`).
+
 **Test.** `tests/api/test_resume.py::test_a_reply_that_is_resumed_is_counted_once`. The review's
 `resumed_reply_counted_twice` now exits with 0.
 
 **Cost.** A look-up for each resume that completes. If neither the store nor the first scheduler answers, it is counted.
+So are two resumes that end in one millisecond at one scheduler.
 Tokens that a broken connection lost before the end are still counted each time that they are written.

@@ -205,6 +205,22 @@ async def test_a_reply_that_is_resumed_is_counted_once(rig, lost):
         assert sum(map(float, re.findall(rf"^vllm:{name}_total.* (.*)$", pages, re.MULTILINE))) == count
 
 
+async def test_of_two_resumes_that_complete_together_one_is_counted(rig):
+    sites = [await rig.start(name, stepping=True) for name in "ab"]
+    heard = await (await sites[0].open(completion())).until(lambda heard: heard.marks)
+    await heard.response.aclose()
+    await eventually(lambda: not sites[0].core.jobs)
+    twins = [await site.open(completion(), last_event_id=heard.marks[0][0]) for site in sites]
+    await eventually(lambda: all(site.core.jobs for site in sites))
+    for site in sites:
+        site.core.emit(10)
+        site.core.emit(10)
+    for twin, site in zip(twins, sites, strict=True):
+        await twin.until()
+        await eventually(lambda site=site: not site.api_server.streams._inquiries)
+    assert sum(site.api_server._keyring.accounts["ada"].totals.completed for site in sites) == 1
+
+
 async def test_a_stream_is_resumed_after_its_tenant_has_moved_to_another_cache_domain(site):
     whole = await site.run(completion(), "bob")
     await site.api_server.reconfigure(with_fields(FLEET, tenants=(tenant("bob", cache_domain="company"),)))

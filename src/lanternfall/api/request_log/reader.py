@@ -116,17 +116,15 @@ class Reader:
         except (StoreAway, TimeoutError):
             return await self._without_store(signed_id)
 
-    async def find_completion(self, signed_id: RequestId, other_than: Record | None = None) -> Record | None:
+    async def find_completion(self, signed_id: RequestId, before: Record | None = None) -> Record | None:
         """A record that the reply was written whole, from the store or a scheduler, whichever shows one first."""
 
         def among(records: list[Record]) -> Record | None:
-            return next(
-                (r for r in records if r.event == "completed" and not _is_same_ending(r, other_than)), None
-            )
+            return next((r for r in records if r.event == "completed" and _comes_before(r, before)), None)
 
         async def told() -> list[Record]:
             # Copies are slow to search, and only a resume that waits for the answer is worth that.
-            return (await self._ask(signed_id, among, wants_copies=other_than is None)).records
+            return (await self._ask(signed_id, among, wants_copies=before is None)).records
 
         stored = self._archive.read(signed_id.page, signed_id.id, max_records=USUAL_RECORDS)
         sources = [asyncio.ensure_future(each) for each in (told(), stored)]
@@ -280,9 +278,16 @@ def _lifetime_ms(signed_id: RequestId) -> tuple[int, int]:
     return signed_id.arrived_ms, signed_id.deadline_ms + int(1000 * GRACE_S)
 
 
-def _is_same_ending(one: Record, other: Record | None) -> bool:
-    """Not by `connection`, which changes if it is merged with others."""
-    return other is not None and one == msgspec.structs.replace(other, connection=one.connection)
+def _comes_before(one: Record, other: Record | None) -> bool:
+    """An order that every scheduler agrees on, so that of two endings at once exactly one is the first.
+
+    It leaves out `connection`, which changes if that is merged with others.
+    """
+
+    def turn(record: Record) -> tuple[bool, int, str]:
+        return record.connection_number > 0, record.at_ms, record.scheduler
+
+    return other is None or turn(one) < turn(other)
 
 
 def _has_acceptance(records: list[Record]) -> bool:
