@@ -44,11 +44,16 @@ def test_replies_that_would_make_each_other_miss_their_deadlines_are_not_all_acc
     assert len(outcomes) >= 3 * lanes and set(outcomes) == {"length"}
 
 
-@pytest.mark.parametrize("others", [(50, 500), (4000, 2)], ids=["streams", "prefills"])
-def test_later_work_does_not_make_an_accepted_reply_miss_its_deadline(others):
+@pytest.mark.parametrize(
+    ("others", "has_one_tenant"),
+    [((50, 500), False), ((50, 500), True), ((4000, 2), True)],
+    ids=["streams", "streams, one tenant", "prefills, one tenant"],
+)
+def test_later_work_does_not_make_an_accepted_reply_miss_its_deadline(others, has_one_tenant):
     rig = Rig(decode=1, decode_d_ms=5, decode_e_ms=2, **SERVER)
     (scheduler,) = rig.schedulers()
-    scheduler.reconfigure(replace(scheduler.config.fleet, tenants=scheduler.config.fleet.tenants[:1]))
+    if has_one_tenant:
+        scheduler.reconfigure(replace(scheduler.config.fleet, tenants=scheduler.config.fleet.tenants[:1]))
     hurried = rig.ask(50, 500, deadline_s=8.5)
     rig.run_for(0.3)
     assert burst(rig, 30, *others, gap_s=0.2)

@@ -258,7 +258,7 @@ def start_store(disk: Path, secret: Path, nodes: int) -> subprocess.CompletedPro
     addresses = ",".join(f"127.0.0.1:{port}" for port in range(1, nodes + 1))
     options = ["--name", "other", "--store", addresses, "--state", disk, "--secret-file", secret]
     command = [Path(sys.executable).with_name("lanternfall"), "store", *options]
-    return subprocess.run(command, capture_output=True, text=True, timeout=120)
+    return subprocess.run(command, capture_output=True, text=True, timeout=30)
 
 
 def test_a_second_process_leaves_a_running_nodes_disk_alone(cluster):
