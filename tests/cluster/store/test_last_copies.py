@@ -352,6 +352,22 @@ async def test_a_table_that_was_made_with_one_copy_gets_three(store):
     assert info["config"]["num_replicas"] == 3
 
 
+@pytest.mark.xfail(
+    strict=True, reason="NATS sends a malformed subscription when direct reads are allowed again"
+)
+def test_nodes_that_restart_together_lose_no_time_to_a_broken_route(store):
+    def has_broken() -> bool:
+        logs = (store.cluster.state / "logs").glob("store-*.nats.log")
+        return any(b"Protocol Violation" in log.read_bytes() for log in logs)
+
+    store.restart(0, 1, 2)
+    store.until_all_hold([])
+    eventually(lambda: not any("DIRECT" in (disk / "nats.conf").read_text() for disk in store.disks), 120)
+    with suppress(AssertionError):
+        eventually(has_broken, within_s=10)
+    assert not has_broken()
+
+
 @pytest.mark.parametrize("plan", ["one-disk", "rotting-file"])
 def test_a_round_of_the_audit_finds_nothing(plan, tmp_path):
     counts = audit(1, 3, tmp_path, plan, 2)

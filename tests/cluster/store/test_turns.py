@@ -15,7 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.layout import LOOPBACK, FreePorts
-from lanternfall.cluster.store.disk import META_GROUP, LogPosition, is_half_learned, is_sealed, note_learning
+from lanternfall.cluster.store.disk import META_GROUP, LogPosition, is_sealed, note_learning
 from lanternfall.cluster.store.peers import (
     DiskStatus,
     PeerStatus,
@@ -29,6 +29,7 @@ from lanternfall.cluster.store.peers import (
 )
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads
+from tests.cluster.store.test_replicas import write_log
 
 RUNNING, BLANK, DAMAGED = (
     PeerStatus(DiskStatus.RUNNING),
@@ -180,7 +181,7 @@ def test_direct_reads_are_allowed_again_though_the_disk_has_changed_its_size(tmp
 
 @asynccontextmanager
 async def waiting(
-    disk: Path, me: PeerStatus, peers: list[PeerStatus], reading_s: float = 0
+    disk: Path, me: PeerStatus | None, peers: list[PeerStatus], reading_s: float = 0
 ) -> AsyncIterator[Callable]:
     """Gives a function that waits until the node has heard its peers several times more, or is admitted."""
     ports, asked = FreePorts(LOOPBACK), [0]
@@ -202,7 +203,8 @@ async def waiting(
             await stack.enter_async_context(await asyncio.start_server(greet, LOOPBACK, port))
         site = StoreSite("store", 0, places[:3], places[3:], LOOPBACK, taken[0], taken[3], disk, b"secret")
         node = Admission(site)
-        node.me, node.examine = me, lambda: asyncio.sleep(reading_s)
+        if me:
+            node.me, node.examine = me, lambda: asyncio.sleep(reading_s)
         admitting, has_listened.site = asyncio.create_task(node.run()), site
         try:
             yield has_listened
@@ -242,8 +244,10 @@ async def test_a_blank_node_stops_learning_while_a_peer_is_old(tmp_path):
 async def test_a_node_answers_on_its_port_while_it_reads_its_disk(tmp_path):
     """Kubernetes kills one that does not."""
     async with waiting(tmp_path, old(1), [RUNNING, RUNNING], reading_s=math.inf) as has_listened:
-        await asyncio.sleep(0.2)
-        assert await ask_status(has_listened.site.own_address) == old(1)
+        async with asyncio.timeout(30):
+            while not (status := await ask_status(has_listened.site.own_address)):
+                await asyncio.sleep(0.05)
+        assert status == old(1)
 
 
 @pytest.mark.live
@@ -254,8 +258,8 @@ async def test_a_founder_sets_aside_only_what_it_was_learning(tmp_path, began_em
     (tmp_path / "jetstream").mkdir()
     (tmp_path / "jetstream/data").touch()
     note_learning(tmp_path)
-    me = half_learned(3) if is_half_learned(tmp_path) else PeerStatus(DiskStatus.BLANK)
-    async with waiting(tmp_path, me, [BLANK, BLANK]) as has_listened:
+    write_log(tmp_path, [(1, b"log.1")])
+    async with waiting(tmp_path, None, [BLANK, BLANK]) as has_listened:
         await has_listened()
         await until(lambda: (tmp_path / "jetstream/data").exists() != began_empty)
     assert len(list(tmp_path.glob("half-learned-*/data"))) == began_empty
