@@ -1,6 +1,7 @@
 """Who goes first when several store nodes are waiting. The peers here only say what they are."""
 
 import asyncio
+import json
 import math
 import os
 import shutil
@@ -10,6 +11,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from itertools import permutations, product
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -27,6 +29,7 @@ from lanternfall.cluster.store.peers import (
     may_learn_first,
     must_start_again,
 )
+from lanternfall.cluster.store.queries import until_level
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads
 from tests.cluster.store.test_replicas import write_log
@@ -166,6 +169,25 @@ def test_a_running_node_makes_way_only_for_a_later_term_that_is_kept_out():
     assert not keeps_out({"a": LogPosition(True, 2, 1)}, waiting)
     assert not keeps_out({"a": WHOLE}, replace(waiting, joined={"a"}))
     assert not keeps_out({"a": WHOLE}, replace(waiting, has_compared=False))
+
+
+async def test_a_node_hears_the_leader_though_a_deaf_replica_always_answers_first():
+    """Otherwise it allows no direct read, for which the deaf node is waiting."""
+    listeners, state = [], {"last_seq": 0, "messages": 0}
+
+    async def subscribe(subject, cb):
+        listeners[:] = [cb]
+        return AsyncMock()
+
+    async def publish(subject, *_):
+        answers = [{"cluster": cluster, "state": state} for cluster in ({}, {"leader": "store-1"})]
+        for answer in answers if ".INFO." in subject else [{"streams": ["log"]}]:
+            advisory = {"subject": subject, "client": {"name": "me"}, "response": json.dumps(answer)}
+            await listeners[0](SimpleNamespace(data=json.dumps(advisory)))
+
+    client = SimpleNamespace(subscribe=subscribe, publish=publish, new_inbox=str)
+    async with asyncio.timeout(10):
+        await until_level(SimpleNamespace(name="me", client=client), "store-0", dict, lambda _: None)
 
 
 def test_direct_reads_are_allowed_again_though_the_disk_has_changed_its_size(tmp_path, monkeypatch):

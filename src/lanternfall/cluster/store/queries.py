@@ -66,9 +66,7 @@ async def until_level(
     """Returns once this node's own files have all that was confirmed before the call."""
 
     async def last_seq_of(name: str) -> int:
-        subject = f"$JS.API.STREAM.INFO.{name}"
-        while not (info := await _ask_leader(connection, subject, b"")).get("cluster", {}).get("leader"):
-            await rest(_RETRY_S)
+        info = await _ask_leader(connection, f"$JS.API.STREAM.INFO.{name}", b"")
         is_ours = site_name in (each.get("name") for each in info["cluster"].get("replicas", ()))
         return int(info["state"]["last_seq"]) if is_ours and info["state"]["messages"] else 0
 
@@ -92,7 +90,9 @@ async def _ask_leader(connection: StoreConnection, subject: str, body: bytes) ->
         advisory = msgspec.json.decode(message.data)
         is_ours = (advisory["subject"], advisory["client"].get("name")) == (subject, connection.name)
         if is_ours and "error" not in (answer := msgspec.json.decode(advisory["response"])):
-            answers.put_nowait(answer)
+            # A replica that knows of no leader describes the stream too.
+            if "state" not in answer or answer.get("cluster", {}).get("leader"):
+                answers.put_nowait(answer)
 
     while answers.empty():
         with suppress(StoreAway, NatsError, OSError):
