@@ -9,7 +9,8 @@ led, and denied those writes.
 right, which hid the loss from every later comparison.
 
 **Fix.** A node that has lost something is never let in. The others cannot commit without it here, so it also makes way once a whole peer's logs are
-no earlier than its own. If that peer lags, it first votes, with its port shut, until the peer has them.
+no earlier than its own. If that peer lags, it first votes, with its port shut, until the peer has them, and the messages of any
+snapshot: leaving as soon as it had committed stopped the store for good, in one run of seven.
 
 **Test.** `tests/cluster/store/test_last_copies.py::test_two_damaged_disks_are_copied_again_from_the_third`. The review has no script.
 

@@ -89,10 +89,11 @@ async def _ask_leader(connection: StoreConnection, subject: str, body: bytes) ->
     async def hear(message: Msg) -> None:
         advisory = msgspec.json.decode(message.data)
         is_ours = (advisory["subject"], advisory["client"].get("name")) == (subject, connection.name)
-        if is_ours and "error" not in (answer := msgspec.json.decode(advisory["response"])):
-            # A replica that knows of no leader describes the stream too.
-            if "state" not in answer or answer.get("cluster", {}).get("leader"):
-                answers.put_nowait(answer)
+        if not is_ours or "error" in (answer := msgspec.json.decode(advisory["response"])):
+            return
+        # A replica that knows of no leader describes the stream too.
+        if "state" not in answer or answer.get("cluster", {}).get("leader"):
+            answers.put_nowait(answer)
 
     while answers.empty():
         with suppress(StoreAway, NatsError, OSError):

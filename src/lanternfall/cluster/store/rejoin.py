@@ -215,6 +215,9 @@ class Admission:
                 self._has_lost = self._has_lost or any(
                     await asyncio.gather(*(others_have_any(connection, *gap) for gap in gaps))
                 )
+                # A peer that has its snapshot but not yet its messages could neither lead nor vote for another.
+                if self._has_lost and groups <= me.joined:
+                    await self._until_superfluous()
 
         while not makes_way and (groups - me.joined or self._has_lost):
             async with AsyncExitStack() as stack:
