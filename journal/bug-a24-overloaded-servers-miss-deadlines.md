@@ -20,8 +20,13 @@ time. A client that sends its text back, as the shipped one does, is spared maki
 **Test.** `tests/scheduler/test_mass_failure.py`, whose last test is expected to fail. `overloaded_servers_miss_deadline` is a matter of
 chance, and still exits with 1: in its last run, 1 of 1,434 accepted streams timed out.
 
+A live check of the promises, with the same kinds of fault and a mix of clients, did much worse: 15 of 1,284 accepted requests (12 in 1,000)
+missed 40 s on idle cores, against 22 of 1,184 before these fixes. Six of the 15 had sent their text back, so that is no cure, and (5) is not
+the only cause left. Several only crawled: one waited 10 s for its first token, and then 231 tokens took 29 s. A later run with one tenant
+had 3 of 1,549.
+
 **Cost.** Running streams on a server slow to about half speed while it recovers streams whose deadlines are near, and it refuses new
 requests while recoveries queue for it.
 
-**Known issue.** When most of an overloaded fleet is lost together with its schedulers, about one accepted stream in 1,000 can still miss a
-deadline of under a minute, above all if its client resumes without sending its text back.
+**Known issue.** When most of an overloaded fleet is lost together with its schedulers, accepted streams can still miss a deadline of
+under a minute (from 1 to 12 in 1,000 in our runs, at 40 s), even if their clients send their text back when they resume.

@@ -21,13 +21,15 @@ slow store, and to start again after each might keep a standby from ever taking 
 `tests/protocol/test_lease.py::test_a_newcomer_that_finds_the_store_wiped_waits_for_the_owner_that_it_may_have_had`, and
 `test_a_node_that_wakes_to_a_wiped_store_does_not_trust_what_it_last_saw`. `two_gates_after_the_store_is_wiped` exits
 with 0. For the rollback, `test_a_former_owner_does_not_trust_its_own_claim_in_a_store_that_was_rolled_back` and
-`test_a_node_that_missed_a_takeover_does_not_trust_a_backup_from_just_before_it`, whose last case is what is left.
+`test_a_node_that_missed_a_takeover_does_not_trust_a_backup_from_just_before_it`, whose last case is what is left. A wipe
+does the same to a node that last saw the lease missing, as the last case of
+`test_a_node_that_missed_the_taking_of_a_missing_lease_does_not_trust_a_second_wipe` shows.
 
 **Cost.** In any other new cluster, KV cache first crosses a link 14 s later, and the controller leads 6 s later. A
 guest waits 14 s for a quota lease that was never used, as it did for any other. After an outage of the store that
 outlasts a term (12 s, or 6 s for the controller), gates and guests resume 14 s later than they did, and the controller
 6 s later.
 
-**Known issue.** If the store is restored from a backup taken just before a lease changed hands, and is back within
-12 s of that change (6 s for the controller), the lease can have two owners for one term, so keep the store stopped
-for 15 s when you restore it.
+**Known issue.** If a restore or a wipe puts the store back as it was just before a lease was taken, and it is back
+within 12 s of that (6 s for the controller), the lease can have two owners for one term, so keep the store stopped
+for 15 s when you restore or erase it.

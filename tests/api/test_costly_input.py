@@ -77,6 +77,24 @@ async def test_a_saturated_scheduler_refuses_whoever_uses_its_time_and_not_whoev
     assert await tokenize(site, "bob") == 429
 
 
+STARVED = pytest.mark.xfail(strict=True, reason="Below a fifth of a core, no tenant's use counts as heavy")
+
+
+@pytest.mark.parametrize("cores", [1.0, pytest.param(0.2, marks=STARVED)])
+async def test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_the_scheduler_gets(
+    rig, monkeypatch, cores
+):
+    site = await rig.start(stepping=True)
+    await site.open(completion())
+    del site.api_server._check_cpu_time
+    monkeypatch.setattr(site.api_server._saturation, "is_saturated", lambda cpu_s: True)
+    quotas = site.api_server.quotas.of_tenant
+    uses = {quotas["bob"].cpu: 0.9 * cores, quotas["ada"].cpu: 0.01 * cores}
+    monkeypatch.setattr(CpuBudget, "recent_use", lambda cpu, now_s: uses.get(cpu, 0.0))
+    site.core.stepping = False
+    assert (await is_served(site), await tokenize(site, "bob")) == (True, 429)
+
+
 async def test_refusals_that_never_reach_the_core_are_counted(site, monkeypatch):
     api_server, totals = site.api_server, site.api_server._keyring.accounts["ada"].totals
     del api_server._check_cpu_time

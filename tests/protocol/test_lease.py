@@ -153,3 +153,23 @@ def test_a_node_that_missed_a_takeover_does_not_trust_a_backup_from_just_before_
         standby.store.read = read
         read(*missed[0])
     assert_one_owner_at_most(cluster, hosts)
+
+
+@pytest.mark.parametrize("later_s", [TERM_S, pytest.param(0, marks=SOON)])
+def test_a_node_that_missed_the_taking_of_a_missing_lease_does_not_trust_a_second_wipe(later_s):
+    cluster, hosts = contest()
+    (former,) = owners(hosts)
+    rival, standby = (host for host in hosts if host is not former)
+    former.pause()
+    cluster.clock.run_until(1.3)
+    cluster.store.entries.clear()
+    cluster.clock.run_until(1.3 + 0.8 * TERM_S)
+    standby.pause()
+    while not rival.node.lease.held:
+        cluster.clock.run_until(cluster.clock.now_s + 0.05)
+    cluster.clock.run_until(cluster.clock.now_s + later_s)
+    rival.pause()
+    cluster.clock.run_until(cluster.clock.now_s + 0.3)
+    cluster.store.entries.clear()
+    standby.wake()
+    assert_one_owner_at_most(cluster, hosts)

@@ -127,3 +127,18 @@ def test_a_pod_that_wakes_just_often_enough_to_win_each_race_loses_its_streams(s
         host.wake()
         rig.run_for(0.03)
     assert client.outcome == "length"
+
+
+@pytest.mark.xfail(strict=True, reason="A region counts as starved only once its pods have stalled twice")
+def test_requests_that_come_early_in_a_starvation_of_long_stalls_are_refused_or_finish():
+    rig, late = Rig(decode=6, prefill=2), []
+    for _ in range(40):
+        rig.ask(1000, 300, deadline_s=40)
+    rig.run_for(2)
+    starve(rig, [f"r0-pod-{n}" for n in range(8)], 60, stopped_s=6, running_s=0.5)
+    rig.run_for(7)  # By now every pod has been seen to stand still.
+    for _ in range(40):
+        late.append(rig.ask(1000, 300, deadline_s=40))
+        rig.run_for(0.3)
+    rig.finish()
+    assert {client.outcome for client in late} <= {"length", "busy"}
