@@ -144,3 +144,172 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 ## The code
 
 - [reshaping](reshaping.md): two distributions, whole ideas in whole files, and the field's words, by one script that changed no result.
+
+## Bugs
+
+One file for each: how it showed, its cause, the fix, its test and what it cost. The numbered ones come from an outside review of 0.2.0. All are fixed unless marked.
+
+### Wrong answers
+
+- [W1: A greedy reply that failed over lost the model's default penalty](bug-w1-greedy-failover-forgot-the-penalty.md)
+- [W2: In bfloat16, a greedy reply that failed over ended with other tokens](bug-w2-greedy-failover-in-bfloat16.md)
+- [W3: An engine that came back with another model went on serving](bug-w3-another-model-was-spliced-in.md) (**partly fixed**)
+- [W4: A late hand-off read KV cache whose lease had ended](bug-w4-late-hand-off-read-reused-blocks.md) (**partly fixed**)
+- [W5: Pods with two vocabularies served side by side](bug-w5-an-old-model-rejoins.md)
+- [W6: A gateway that dropped `Last-Event-ID` got two replies spliced together](bug-w6-resume-spliced-behind-a-gateway.md)
+- [W7: One bad byte in the write-ahead log cancelled completed replies](bug-w7-a-bad-byte-cancels-completions.md)
+- [W8: Setting one clock of two moved every deadline](bug-w8-a-clock-step-moves-deadlines.md)
+- [W9: A scheduler of a newer fleet file was taken for gone](bug-w9-a-new-scheduler-is-taken-for-gone.md)
+- [W10: A connection that died in silence was billed, and called running](bug-w10-a-dead-connection-is-billed.md)
+- [W11: The end of a completed reply could not be fetched in the last 1.45 s](bug-w11-end-of-reply-cannot-be-fetched.md) (**partly fixed**)
+- [W12: A slow reader lost the end of its reply](bug-w12-a-slow-reader-is-cut-off.md)
+- [W13: One unstreamed call was completed and billed twice](bug-w13-unstreamed-call-billed-twice.md)
+- [W14: A stream that the application had closed was resumed](bug-w14-closed-stream-is-resumed.md)
+- [W15: Behind a proxy that compresses, one call became over 100 requests](bug-w15-compressing-proxy-repeats-request.md)
+- [W16: The usage gave the cache hit of an attempt that never ran](bug-w16-hit-of-an-attempt-that-never-ran.md)
+- [W17: A handoff by layer lost the corrected cache hit](bug-w17-layered-handoff-loses-the-hit.md)
+- [W18: A scheduler that was cut off contradicted a final answer](bug-w18-a-final-answer-goes-back.md)
+- [W19: A final answer named pods that the stream had left](bug-w19-earlier-pods-are-named.md)
+- [W20: A resume's first token was taken for the request's](bug-w20-the-first-token-is-misdated.md)
+- [W21: A resume from the last event lost `stop_reason`](bug-w21-resume-loses-stop-reason.md)
+- [W22: After a cut just past the headers, the response named a cancelled request](bug-w22-response-names-cancelled-request.md)
+
+### Lost data
+
+- [L1: A vanished file of the store passed for expired](bug-l1-vanished-file.md)
+- [L2: A running store node served a damaged file](bug-l2-damage-under-a-running-node.md)
+- [L3: `up` with another number of store nodes dropped final outcomes](bug-l3-another-number-of-stores.md)
+- [L4: A store of five nodes lost writes, and could stop for good](bug-l4-five-store-nodes.md)
+- [L5: A fleet with `stores = 1` was kept on one disk of three](bug-l5-one-copy-on-three-nodes.md) (**partly fixed**)
+- [L6: Completions were lost with one disk](bug-l6-completions-rest-on-one-disk.md)
+- [L7: A power cut lost the last completions](bug-l7-a-power-cut-loses-completions.md)
+- [L8: A disk that stalled stopped every stream](bug-l8-a-stalled-disk-stops-streams.md)
+- [L9: The last copy of confirmed writes was set aside](bug-l9-last-copy-set-aside.md)
+- [L10: An expired departure made a whole disk look damaged](bug-l10-expired-departure.md)
+- [L11: One store node's wrong clock erased outcomes](bug-l11-a-store-clock-erases-outcomes.md)
+- [L12: An orderly restart left every recent hang-up unknown](bug-l12-a-restart-leaves-outcomes-unknown.md) (**partly fixed**)
+- [L13: One unreadable file stopped shipping, and then the start](bug-l13-an-unreadable-file-stops-shipping.md)
+- [L14: The request log did not grow with the fleet](bug-l14-the-log-does-not-grow.md)
+- [L15: A second store process opened a live disk](bug-l15-second-store-process.md)
+- [L16: A store node's port was closed while it read its disk](bug-l16-port-closed-while-reading.md)
+- [L17: One vanished snapshot stopped the store](bug-l17-lost-snapshot.md)
+- [L18: Two nodes waited for ever on a teacher that was rolled back](bug-l18-teacher-rolled-back.md)
+- [L19: An old store node opened its port before it had caught up](bug-l19-answers-before-catching-up.md)
+- [L20: A stream that one node had never seen needed an operator](bug-l20-stream-that-a-node-never-saw.md)
+
+### Security
+
+- [X1: A text part made an engine fetch any URL](bug-x1-a-text-part-makes-an-engine-fetch.md)
+- [X2: Padding from a stranger froze a node](bug-x2-padding-freezes-nodes.md)
+- [X3: One long text stalled every engine](bug-x3-one-tokenize-stalls-every-engine.md) (**partly fixed**)
+- [X4: Unfinished TLS handshakes filled a node's memory](bug-x4-unfinished-handshakes-fill-memory.md)
+- [X5: Unfinished headers filled any node's memory](bug-x5-unfinished-headers-fill-memory.md)
+- [X6: Requests with several choices killed every CPU engine](bug-x6-several-choices-killed-every-engine.md)
+- [X7: One tenant's unread answers shut the others out](bug-x7-unread-answers-shut-out-tenants.md)
+- [X8: One slow schema held up every pod](bug-x8-slow-schema-blocked-every-pod.md)
+- [X9: A scheduler stayed with a store node that was cut off](bug-x9-an-isolated-store-node-holds-its-clients.md)
+- [X10: A scheduler that lost only the store took a revoked key](bug-x10-cut-from-the-store-keeps-a-key.md)
+- [X11: After the store was restored, a revoked key worked, and no other could be revoked](bug-x11-a-restored-store-revives-keys.md)
+- [X12: Settings that a full disk refused were never saved](bug-x12-a-failed-save-revives-a-key.md) (**partly fixed**)
+- [X13: `--state` was ignored if `LANTERNFALL_STORE` was exported](bug-x13-the-environment-overrides-state.md)
+- [X14: `up` let in a key that its fleet file no longer listed](bug-x14-up-revives-a-key.md)
+- [X15: The cluster's first API key could not be revoked](bug-x15-the-first-key-cannot-be-revoked.md)
+- [X16: One long word kept a tokenizer large](bug-x16-a-long-word-stays-in-its-tokenizer.md)
+- [X17: One tenant's costly text got another refused](bug-x17-costly-text-gets-others-refused.md) (**partly fixed**)
+- [X18: Deferred work made nginx refuse everybody](bug-x18-deferred-work-makes-nginx-refuse-all.md) (**partly fixed**)
+- [X19: Forged block hashes crashed a pod's prefix cache](bug-x19-forged-hashes-spoil-the-prefix-cache.md)
+- [X20: A small tenant's refusals, open routes, salts and memory limits](bug-x20-small-tenants-rates-salts-and-memory.md) (**partly fixed**)
+
+### Accepted requests, and limits
+
+- [A1: Failover destroyed the streams of pods that were only starved](bug-a1-starved-pods-lose-their-streams.md)
+- [A2: A scheduler that was cut off from the other nodes held its streams until their deadlines](bug-a2-cut-off-scheduler-strands-streams.md)
+- [A3: The client resumed at a scheduler that had said that it had no pod](bug-a3-resume-at-scheduler-without-pods.md)
+- [A4: Two gates owned one link after the store was wiped](bug-a4-two-gates-after-a-wipe.md) (**partly fixed**)
+- [A5: A store node's copying put a link over its share](bug-a5-store-catch-up-exceeds-a-share.md) (**partly fixed**)
+- [A6: The last working decode pod stayed ejected](bug-a6-last-decode-pod-stays-ejected.md)
+- [A7: Requests hung on connections that their engine had forgotten](bug-a7-vanished-engine-hung-its-streams.md)
+- [A8: A resume ended a sampled stream, with every engine well](bug-a8-sampled-stream-died-on-resume.md)
+- [A9: A sampled stream with no seed died with its engine](bug-a9-sampled-stream-died-with-its-engine.md) (**partly fixed**)
+- [A10: Replies outgrew the memory, and ended with an error](bug-a10-full-memory-ended-streams.md)
+- [A11: Admission accepted more long replies than could finish](bug-a11-admission-overbooks-long-replies.md) (**partly fixed**)
+- [A12: Resumes starved behind their own tenant's new requests](bug-a12-resumes-starve-behind-new-requests.md)
+- [A13: Stalled prefill servers looked idle, and went on granting](bug-a13-stalled-servers-look-idle.md)
+- [A14: A request that waited at a frozen scheduler got a fresh deadline](bug-a14-frozen-scheduler-restarts-deadline.md)
+- [A15: A reply that could not be resumed was failed well inside its deadline](bug-a15-reply-fails-inside-deadline.md)
+- [A16: A queued resume outlived its deadline](bug-a16-a-queued-resume-outlives-its-deadline.md)
+- [A17: A resume got `503` at every scheduler until its deadline](bug-a17-resume-refused-everywhere.md)
+- [A18: Hundreds of streams that broke together ended after their deadline](bug-a18-many-streams-end-late.md)
+- [A19: A long reply that lost its scheduler and its pod was decoded again](bug-a19-long-reply-decoded-again.md)
+- [A20: A long reply could not be resumed across a link](bug-a20-a-long-reply-cannot-resume-across-a-link.md) (**partly fixed**)
+- [A21: A recovery crawled on a full server, beside an idle one](bug-a21-recovery-crawls-beside-an-idle-server.md)
+- [A22: New requests took the memory that a recovery waited for](bug-a22-new-requests-starve-a-recovery.md)
+- [A23: An idle pod declined a recovery for ever](bug-a23-idle-pod-declines-a-recovery.md)
+- [A24: Accepted streams ran out of time when most overloaded servers were lost](bug-a24-overloaded-servers-miss-deadlines.md) (**partly fixed**)
+- [A25: A request was accepted with no time for a token](bug-a25-accepted-with-no-time-for-a-token.md)
+- [A26: A request that no pod could hold was accepted, or told to try again](bug-a26-reply-larger-than-any-pod.md)
+- [A27: Resumes got `400` after a change of cache domain, or in another time zone](bug-a27-new-cache-domain-breaks-resumes.md) (**partly fixed**)
+- [A28: Behind our Envoy, a request began again with its whole deadline](bug-a28-envoy-restarts-deadline.md)
+- [A29: A token beyond the tokenizer ended its reply](bug-a29-token-beyond-the-tokenizer.md)
+- [A30: A first token waited out a slowdown that had ended](bug-a30-first-token-waits-out-a-slowdown.md)
+- [A31: One exception stopped a timer for good](bug-a31-an-exception-stops-a-timer.md)
+- [A32: A link's share could be exceeded while counts change, or by two nodes of one name](bug-a32-shares-while-counts-change.md) (**partly fixed**)
+- [A33: Waiting at a frozen scheduler shrank the margin before the deadline](bug-a33-waiting-shrinks-the-margin.md)
+
+### Outages
+
+- [O1: A short network fault made the controller stop every engine](bug-o1-a-network-blip-stops-every-engine.md)
+- [O2: The sizer retired pods that were full of streams](bug-o2-the-sizer-retires-busy-pods.md)
+- [O3: The last decode pod was never replaced](bug-o3-the-last-decode-pod-is-not-replaced.md)
+- [O4: A region whose pods could not reach the controller was emptied](bug-o4-an-unheard-region-is-emptied.md)
+- [O5: Removing a region wedged the controller, and leaked a machine](bug-o5-a-removed-region-wedges-the-controller.md)
+- [O6: A pod that lost only the store got half of a light load refused](bug-o6-a-pod-without-the-store.md)
+- [O7: A pod that could not be reached, or one cut pair, blocked a region](bug-o7-unreachable-pod-blocks-a-region.md)
+- [O8: `drain` took the last decode pod while a scheduler was frozen](bug-o8-drain-takes-the-last-pod.md)
+- [O9: A step of the controller's clock stopped all renting](bug-o9-a-clock-step-stops-renting.md)
+- [O10: The shipped client stayed with a proxy that answered `502`](bug-o10-bad-gateway-never-fails-over.md)
+- [O11: Our Envoy sent a request that waited at admission four times](bug-o11-envoy-multiplies-waiting-requests.md)
+- [O12: In a stock-out, `fixed` cancelled the pods that it had rented on demand](bug-o12-fixed-cancels-its-fallback.md)
+- [O13: A new leader rented a region twice while its API server was away](bug-o13-an-api-outage-rents-a-region-twice.md)
+- [O14: A lowered `max_pods` was ignored](bug-o14-a-lowered-quota-is-ignored.md)
+- [O15: Dead nodes of a removed region were never expired](bug-o15-a-dead-region-is-listed-for-ever.md)
+- [O16: The load shedder divided by zero](bug-o16-shedder-divides-by-zero.md)
+- [O17: A scheduler hung at the 16,384th pod](bug-o17-scheduler-hangs-at-the-16384th-pod.md)
+- [O18: Values passed the fleet file's checks, and then broke the cluster](bug-o18-fleet-values-pass-and-then-break.md)
+- [O19: While a region's schedulers were all down, its pods got no work](bug-o19-pods-idle-without-their-schedulers.md) (**partly fixed**)
+
+### Untrue reports
+
+- [U1: A scheduler's own refusals were not counted](bug-u1-refusals-for-cpu-are-not-counted.md)
+- [U2: A reply that was resumed after it had been written was counted twice](bug-u2-resumed-reply-counted-twice.md)
+- [U3: Two alerts were silent in the outage that they name](bug-u3-alerts-silent-in-their-outage.md)
+- [U4: Some options were accepted and ignored](bug-u4-openai-options-are-ignored.md)
+- [U5: The shipped client ignored the SDK's `timeout`](bug-u5-client-ignores-sdk-timeout.md)
+- [U6: Extreme seeds with several choices, and min_tokens past the window](bug-u6-options-at-their-edges.md)
+- [U7: A long delivery interval broke the objective for time per token](bug-u7-eleven-tokens-a-frame.md)
+- [U8: `bench` recorded options that it ignored, and figures that it never measured](bug-u8-bench-records-what-it-did-not-do.md)
+- [U9: An expired outcome looked like a request that never was](bug-u9-an-expired-outcome-is-denied.md)
+
+### Beyond a fix
+
+- [H1: Behind two nginx a broken stream ends cleanly](bug-h1-two-proxies-end-a-stream-cleanly.md) (**open**)
+- [H2: With one store node dead, restarting another stops all writes](bug-h2-dead-node-and-a-restart.md) (**open**)
+
+### Found while fixing the others
+
+- [A store node does not notice a checksum that is spoiled as it is written](bug-new-a-checksum-spoiled-as-it-is-written.md) (**open**)
+- [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
+- [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)
+- [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
+- [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md) (**partly fixed**)
+- [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
+- [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
+- [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
+- [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md) (**partly fixed**)
+- [Numbers such as 1e308 froze a scheduler](bug-new-large-exponents-freeze-a-scheduler.md)
+- [A region whose pods stall for seconds at a time accepts requests that it cannot finish](bug-new-long-stalls-are-noticed-late.md) (**open**)
+- [A call whose `200` was lost became two requests](bug-new-lost-status-line.md) (**partly fixed**)
+- [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md) (**partly fixed**)
+- [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
+- [After all of its nodes restart under load, the store can take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md) (**open**)
+- [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)
