@@ -107,8 +107,7 @@ class Dispatcher:
         self.reachability = Reachability(node.io, planner.cluster_state)
         fleet = node.config.fleet
         self._memory_blocks = {
-            region: memory_blocks(fleet.profile_of(name, "decode"))
-            for name, region in planner.cluster_state.regions.items()
+            name: memory_blocks(fleet.profile_of(name, "decode")) for name in planner.cluster_state.regions
         }
         self._largest_memory_blocks = max(self._memory_blocks.values())
         self._hasher = PrefixHasher(node.config.secret)
@@ -372,9 +371,9 @@ class Dispatcher:
             routing.room_tokens |= dict.fromkeys(self._cluster_state.starved_regions(), -1.0)
         if not request.sampling:  # Or it would spend all of its offers on pods that can never hold it.
             least_tokens = max(length + 1, len(request.tokens) // TOKEN_BYTES + request.known_tokens)
-            for region, blocks in self._memory_blocks.items():
+            for name, blocks in self._memory_blocks.items():
                 if blocks < self._largest_memory_blocks and room_tokens_in(blocks, urgency) < least_tokens:
-                    routing.room_tokens[region] = -1.0
+                    routing.room_tokens[self._cluster_state.regions[name]] = -1.0
         routing.can_wait = self._is_patient(stream)
         plan = self._plan(stream, routing)
         if plan is None:
