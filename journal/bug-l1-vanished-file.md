@@ -11,6 +11,10 @@ disks.
 have, and that no limit of the stream can have removed. Every node that starts applies it against each peer, waiting or running. A stream's limit can
 grow, so each node notes how far its start has rightly moved.
 
+At first a new store under `up` made that note only seconds after its start. A disk that lost a file before then passed for one of 0.2.0, and was
+trusted, which failed a live test now and then. The note is now made before the server starts
+(`test_a_new_disk_is_not_trusted_like_one_of_an_older_release_before_its_keeper_has_looked`).
+
 **Test.** `tests/cluster/store/test_last_copies.py::test_a_vanished_file_of_the_oldest_records_is_copied_again_though_all_restart`, and
 `tests/cluster/store/test_replicas.py::test_what_counts_as_lost`. `vanished_file_passes_for_expired` exits with 0.
 

@@ -158,6 +158,16 @@ def keeper_of(disk: Path) -> Keeper:
     return Keeper(site, Reader(disk), server_pid=0)
 
 
+def test_a_new_disk_is_not_trusted_like_one_of_an_older_release_before_its_keeper_has_looked(tmp_path):
+    mine, theirs, written = tmp_path / "mine", tmp_path / "theirs", tmp_path / "written"
+    mine.mkdir()
+    keeper_of(mine)
+    write(written, span(10, 29), ROOMY)
+    (written / "jetstream").rename(mine / "jetstream")
+    write(theirs, span(1, 29), ROOMY)
+    assert streams_lacking(Reader(mine).read(), Reader(theirs).read())
+
+
 def overwrite(path: Path, at: int, content: bytes) -> None:
     """As rot does, with no new date."""
     before = path.stat()

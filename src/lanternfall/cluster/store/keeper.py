@@ -74,6 +74,8 @@ class Keeper:
         self._site, self._reader, self._server_pid = site, reader, server_pid
         self._connection = site.local_connection(site.own_address)
         self._at_start = self._good = reader.read()  # The latest in which nothing was wrong.
+        if not reader.has_floors:  # Or a restart before its first look would trust whatever is left.
+            reader.accept(self._good)
         self._spoiled_at_start: set[Path] = set()
         self._reports: list[Report] = []  # The peers' answers to the last round.
 

@@ -232,6 +232,10 @@ class Reader:
         with suppress(OSError, ValueError, msgspec.DecodeError):
             self._floors = msgspec.json.decode(read_if_present(root / _FLOORS) or b"", type=dict[str, int])
 
+    @property
+    def has_floors(self) -> bool:
+        return self._floors is not None
+
     def read(self) -> Replicas:
         with self._reading:
             earlier, self._blocks = self._blocks, {}
