@@ -14,11 +14,11 @@ one, and was never counted (`test_a_reply_that_completes_on_a_merged_connection_
 
 Two resumes that completed together each found the other's record, so neither was counted: 35 of 2,681 replies in a calm
 run with many such twins. Completions are now put in one order, and only an earlier one counts against a later
-(`test_of_two_resumes_that_complete_together_one_is_counted`).
+(`test_of_two_resumes_that_complete_together_one_is_counted`). Two that end at one scheduler may tie in that order, so
+it asks about only one of them.
 
 **Test.** `tests/api/test_resume.py::test_a_reply_that_is_resumed_is_counted_once`. The review's
 `resumed_reply_counted_twice` now exits with 0.
 
 **Cost.** A look-up for each resume that completes. If neither the store nor the first scheduler answers, it is counted.
-So are two resumes that end in one millisecond at one scheduler.
 Tokens that a broken connection lost before the end are still counted each time that they are written.

@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace as with_fields
 
 from lanternfall.api.request_log.records import unpack
+from lanternfall.api.stream import ResponseStream
 from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.client.failover import delivered_text_header
 from lanternfall.protocol.request import Ending, Refusal, Resume
@@ -219,6 +220,26 @@ async def test_of_two_resumes_that_complete_together_one_is_counted(rig):
         await twin.until()
         await eventually(lambda site=site: not site.api_server.streams._inquiries)
     assert sum(site.api_server._keyring.accounts["ada"].totals.completed for site in sites) == 1
+
+
+async def test_of_two_resumes_that_complete_in_one_millisecond_at_one_scheduler_one_is_counted(
+    rig, monkeypatch
+):
+    site = await rig.start(stepping=True)
+    heard = await (await site.open(completion())).until(lambda heard: heard.marks)
+    await heard.response.aclose()
+    await eventually(lambda: not site.core.jobs)
+    twins = [await site.open(completion(), last_event_id=heard.marks[0][0]) for _ in range(2)]
+    await eventually(lambda: len(site.core.jobs) == 2)
+    record = ResponseStream.record
+    at_ms = next(iter(site.api_server.streams.open.values())).record("progress", "").at_ms
+    monkeypatch.setattr(ResponseStream, "record", lambda *given: with_fields(record(*given), at_ms=at_ms))
+    site.core.emit(10)
+    site.core.emit(10)
+    for twin in twins:
+        await twin.until()
+    await eventually(lambda: not site.api_server.streams._inquiries)
+    assert site.api_server._keyring.accounts["ada"].totals.completed == 1
 
 
 async def test_a_stream_is_resumed_after_its_tenant_has_moved_to_another_cache_domain(site):

@@ -183,6 +183,9 @@ class OutputProcessor:
         self._streams_by_request: dict[str, list[ResponseStream]] = {}
         self._resumed_slots: set[int] = set()  # Their tokens are counted when they end.
         self._inquiries: set[asyncio.Task[None]] = set()
+        self._being_counted: set[str] = (
+            set()
+        )  # By id. Two endings here in one millisecond have no other order.
         metrics.running = lambda: sum(stream.accepted for stream in self.open.values())
         metrics.waiting = lambda: sum(not stream.accepted for stream in self.open.values())
 
@@ -311,8 +314,14 @@ class OutputProcessor:
     async def _count_once(self, stream: ResponseStream, completion: Record) -> None:
         """A client may resume a reply that was written whole, and counted, on an earlier connection."""
         had_ended = stream.parsed.resume_token and stream.parsed.resume_token.end
-        if not (had_ended or await self.find_completion(stream.parsed.signed_id, completion)):
-            self._count_ending(stream, completion)
+        if had_ended or completion.id in self._being_counted:
+            return
+        self._being_counted.add(completion.id)
+        try:
+            if not await self.find_completion(stream.parsed.signed_id, completion):
+                self._count_ending(stream, completion)
+        finally:
+            self._being_counted.remove(completion.id)
 
     def _count_ending(self, stream: ResponseStream, ending: Record) -> None:
         totals, resume_token = stream.parsed.account.totals, stream.parsed.resume_token
