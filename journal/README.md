@@ -170,7 +170,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [W17: A handoff by layer lost the corrected cache hit](bug-w17-layered-handoff-loses-the-hit.md)
 - [W18: A scheduler that was cut off contradicted a final answer](bug-w18-a-final-answer-goes-back.md)
 - [W19: A final answer named pods that the stream had left](bug-w19-earlier-pods-are-named.md)
-- [W20: A resume's first token was taken for the request's](bug-w20-the-first-token-is-misdated.md)
+- [W20: A resume's first token was taken for the request's](bug-w20-the-first-token-is-misdated.md) (**partly fixed**)
 - [W21: A resume from the last event lost `stop_reason`](bug-w21-resume-loses-stop-reason.md)
 - [W22: After a cut just past the headers, the response named a cancelled request](bug-w22-response-names-cancelled-request.md)
 

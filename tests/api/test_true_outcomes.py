@@ -380,6 +380,17 @@ async def test_a_resumes_first_token_is_the_requests_only_if_its_client_had_none
     assert [step["scheduler"] for step in steps if step["event"] == "first_token"] == first_tokens
 
 
+@pytest.mark.xfail(strict=True, reason="Only the scheduler that was killed knew that it had sent a token")
+async def test_a_resume_from_before_the_tokens_that_its_client_had_does_not_date_the_first(rig):
+    first, second = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await begun(first, 5)
+    first.api_server.streams.request_log.write = lambda record: None
+    rig.kill(first)
+    await second.run(completion(), last_event_id=heard.marks[0][0])
+    steps = (await second.look_up(heard.id)).json()["timeline"]
+    assert "b" not in [step["scheduler"] for step in steps if step["event"] == "first_token"]
+
+
 @pytest.mark.parametrize(("resumes_ms", "first_tokens"), [(1100, [1.1]), (0, [])])
 def test_a_first_token_that_was_written_after_its_client_had_left_is_not_the_requests(
     resumes_ms, first_tokens
