@@ -25,5 +25,5 @@ fail. `restart_leaves_outcomes_unknown` exits with 0.
 After a crash it holds them for up to 10 s. If it needed a witness, or the store was away as it stopped, the outcomes
 are `unknown` as before.
 
-**Known issue.** If a scheduler is stopped for over 9 s, even in good order, resumable requests that hung up or failed
+**Known issue.** If a scheduler is killed or wiped, or is stopped in good order for over 9 s, resumable requests that hung up or failed
 around that time stay `unknown`, with their usage only under `last_known`.

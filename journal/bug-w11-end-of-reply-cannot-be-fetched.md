@@ -32,4 +32,4 @@ replay of a completed reply has a margin of only 0.3 s: on saturated cores, 10 o
 
 **Known issue.** A client that loses the end of a completed reply may get `resume_timed_out` for it if it resumes in about
 the last half second before its deadline, or in the last 1.5 s while the nodes that know of the completion are silent or
-overloaded.
+overloaded, or sooner if its tenant is at `max_streams`. On a scheduler that is short of CPU, such a resume can end 0.2 s late.
