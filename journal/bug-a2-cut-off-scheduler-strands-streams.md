@@ -21,4 +21,6 @@ eight. A paused pod could read that before the resume's claim. A request for whi
 `cut_off_scheduler_strands_streams` now exits with 0.
 
 **Cost.** `Pong` has a new field. While the fleet has no pod and a scheduler is silent, resumable streams reconnect
-every 1 to 8 s.
+every 1 to 8 s. A client that sends `X-Resumable` and then does not resume sees a broken connection there, where it used to
+get an ending. The audit has such clients, and failed on one. Those now resume if they are broken off while decode pods are
+down, and must then get an ending in time. A break at any other time is still a breach.

@@ -19,12 +19,13 @@ MANNERS = {
     "hopping": 3,  # Also hangs up twice on purpose, and resumes from any earlier id.
     "replaying": 2,  # After the end, resumes from its last id, and then from an earlier one.
     "hurried": 1,  # Asks for more than its deadline can hold, and resumes after the error.
-    "plain": 2,  # Never resumes.
+    "plain": 2,  # Never resumes, unless it asked to and is let go for want of pods.
     "quitting": 1,  # Hangs up early in a long reply, for good.
     "unstreamed": 1,
 }
 REQUEST_LOG_DUE_S = 30  # After the deadline.
 REQUEST_LOG_TIMEOUT_S = 180  # Beyond that, for a store that is away.
+_POD_START_S = 10
 
 
 class Traffic:
@@ -115,6 +116,9 @@ class Traffic:
                 self.site, exchange, scheduler, after, (hops and rng.randint(1, 9)) or None
             )
             marks += client.bookmarks(made)
+            if manner == "plain" and marks and made.closed == "broken" and self.may_lack_pods():
+                # It asked to resume, so a scheduler with no pod may let go of it. It is still owed an ending.
+                manner = exchange.manner = "steady"
             if (
                 made.ended
                 or not marks
@@ -134,6 +138,9 @@ class Traffic:
         if manner == "replaying" and made.completed and marks:
             for after in (marks[-1], rng.choice(marks)):
                 await client.attempt(self.site, exchange, self.pick(set()), after, None)
+
+    def may_lack_pods(self) -> bool:
+        return any("decode" in f.what and monotonic() < f.until_s + _POD_START_S for f in self.record.faults)
 
     async def pick_in_time(self, shunned: set[str], exchange: Exchange) -> Json:
         """With time to spare it goes anywhere, frozen or not."""
