@@ -116,7 +116,7 @@ class Traffic:
                 self.site, exchange, scheduler, after, (hops and rng.randint(1, 9)) or None
             )
             marks += client.bookmarks(made)
-            if manner == "plain" and marks and made.closed == "broken" and self.may_lack_pods():
+            if manner == "plain" and marks and made.closed == "broken" and self.may_lack_pods(scheduler):
                 # It asked to resume, so a scheduler with no pod may let go of it. It is still owed an ending.
                 manner = exchange.manner = "steady"
             if (
@@ -139,8 +139,16 @@ class Traffic:
             for after in (marks[-1], rng.choice(marks)):
                 await client.attempt(self.site, exchange, self.pick(set()), after, None)
 
-    def may_lack_pods(self) -> bool:
-        return any("decode" in f.what and monotonic() < f.until_s + _POD_START_S for f in self.record.faults)
+    def may_lack_pods(self, scheduler: Json) -> bool:
+        """Whether every decode pod of its region has lately been struck, and not merely slowed."""
+        struck = {
+            victim
+            for fault in self.record.faults
+            if "slow" not in fault.what and monotonic() < fault.until_s + _POD_START_S
+            for victim in fault.victims
+        }
+        pods = self.site.nodes("decode")
+        return all(pod["name"] in struck for pod in pods if pod["region"] == scheduler["region"])
 
     async def pick_in_time(self, shunned: set[str], exchange: Exchange) -> Json:
         """With time to spare it goes anywhere, frozen or not."""
