@@ -144,6 +144,7 @@ class FakeVllm:
         self.dies_of: list[int] | None = None  # A prompt that kills it.
         self.step_tokens, self._prefilling_tokens = STEP_TOKENS, 0
         self.lease_s, self.fetch_s = 30.0, 0.0  # For its exports, and from taking a hand-off to fetching it.
+        self.counts_expiries, self._unfetched_until_s = True, list[float]()
         self._spoiled: set[tuple[object, ...]] = (
             set()
         )  # Prompts, with their salts, that were fetched too late.
@@ -187,7 +188,7 @@ class FakeVllm:
             http.transport.close()
         if self.is_dead:
             return web.Response(status=503)
-        if http.path == "/metrics":
+        if http.path.rstrip("/") == "/metrics":
             config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
             lines = (
                 f"process_start_time_seconds {self.started_s}",
@@ -195,7 +196,9 @@ class FakeVllm:
                 f"vllm:kv_cache_usage_perc {self.used}",
                 f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',
             )
-            return web.Response(text="\n".join(lines))
+            expired = sum([until_s < time.monotonic() for until_s in self._unfetched_until_s])
+            counter = [f'vllm:nixl_num_kv_expired_reqs_total{{engine="0"}} {expired}.0'] * self.counts_expiries
+            return web.Response(text="\n".join([*lines, *counter]))
         adapter = {"id": "adapter", "parent": "base", "max_model_len": None}
         return web.json_response(
             {
@@ -294,6 +297,7 @@ class FakeVllm:
         params = {"prompt_tokens": len(prompt)} if hands_off else None
         if params and self.lease_s < 30:
             params["until_s"] = time.monotonic() + self.lease_s
+            self._unfetched_until_s += [params["until_s"]] * is_probe
         return web.json_response({"choices": [{}], "usage": usage, "kv_transfer_params": params})
 
     async def _fetch(self, body: dict[str, Any]) -> None:

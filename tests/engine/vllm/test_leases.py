@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from lanternfall.engine.vllm import client, leases
+from lanternfall.engine.vllm import client, lease_meter, leases
+from lanternfall.engine.vllm.lease_meter import LeaseMeter
 from lanternfall.protocol.messages import Blocks
 from tests.api.rig import Site, completion, eventually
 from tests.engine.vllm.fake_vllm import reply_to
@@ -14,6 +15,7 @@ from tests.engine.vllm.test_slow_engines import outcome
 
 BODY = completion(prompt=list(range(250)), temperature=0)
 LEASE_S = 1.0
+TIME_AN_EXPORT = LeaseMeter._time_an_export
 
 
 async def start(rig: Rig, monkeypatch, lease_s: float = LEASE_S) -> Site:
@@ -68,8 +70,36 @@ async def test_a_cancelled_fetch_costs_a_running_engine_none_of_its_cache(rig, m
     assert own.era() == era
 
 
-@pytest.mark.xfail(strict=True, reason="An export says when its lease ends only by its own engine's clock.")
+async def start_timing(rig: Rig, monkeypatch, **habits: object) -> Site:
+    monkeypatch.setattr(LeaseMeter, "_time_an_export", TIME_AN_EXPORT)
+    monkeypatch.setattr(lease_meter, "SHORTEST_S", 0.2)
+    rig.set_all(has_connector=True, **habits)
+    return await rig.start(prefill_pods=1)
+
+
 async def test_a_reply_is_exact_where_the_operator_has_shortened_the_lease(rig, monkeypatch):
-    site = await start(rig, monkeypatch, lease_s=30)
-    rig.set_all(lease_s=0.05, fetch_s=0.1)
+    site, decoder = await start_timing(rig, monkeypatch, lease_s=1.5), rig.engines[1]
+    await hand_everything_off(site, monkeypatch)
+    meter = rig.pods[0].engine._health.lease
+    await eventually(lambda: meter.seen_s > 0.8)
+    decoder.fetch_s = 1.6
+    running = asyncio.create_task(site.run(BODY))
+    await eventually(lambda: decoder.calls)
+    decoder.fetch_s = 0.0
+    assert outcome(await running) == reply_to(BODY)
+    assert meter.seen_s < 1.5
+
+
+@pytest.mark.parametrize("habits", [{"lease_s": 0.05, "fetch_s": 0.1}, {"counts_expiries": False}], ids=str)
+async def test_an_engine_whose_lease_is_too_short_or_unknown_hands_nothing_off(rig, monkeypatch, habits):
+    site = await start_timing(rig, monkeypatch, **habits)
+    await eventually(lambda: "kv_lease_duration" in rig.pods[0].engine.fault)
     assert outcome(await site.run(BODY)) == reply_to(BODY)
+    assert not any("kv_transfer_params" in call for call in rig.calls)
+
+
+async def test_the_lease_is_timed_again_when_the_engine_restarts(rig, monkeypatch):
+    await start_timing(rig, monkeypatch)
+    await eventually(lambda: not rig.pods[0].engine.fault)
+    rig.set_all(lease_s=0.05, started_s=2e9)
+    await eventually(lambda: "kv_lease_duration" in rig.pods[0].engine.fault)

@@ -13,9 +13,10 @@ from lanternfall.api.server import ApiServer
 from lanternfall.cluster.roles import vllm_pod
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Objectives
-from lanternfall.engine.vllm import health
+from lanternfall.engine.vllm import health, leases
 from lanternfall.engine.vllm.engine import VllmEngine
 from lanternfall.engine.vllm.errors import PrefillGuard
+from lanternfall.engine.vllm.lease_meter import LeaseMeter
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control_messages import NOTICE_MIGRATIONS_S, Drain
 from lanternfall.protocol.node import ClusterConfig, Member, Node, engine_urls, starting_nodes
@@ -107,9 +108,15 @@ class Rig:
         return [call for engine in self.engines for call in engine.calls]
 
 
+async def see_the_whole_lease(meter: LeaseMeter) -> None:
+    """In place of half a minute's wait."""
+    meter.seen_s = leases.LEASE_S
+
+
 @pytest.fixture
 async def rig(tmp_path, monkeypatch) -> AsyncIterator[Rig]:
     monkeypatch.setattr(health, "CHECK_INTERVAL_S", 0.05)
+    monkeypatch.setattr(LeaseMeter, "_time_an_export", see_the_whole_lease)
     rig = Rig(tmp_path)
     yield rig
     await rig.close()

@@ -16,6 +16,7 @@ from array import array
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from typing import Any, NamedTuple, TypeVar
+from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
@@ -223,6 +224,16 @@ class VllmClient:
         with suppress(EngineError):
             return (await self._get("/metrics")).decode(errors="replace")
         return ""
+
+    async def some_metrics(self, *names: str) -> str:
+        """At least those, if it has them. The last slash leads to a handler that takes a tenth of the time."""
+        try:
+            page = await self._get("/metrics/?" + urlencode([("name[]", name) for name in names]))
+        except EngineAway:
+            raise
+        except EngineError:
+            return await self.metrics()
+        return page.decode(errors="replace")
 
     def learn_device(self, metrics: str) -> None:
         """Finds out whether the engine runs on a CPU. Needed once for each start of the engine."""

@@ -127,6 +127,7 @@ class VllmEngine(Engine[VllmSequence]):
                 tasks.create_task(self._health.keep_watching(take_note))
                 tasks.create_task(self._events.keep_receiving())
         finally:
+            self._health.lease.stop()
             for sequence in self._sequences:
                 sequence.abort()
             await self._client.aclose()
@@ -352,7 +353,7 @@ class VllmEngine(Engine[VllmSequence]):
             omitted = tokens[: offer.first_block * BLOCK_BYTES]
             hit_tokens = sequence.hit_tokens(chunk.end_tokens)
             sequence.outbound = Export(
-                answer.transfer_params, chunk.end_tokens, omitted, hit_tokens, waited_s
+                answer.transfer_params, chunk.end_tokens, omitted, hit_tokens, waited_s, self._health.lease.seen_s
             )
 
     def _submit(

@@ -20,6 +20,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.errors import EngineAway, EngineError
 from lanternfall.engine.vllm.identity import OtherModel, identify
+from lanternfall.engine.vllm.lease_meter import SHORTEST_S, LeaseMeter
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.request import EngineModel
 
@@ -67,6 +68,11 @@ SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is giv
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
 _NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to hand over its work"
+_TIMING_LEASE = "it is finding out how long its engine keeps KV cache for a hand-off"
+_NO_LEASE = (
+    f"its engine's metrics do not show that it keeps a hand-off for {SHORTEST_S:.0f} s: "
+    "raise NIXL's kv_lease_duration, and do not use --disable-log-stats"
+)
 
 
 class _NoToken(EngineError):
@@ -87,7 +93,8 @@ class EngineHealth:
         on_metrics: Callable[[CacheMetrics], None],
     ) -> None:
         self.fault = "its engine has not answered yet"  # Empty while it can serve.
-        self.hands_off = False
+        self.hands_off = self._has_connector = False
+        self.lease = LeaseMeter(client)
         # Its first examination can take many seconds, since vLLM compiles some code when first asked for logprobs.
         self.is_starting = True
         self._started: list[str] = []  # When its process did, if its metrics say.
@@ -139,6 +146,8 @@ class EngineHealth:
                 self.is_starting &= isinstance(error, _NoToken)
                 if isinstance(error, EngineAway):
                     self._away_since_s = self._away_since_s or began_s
+                    if not self._started:
+                        self._forget_lease()
                 self._on_restart()  # It has probably restarted by the time that it answers again.
                 what = (
                     "does not serve the fleet's model" if isinstance(error, OtherModel) else "is not serving"
@@ -149,9 +158,25 @@ class EngineHealth:
                     self._on_return(time.monotonic() - self._away_since_s)
                     self._away_since_s = None
                 if not self._doubt:
-                    self.is_starting = False
-                    self._set_fault(_NO_CONNECTOR if self._only_prefills and not self.hands_off else "")
+                    self._judge_hand_offs()
             await asyncio.sleep(CHECK_INTERVAL_S)
+
+    def _judge_hand_offs(self) -> None:
+        """For an engine that is otherwise well."""
+        if self._has_connector and self.lease.is_starting:
+            self._set_fault(_TIMING_LEASE)
+            return
+        lack = _NO_CONNECTOR if not self._has_connector else "" if self.lease.seen_s else _NO_LEASE
+        if lack == _NO_LEASE and self.fault == _TIMING_LEASE:
+            log.warning("%s hands nothing off for now: %s", self._client.url, lack)
+        had, self.hands_off, self.is_starting = self.hands_off, not lack, False
+        self._set_fault(lack if self._only_prefills else "")
+        if had != self.hands_off:
+            self._on_change()
+
+    def _forget_lease(self) -> None:
+        self.lease.stop()
+        self.lease = LeaseMeter(self._client)
 
     async def _check(self) -> None:
         slow = "its engine is slow to answer a health check"
@@ -172,6 +197,7 @@ class EngineHealth:
             if (started := _STARTED.findall(metrics)) and started != self._started:
                 # Behind a proxy, an engine can be replaced without one failed call.
                 self._started, is_known = started, False
+                self._forget_lease()
                 self._doubt = self._doubt or EngineError("it has restarted")
         if not is_known:
             self._is_known = True  # First, so that a failure during the probe asks for another.
@@ -182,9 +208,11 @@ class EngineHealth:
             await self._in_time(self._client.probe(ask_for_handoff=False))
 
     async def _examine(self) -> None:
-        self.hands_off = (
+        self._has_connector = (
             await self._client.probe(ask_for_handoff=self._expects_handoff) and self._expects_handoff
         )
+        if self._has_connector:
+            self.lease.start()
         model = await identify(self._client, self._alphabet)
         difference = model.difference_from(self._model) if self._model else ""
         if difference and self._is_pinned:

@@ -3,7 +3,7 @@
 An engine keeps an exported prompt's blocks only for NIXL's lease, and then reuses them. The engine that fetches
 them does not check. If it was stalled it reads whatever is there by then, and caches that as the prompt's. A
 request cannot be taken back from a stalled engine, nor a block from its cache, so the pod judges afterwards: a
-fetch is good only if the pod has seen it finish within the lease.
+fetch is good only if the pod has seen it finish within the lease, as far as `lease_meter` has seen that last.
 
 Any other spoils the engine's whole cache. So every cache salt ends with an *era*, and such a fetch starts a new
 one. Nothing of the old era is ever hit again, and a request of it that has had no token yet is failed. A pod
@@ -20,7 +20,7 @@ from lanternfall.engine.vllm.errors import EngineError
 
 log = logging.getLogger(__name__)
 
-LEASE_S = 27.0  # vLLM's `kv_lease_duration` is 30 s by default. No route shows it.
+LEASE_S = 25.0  # The most that is counted on. vLLM's `kv_lease_duration` is 30 s by default.
 _NEEDED_SHARE = 1 / 3  # With less of the lease left, computing the prompt is the smaller risk.
 _ERA_BYTES = 8
 
@@ -30,10 +30,11 @@ class Handoff(NamedTuple):
 
     transfer_params: bytes
     leased_s: float  # On this pod's monotonic clock. The lease began no earlier.
+    lease_s: float  # It lasts at least this long.
 
     @property
     def is_worth_fetching(self) -> bool:
-        return time.monotonic() < self.leased_s + (1 - _NEEDED_SHARE) * LEASE_S
+        return time.monotonic() < self.leased_s + (1 - _NEEDED_SHARE) * self.lease_s
 
 
 class Leases:
@@ -55,9 +56,9 @@ class Leases:
         self.on_new_era(self._era)
 
     def begin(self, fetch: object, handoff: Handoff) -> None:
-        if handoff.leased_s + LEASE_S < time.monotonic():
+        if (ends_s := handoff.leased_s + handoff.lease_s) < time.monotonic():
             raise EngineError("the lease on a hand-off's KV cache ended before it could be fetched")
-        self._unfinished[fetch] = handoff.leased_s + LEASE_S
+        self._unfinished[fetch] = ends_s
 
     def is_unfinished(self, fetch: object) -> bool:
         return fetch in self._unfinished

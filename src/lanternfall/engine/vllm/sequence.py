@@ -43,6 +43,7 @@ class Export(Struct, frozen=True, array_like=True):
     omitted: bytes  # The tokens that the offer left out. An engine needs the whole prompt, cached or not.
     hit_tokens: int | None  # How many of `end_tokens` no engine had to compute, if they all said.
     waited_s: float = 0.0  # From its pod's taking the offer to the request that made it.
+    lease_s: float = 0.0  # Its engine keeps it for at least this long.
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -97,7 +98,7 @@ class VllmSequence(Sequence):
 
     def handoff_of(self, export: Export) -> Handoff:
         """The pod that made it had its offer from this one, so no clocks need agree."""
-        return Handoff(export.transfer_params, self.opened_s + export.waited_s)
+        return Handoff(export.transfer_params, self.opened_s + export.waited_s, export.lease_s)
 
     def note_request(self, prompt_tokens: int, cached_tokens: int | None) -> None:
         """Counts what one request computed. Hits cannot be added up, since a chunk hits on the chunks before it."""
