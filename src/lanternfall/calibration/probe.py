@@ -295,7 +295,7 @@ async def _examine(url: str, tokenizer: Path | None) -> _Engine:
         except EngineError as error:
             hint = f". Set ${KEY_VARIABLE} to its key" if error.status == HTTPStatus.UNAUTHORIZED else ""
             raise InputError(f"--engine {url}: {error}{hint}") from None
-    return _Engine(client.url, client.model, client.adapters, tokenizer, hands_off)
+    return _Engine(client.url, client.model, list(client.adapters), tokenizer, hands_off)
 
 
 def _check_alike(engines: list[_Engine]) -> None:

@@ -218,7 +218,8 @@ class SamplingDefaults(Struct, frozen=True, gc=False):
     frequency_penalty: float = 0.0
 
 
-_MAX_LOGPROB_NOISE = 0.3  # On average. It allows for rounding, while unrelated weights differ by over 1.
+# Of a logprob, on average. Float32 stays far below the least. Unrelated weights differ by over 1.
+LEAST_NOISE, MOST_NOISE, _NOISES_ALLOWED = 1e-4, 0.075, 4
 
 
 class EngineModel(Struct, frozen=True, array_like=True, gc=False):
@@ -228,14 +229,20 @@ class EngineModel(Struct, frozen=True, array_like=True, gc=False):
     logprobs: tuple[float, ...]  # Of a fixed prompt's tokens, if the engine gives them.
     defaults: SamplingDefaults | None  # If the engine shows them.
     age_s: float = 0.0  # How long the fleet is known to have served it.
+    noise: float = MOST_NOISE  # How far the engine's own rounding moves a logprob.
+    adapters: "dict[str, EngineModel]" = {}  # By name. An offer has only the one that it needs.
+
+    @property
+    def repeats_itself(self) -> bool:
+        return self.noise <= LEAST_NOISE
 
     def difference_from(self, wanted: "EngineModel") -> str:
-        """Empty if they seem to be the same model."""
+        """Empty if they seem to be the same model, whatever their adapters."""
         if self.source != wanted.source:
             return f"it was started with {self.source}, and not {wanted.source}"
         gaps = [abs(one - other) for one, other in zip(self.logprobs, wanted.logprobs, strict=False)]
-        if sum(gaps) > _MAX_LOGPROB_NOISE * len(gaps):
-            return f"its copy of {self.source} has other weights"
+        if sum(gaps) > _NOISES_ALLOWED * max(min(self.noise, wanted.noise), LEAST_NOISE) * len(gaps):
+            return f"its copy of {self.source} has other weights, or another precision"
         if self.defaults and wanted.defaults and self.defaults != wanted.defaults:
             return "it has other defaults for sampling"
         return ""

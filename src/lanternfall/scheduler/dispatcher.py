@@ -405,7 +405,7 @@ class Dispatcher:
             tenant=request.tenant if len(self._cluster_state.fleet.tenants) > 1 else "",
             now_s=now_s,
         )
-        offer.model = fleet_model.for_offer(now_s)
+        offer.model = fleet_model.for_offer(now_s, request.adapter)
         if urgency is Urgency.RECOVERY and stream.was_hung_up and not stream.was_granted:
             offer.may_claim_room = self.fair_share.may_claim_room(request.tenant, route[0].name)
         if offer.reply and request.sampling:

@@ -134,6 +134,7 @@ class FakeVllm:
         self.renders, self.model_source = 0, "maker/model"
         self.spell: Callable[[list[int]], str] = lambda tokens: " word" * len(tokens)
         self.weights = 0  # Engines with different weights say different things, even greedily.
+        self.adapter_weights, self.adapter_source, self.adapter_loads = 0, "maker/adapter", 0
         self.compiled: asyncio.Event | None = None  # If there is one, a new grammar takes until it is set.
         self.compiling, self._grammars = 0, set[str]()
         self.boots = 0  # When this rises, what it was doing stops without a word, as at a power cut.
@@ -193,13 +194,16 @@ class FakeVllm:
             lines = (
                 f"process_start_time_seconds {self.started_s}",
                 f"vllm:cache_config_info{{{self.cache_config},{config}}} 1.0",
+                f'http_requests_total{{handler="/v1/load_lora_adapter"}} {self.adapter_loads}',
                 f"vllm:kv_cache_usage_perc {self.used}",
                 f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',
             )
             expired = sum([until_s < time.monotonic() for until_s in self._unfetched_until_s])
-            counter = [f'vllm:nixl_num_kv_expired_reqs_total{{engine="0"}} {expired}.0'] * self.counts_expiries
+            counter = [
+                f'vllm:nixl_num_kv_expired_reqs_total{{engine="0"}} {expired}.0'
+            ] * self.counts_expiries
             return web.Response(text="\n".join([*lines, *counter]))
-        adapter = {"id": "adapter", "parent": "base", "max_model_len": None}
+        adapter = {"id": "adapter", "root": self.adapter_source, "parent": "base", "max_model_len": None}
         return web.json_response(
             {
                 "data": [
@@ -243,15 +247,16 @@ class FakeVllm:
         return web.json_response({"prompt_token_ids": prompt_for(body), "usage": usage})
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
-        body = self.defaults | await http.json() | ({"weights": self.weights} if self.weights else {})
+        body = self.defaults | await http.json()
+        if weights := self.weights + self.adapter_weights * (body["model"] == "adapter"):
+            body["weights"] = weights
         if self.bad_gateways and body.get("stream"):
             self.bad_gateways -= 1
             return web.Response(status=502, text="Bad Gateway")
         if "prompt_logprobs" in body:
             scoring_s, self.first_scoring_s = self.first_scoring_s, 0.0
             await asyncio.sleep(scoring_s)
-            scores = [{token: {"logprob": -10.0 - self.weights}} for token in body["prompt"][1:]]
-            return web.json_response({"choices": [{"prompt_logprobs": [None, *scores]}]})
+            return web.json_response({"choices": [self._scores_for(body, -10.0 - weights)]})
         if http.match_info["chat"] and "kv_transfer_params" not in body:
             return self._answer_greeting(body)
         if http.match_info["chat"]:
@@ -299,6 +304,20 @@ class FakeVllm:
             params["until_s"] = time.monotonic() + self.lease_s
             self._unfetched_until_s += [params["until_s"]] * is_probe
         return web.json_response({"choices": [{}], "usage": usage, "kv_transfer_params": params})
+
+    def _scores_for(self, body: dict[str, Any], logprob: float) -> dict[str, Any]:
+        """As on a CPU, only its coarse logits show that it does not repeat itself."""
+        best = (
+            {0: {"logprob": logprob + (6.1 if self.repeats_itself else 6.125)}}
+            if body["prompt_logprobs"]
+            else {}
+        )
+        scores = [{token: {"logprob": logprob}} | best for token in body["prompt"][1:]]
+        drawn = {
+            "token_ids": [5] * body["max_tokens"],
+            "logprobs": {"token_logprobs": [logprob] * body["max_tokens"]},
+        }
+        return {"prompt_logprobs": [None, *scores]} | drawn
 
     async def _fetch(self, body: dict[str, Any]) -> None:
         """Like NIXL it does not check the lease, and caches what it read."""

@@ -86,9 +86,78 @@ async def test_a_request_that_a_proxy_failed_is_not_answered_by_the_engines_succ
     assert outcome(await waiting) != reply_to(GREEDY | {"weights": 1})
 
 
-@pytest.mark.xfail(strict=True, reason="No route shows an engine's weights, and its logprobs have noise.")
-async def test_a_light_fine_tune_at_the_same_path_serves_nothing(rig):
+async def test_the_first_answer_of_an_engine_that_a_proxy_swapped_in_is_not_used(rig, monkeypatch):
+    monkeypatch.setattr(health, "CHECK_INTERVAL_S", 0.5)
     del rig.engines[1]
+    site, (engine,), (pod,) = await rig.start(), rig.engines, rig.pods
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+    rig.set_all(weights=1, started_s=2e9)
+    waiting = asyncio.create_task(site.run(GREEDY))
+    await eventually(lambda: waiting.done() or "other weights" in pod.engine.fault)
+    engine.weights = 0
+    assert outcome(await waiting) != reply_to(GREEDY | {"weights": 1})
+
+
+ADAPTED = GREEDY | {"model": "adapter"}
+OTHER_ADAPTERS = {"at another path": {"adapter_source": "maker/other"}, "at the same path": {}}
+
+
+@pytest.mark.parametrize("other", OTHER_ADAPTERS.values(), ids=OTHER_ADAPTERS)
+async def test_an_adapter_that_is_loaded_over_another_serves_nothing_and_the_base_model_goes_on(rig, other):
+    del rig.engines[1]
+    site = await rig.start(adapters=("adapter",))
+    assert outcome(await site.run(ADAPTED)) == reply_to(ADAPTED)
+    salt = rig.calls[0]["cache_salt"]
+    rig.set_all(adapter_weights=1, adapter_loads=1, **other)
+    response = (await site.open(ADAPTED | {"stream": False})).response
+    assert "another adapter" in (await response.aread()).decode()
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+    rig.set_all(adapter_weights=0, adapter_loads=2, adapter_source="maker/adapter")
+    assert outcome(await site.run(ADAPTED)) == reply_to(ADAPTED)
+    assert rig.calls[-1]["cache_salt"] != salt  # The other one has left KV cache under that.
+
+
+async def test_engines_with_different_adapters_under_one_name_give_one_reply(rig):
+    rig.engines[1].adapter_weights = 1
+    await rig.start(adapters=("adapter",))
+    rig.set_all(token_s=0.005)
+    replies = await asyncio.gather(*[site.run(ADAPTED) for site in rig.sites for _ in range(6)])
+    assert len({tuple(each.tokens) for each in replies}) == 1 and replies[0].ending == "length"
+
+
+async def test_a_reply_does_not_complete_if_its_adapter_was_replaced_while_it_ran(rig):
+    del rig.engines[1]
+    site, body = await rig.start(adapters=("adapter",)), ADAPTED | {"max_tokens": 200}
+    rig.set_all(token_s=0.01)
+    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
+    rig.set_all(adapter_weights=1, adapter_loads=1, token_s=0.0)
+    assert (await heard.until()).ending == "engine_error"
+
+
+@pytest.mark.parametrize("repeats_itself", [True, False], ids=["float32", "bfloat16"])
+async def test_only_an_engine_in_half_precision_has_its_rounding_allowed_for(rig, repeats_itself):
+    rig.engines[0].repeats_itself = repeats_itself
+    rig.engines[1].repeats_itself, rig.engines[1].weights = False, 2**-5
+    await rig.start()
+    one, other = [pod.engine.model() for pod in rig.pods]
+    assert bool(other.difference_from(one)) == one.repeats_itself == repeats_itself
+
+
+@pytest.mark.xfail(
+    strict=True, reason="No route shows an engine's weights, and rounding hides so small a change."
+)
+async def test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed(rig):
+    rig.set_all(repeats_itself=False)
+    rig.engines[1].weights = 0.01
+    await rig.start()
+    one, other = [pod.engine.model() for pod in rig.pods]
+    assert other.difference_from(one)
+
+
+@pytest.mark.parametrize("repeats_itself", [True, False], ids=["float32", "bfloat16"])
+async def test_a_light_fine_tune_at_the_same_path_serves_nothing(rig, repeats_itself):
+    del rig.engines[1]
+    rig.set_all(repeats_itself=repeats_itself)
     site, (engine,), (pod,) = await rig.start(), rig.engines, rig.pods
     assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
     rig.set_all(is_dead=True, weights=0.1)

@@ -13,7 +13,7 @@ import re
 import socket
 import time
 from array import array
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlencode
@@ -176,7 +176,9 @@ class VllmClient:
         self.last_token_s = float("-inf")  # On the monotonic clock.
         self.caches_prefixes = True
         self.model = self.model_source = ""  # The name that it serves, and what it was started with.
-        self.adapters: list[str] = []
+        self.adapters: dict[str, str] = {}  # Where each was loaded from, by its name.
+        # Awaited when a call that is not a probe has been answered, before any of the answer is used.
+        self.on_answer: Callable[[], Awaitable[None]] | None = None
         self._adapter_slots = self._max_reply_tokens = 0  # Both are looked up when first needed.
         self.leases = Leases()
         self._aborting: set[asyncio.Task[None]] = set()
@@ -208,7 +210,7 @@ class VllmClient:
             raise EngineError("it lists no base model with a `max_model_len`")
         self.model, self.window_tokens = base.id, base.max_model_len
         self.model_source = base.root or base.id
-        self.adapters = [model.id for model in models if model.parent is not None]
+        self.adapters = {model.id: model.root or "" for model in models if model.parent is not None}
 
     async def has_died(self) -> bool:
         """Whether it has exited, or says that it is dead. One that only does not answer may be paused."""
@@ -258,8 +260,8 @@ class VllmClient:
         return bool((await self._one_token(bytes(TOKEN_BYTES), PROBE_SALT, options)).transfer_params)
 
     async def post(self, path: str, body: dict[str, Any], kind: type[T], *, prefill_tokens: int = 0) -> T:
-        """A call to the base model whose answer is not streamed."""
-        data = msgspec.json.encode(body | {"model": self.model})
+        """A call whose answer is not streamed, to the base model unless it names another."""
+        data = msgspec.json.encode({"model": self.model} | body)
         headers = {"Content-Type": "application/json"}
         turn = self._turn(prefill_tokens) if prefill_tokens else nullcontext()
         async with turn, self._call("POST", path, data=data, headers=headers) as response:
@@ -431,11 +433,15 @@ class VllmClient:
         delta = ending.delta and replace(ending.delta, reasoning_tokens=last.reasoning_tokens)
         yield ending._replace(cached_tokens=cached_tokens, delta=delta)
 
-    async def _model_for(self, adapter: str, offloads: bool) -> dict[str, Any]:
-        """The options that all the requests for one sequence share."""
-        if adapter and self._guard:
+    async def check_adapters_are_safe(self) -> None:
+        if self._guard:
             self._adapter_slots = self._adapter_slots or adapter_slots(await self.metrics())
             check_spare_slot(self._adapter_slots, len(self.adapters))
+
+    async def _model_for(self, adapter: str, offloads: bool) -> dict[str, Any]:
+        """The options that all the requests for one sequence share."""
+        if adapter:
+            await self.check_adapters_are_safe()
         return ({"model": adapter} if adapter else {}) | ({} if offloads else {_OFFLOAD_LIMIT: 0})
 
     def _would_split(self, cold_tokens: int, sampling: Sampling) -> bool:
@@ -501,6 +507,8 @@ class VllmClient:
             self.leases.begin(fetch, handoff)
         try:
             async with self._call("POST", path, data=data, headers=headers) as response:
+                if self.on_answer and salt != PROBE_SALT:
+                    await self.on_answer()
                 yield response, vouch
         finally:
             if self.leases.is_unfinished(fetch) and not self._session.closed:

@@ -24,7 +24,7 @@ from lanternfall.config.fleet import endpoints_in
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, PrefillChunk, Progress
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.vllm.client import Output, VllmClient, may_have_grammar
-from lanternfall.engine.vllm.errors import EngineAway, EngineError, EngineUnreached
+from lanternfall.engine.vllm.errors import OTHER_ADAPTER, EngineAway, EngineError, EngineUnreached
 from lanternfall.engine.vllm.health import CacheMetrics, EngineHealth
 from lanternfall.engine.vllm.kv_cache import BlockIndex, CacheIndex, EventSubscriber, MemoryAccount
 from lanternfall.engine.vllm.renderer import Renderer
@@ -99,6 +99,7 @@ class VllmEngine(Engine[VllmSequence]):
         self._health = EngineHealth(
             self._client,
             config.alphabet,
+            config.fleet.adapters,
             expects_handoff=expects_handoff,
             only_prefills=io.me.role == "prefill",
             queued_s=lambda: sum(self._batches_s.values()),
@@ -106,7 +107,7 @@ class VllmEngine(Engine[VllmSequence]):
             on_return=self._on_return,
             on_metrics=self._on_metrics,
         )
-        self.fault = self._health.fault
+        self.fault, self._client.on_answer = self._health.fault, self._health.confirm_model
         self._sequences: dict[VllmSequence, None] = {}  # Those that are open.
         self._decoding: dict[VllmSequence, None] = {}
         self._batches_s: dict[object, float] = {}  # The modelled time of each batch that is in the engine.
@@ -171,6 +172,8 @@ class VllmEngine(Engine[VllmSequence]):
             sequence.failure = DeclineReason.CLOSED
         elif error := window_failure(offer.context_tokens, self.window_tokens):
             sequence.failure, sequence.error = DeclineReason.BROKEN, error
+        elif self._health.has_other_adapter(offer.model):
+            sequence.failure, sequence.error = DeclineReason.BROKEN, OTHER_ADAPTER
         return sequence
 
     def skip_offload(self, sequence: VllmSequence) -> None:
@@ -344,7 +347,7 @@ class VllmEngine(Engine[VllmSequence]):
         answer = await self._client.prefill(
             tokens, offer.root, export=chunk.is_last, adapter=offer.adapter, offloads=sequence.offloads
         )
-        await self._health.await_same_model()
+        self._check_adapter(offer)
         sequence.note_request(chunk.end_tokens, answer.cached_tokens)
         self._remember(sequence, tokens)
         if chunk.is_last:
@@ -353,8 +356,17 @@ class VllmEngine(Engine[VllmSequence]):
             omitted = tokens[: offer.first_block * BLOCK_BYTES]
             hit_tokens = sequence.hit_tokens(chunk.end_tokens)
             sequence.outbound = Export(
-                answer.transfer_params, chunk.end_tokens, omitted, hit_tokens, waited_s, self._health.lease.seen_s
+                answer.transfer_params,
+                chunk.end_tokens,
+                omitted,
+                hit_tokens,
+                waited_s,
+                self._health.lease.seen_s,
             )
+
+    def _check_adapter(self, offer: Offer) -> None:
+        if self._health.has_other_adapter(offer.model):
+            raise EngineError(f"its adapter {offer.adapter} is not the fleet's", OTHER_ADAPTER)
 
     def _submit(
         self, sequence: VllmSequence, work: Callable[[], Awaitable[None]], on_output: Callable[[], None]
@@ -440,8 +452,9 @@ class VllmEngine(Engine[VllmSequence]):
             async with aclosing(self._client.generate(generation)) as outputs:
                 async for output in outputs:
                     sequence.accept()
-                    if not sequence.outputs or sequence.is_whole or sampling_of(reply).choices > 1:
-                        await self._health.await_same_model()
+                    if offer.adapter and output.end != GOES_ON:  # It can be replaced under a running reply.
+                        await self._health.confirm_model()
+                    self._check_adapter(offer)
                     if output.end != GOES_ON:
                         # A decode engine counts what it fetched as cached, though another has just computed it.
                         sequence.note_request(

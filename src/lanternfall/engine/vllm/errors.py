@@ -18,6 +18,12 @@ _REQUEST_AT_FAULT = (400, 413, 422)
 _FROM_A_PROXY = (502, 503, 504)  # Unless the body is in vLLM's own form.
 _MAX_MESSAGE_CHARACTERS = 500
 _FAILED = EngineFailure(502, "engine_error", "The engines failed this request. The pods' logs say why.")
+OTHER_ADAPTER = EngineFailure(
+    502,
+    "engine_error",
+    "The engines have another adapter under that name than the fleet began with.",
+    "model",
+)
 
 
 class EngineError(Exception):

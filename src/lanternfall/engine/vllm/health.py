@@ -4,6 +4,9 @@ vLLM's `/health` shows only that its HTTP server is up and its engine has not ex
 serve is a token: one that it made lately for anybody, or else one that it is asked for now. The first probe
 after each start also shows whether it has a KV connector, whatever the fleet file claims, and which model it
 serves. Once the pod has had work for the fleet's model, an engine that comes back with another cannot serve.
+
+Behind a proxy an engine can be replaced without one failed call, and an adapter can be loaded over another. So no
+answer is used until a look at the engine's *stamp*, begun after that answer came, shows that neither has happened.
 """
 
 import asyncio
@@ -19,7 +22,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.errors import EngineAway, EngineError
-from lanternfall.engine.vllm.identity import OtherModel, identify
+from lanternfall.engine.vllm.identity import OtherModel, identify, identify_adapter
 from lanternfall.engine.vllm.lease_meter import SHORTEST_S, LeaseMeter
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.request import EngineModel
@@ -28,6 +31,8 @@ log = logging.getLogger(__name__)
 
 _WANTED = re.compile(r"^vllm:(?:cache_config_info|kv_cache_usage_perc)\b.*$", re.M)
 _STARTED = re.compile(r"^process_start_time_seconds (.*)$", re.M)
+_LOADS = re.compile(r'^http_requests_total\{.*handler="[^"]*(?:lora|weight).*$', re.M)
+_STAMP_METRICS = "process_start_time_seconds", "http_requests_total"
 
 
 class CacheMetrics(NamedTuple):
@@ -84,6 +89,7 @@ class EngineHealth:
         self,
         client: VllmClient,
         alphabet: Tokens,
+        adapter_names: tuple[str, ...],
         *,
         expects_handoff: bool,
         only_prefills: bool,
@@ -106,27 +112,72 @@ class EngineHealth:
         self._is_known = False
         self._alphabet, self._on_return = alphabet, on_return
         self._model: EngineModel | None = None
-        self._model_since_s = 0.0
+        self._adapter_names, self._adapters = adapter_names, dict[str, EngineModel]()
+        self._since_s: dict[
+            str, float
+        ] = {}  # When each adapter was first served, and with no name the model.
+        self._stamp: object = None
+        self._looking, self._looked_s = asyncio.Lock(), float("-inf")
         self._is_pinned = False  # Whether `_model` is the fleet's, and so is kept whatever the engine does.
         self._doubt: EngineError | None = None  # Why it may have restarted since its model was last seen.
         self._away_since_s: float | None = None
 
     def model(self) -> EngineModel | None:
-        return self._model and replace(self._model, age_s=time.monotonic() - self._model_since_s)
+        def aged(name: str, model: EngineModel) -> EngineModel:
+            return replace(model, age_s=time.monotonic() - self._since_s[name])
+
+        adapters = {name: aged(name, adapter) for name, adapter in self._adapters.items()}
+        return self._model and replace(aged("", self._model), adapters=adapters)
 
     def pin(self, wanted: EngineModel) -> bool:
         """Takes note of the fleet's model. False if the engine has another."""
         if self._model is None or self._model.difference_from(wanted):
             return False
-        self._is_pinned, self._model_since_s = True, min(self._model_since_s, time.monotonic() - wanted.age_s)
+        self._is_pinned, adapters = True, {} if self.has_other_adapter(wanted) else wanted.adapters
+        for name, model in ({"": wanted} | adapters).items():
+            if name in self._since_s:
+                self._since_s[name] = min(self._since_s[name], time.monotonic() - model.age_s)
         return True
 
-    async def await_same_model(self) -> None:
-        """A request that was sent while the engine was away may have reached its successor."""
+    def has_other_adapter(self, wanted: EngineModel | None) -> bool:
+        """One that it lacks is no matter here, since the engine refuses it."""
+        return any(
+            name not in self._adapters or self._adapters[name].difference_from(adapter)
+            for name, adapter in (wanted.adapters.items() if wanted else ())
+            if name in self._client.adapters
+        )
+
+    async def confirm_model(self) -> None:
+        """Returns once the engine that has just answered a call is known to have the model that was examined."""
+        stamp = None
+        try:
+            await self._look()
+            stamp = self._stamp
+        except EngineError as error:
+            self._is_known, self._doubt = False, self._doubt or error
         while self._doubt:
             if isinstance(self._doubt, OtherModel):
                 raise EngineError(str(self._doubt))
             await asyncio.sleep(CHECK_INTERVAL_S / 10)
+        if stamp not in (None, self._stamp):
+            raise EngineError("it was replaced while it was being examined")
+
+    async def _look(self) -> None:
+        """Reads its stamp, and doubts its model if that is new. Callers that wait together share one look."""
+        client, asked_s = self._client, time.monotonic()
+        async with self._looking:
+            if self._looked_s > asked_s:
+                return
+            began_s, page = time.monotonic(), await client.some_metrics(*_STAMP_METRICS)
+            if not (started := _STARTED.findall(page)):
+                await client.check()
+            elif started != self._started:
+                self._started = started
+                self._forget_lease()
+            stamp = started, sorted(_LOADS.findall(page)), client.model_source, client.adapters
+            if stamp != self._stamp:
+                self._is_known, self._doubt = False, self._doubt or EngineError("it may have another model")
+            self._stamp, self._looked_s = stamp, began_s
 
     def note_failure(self, error: EngineError) -> None:
         """A request failed, and not by its own fault. The next check must prove the engine again."""
@@ -185,24 +236,21 @@ class EngineHealth:
         )
         try:
             await self._client.check()
+            await self._look()
         finally:
             suspicion.cancel()
-        is_same = self._model is not None and self._model.source == self._client.model_source
-        if not is_same:
-            self._doubt = self._doubt or EngineError("it has not shown its model")
-        metrics, is_known = "", self._is_known and is_same
+        metrics, is_known = "", self._is_known
         if not is_known or time.monotonic() - self._scraped_s > SCRAPE_INTERVAL_S:
             self._scraped_s = time.monotonic()
             self._on_metrics(cache_metrics(metrics := await self._client.metrics()))
-            if (started := _STARTED.findall(metrics)) and started != self._started:
-                # Behind a proxy, an engine can be replaced without one failed call.
-                self._started, is_known = started, False
-                self._forget_lease()
-                self._doubt = self._doubt or EngineError("it has restarted")
         if not is_known:
             self._is_known = True  # First, so that a failure during the probe asks for another.
             self._client.learn_device(metrics)
             await self._in_time(self._examine())
+            for name in self._adapter_names if self._doubt else ():
+                await self._in_time(self._examine_adapter(name))
+            if self._is_known:  # Nothing has failed meanwhile.
+                self._doubt = None
             self._on_change()
         elif time.monotonic() - self._client.last_token_s > QUIET_S:
             await self._in_time(self._client.probe(ask_for_handoff=False))
@@ -215,12 +263,25 @@ class EngineHealth:
             self.lease.start()
         model = await identify(self._client, self._alphabet)
         difference = model.difference_from(self._model) if self._model else ""
+        if difference:  # A call that it took may still be answered, after the right engine is back.
+            self._client.leases.start_era()
         if difference and self._is_pinned:
             raise OtherModel(difference)
         if difference or self._model is None:
-            self._model, self._model_since_s = model, time.monotonic()
-        if self._is_known:  # Nothing has failed meanwhile.
-            self._doubt = None
+            self._model, self._since_s[""] = model, time.monotonic()
+
+    async def _examine_adapter(self, name: str) -> None:
+        try:
+            await self._client.check_adapters_are_safe()
+        except EngineError:
+            return  # It is never asked for one.
+        if self._model and name in self._client.adapters:
+            adapter = await identify_adapter(self._client, self._alphabet, name, self._model.noise)
+            if name not in self._adapters or adapter.difference_from(self._adapters[name]):
+                if name in self._adapters:
+                    log.warning("%s has another adapter under the name %s", self._client.url, name)
+                    self._client.leases.start_era()  # vLLM keeps what the last one cached.
+                self._adapters[name], self._since_s[name] = adapter, time.monotonic()
 
     async def _in_time(self, probe: Awaitable[object]) -> None:
         within_s = HUNG_S + 2 * self._queued_s()

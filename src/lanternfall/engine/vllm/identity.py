@@ -2,11 +2,13 @@
 
 Its name says little: operators give each new model the old name, so that clients need not change. So a model is
 known by what the engine was started with, by how likely it finds a fixed prompt, and by its defaults for sampling.
-An engine that cannot show one of the last two is judged without it.
+An engine that cannot show one of the last two is judged without it. Logprobs may differ by a few times the noise
+that the engine's own rounding makes.
 """
 
 import re
 from random import Random
+from statistics import fmean
 from typing import Any, TypeVar
 
 from msgspec import Struct
@@ -14,11 +16,15 @@ from msgspec import Struct
 from lanternfall.engine.vllm.client import COMPLETIONS, PROBE_SALT, VllmClient
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.protocol.reference import Tokens
-from lanternfall.protocol.request import EngineModel, SamplingDefaults
+from lanternfall.protocol.request import MOST_NOISE, EngineModel, SamplingDefaults
 
 T = TypeVar("T")
 
-_PROMPT_TOKENS = 32
+_PROMPT_TOKENS, _ADAPTER_LOGPROBS = 32, 8
+_HALF_PRECISION_GRID, _HALF_PRECISION_NOISE = 2**-12, 0.015
+# With no seed, which a CPU engine could die of.
+_ANY_TOKENS = {"max_tokens": 16, "temperature": 2, "top_k": 0, "top_p": 1, "min_p": 0, "ignore_eos": True}
+_ANY_TOKENS |= {"logprobs": 0, "return_token_ids": True}
 _WORD = re.compile("[a-z]{3,}")  # What each token of the alphabet spells, after a space.
 
 
@@ -34,8 +40,18 @@ class _Logprob(Struct):
     logprob: float
 
 
+class _Drawn(Struct):
+    token_logprobs: list[float]
+
+
 class _Choice(Struct):
     prompt_logprobs: list[dict[int, _Logprob] | None] | None = None
+    token_ids: list[int] | None = None
+    logprobs: _Drawn | None = None
+
+    def scores_of(self, prompt: list[int]) -> list[float]:
+        pairs = zip(prompt, self.prompt_logprobs or (), strict=False)
+        return [each[token].logprob for token, each in pairs if each and token in each]
 
 
 class _Scored(Struct):
@@ -47,23 +63,54 @@ class _Rendered(Struct):
 
 
 async def identify(client: VllmClient, alphabet: Tokens) -> EngineModel:
-    prompt = [int(token) for token in Random(0).choices(alphabet, k=_PROMPT_TOKENS)]
+    prompt = _prompt_in(alphabet)
     if spelled := await _if_offered(client, "/detokenize", {"tokens": prompt}, _Detokenized):
         words = spelled.prompt.split()
         if len(words) != len(prompt) or not all(map(_WORD.fullmatch, words)):
             raise OtherModel("its vocabulary is not that of the fleet's tokenizer")
-    body = {"prompt": prompt, "max_tokens": 1, "cache_salt": PROBE_SALT.hex()}
-    scored = await _if_offered(client, COMPLETIONS, body | {"temperature": 0, "prompt_logprobs": 0}, _Scored)
-    scores = scored.choices[0].prompt_logprobs if scored and scored.choices else None
-    logprobs = [
-        each[token].logprob
-        for token, each in zip(prompt, scores or (), strict=False)
-        if each and token in each
-    ]
+    logprobs = (await _score(client, prompt)).scores_of(prompt)
+    body = {"prompt": prompt, "max_tokens": 1}
     rendered = await _if_offered(client, f"{COMPLETIONS}/render", body, list[_Rendered])
-    return EngineModel(
-        client.model_source, tuple(logprobs), rendered[0].sampling_params if rendered else None
+    defaults = rendered[0].sampling_params if rendered else None
+    return EngineModel(client.model_source, tuple(logprobs), defaults, noise=await _noise_of(client, prompt))
+
+
+async def identify_adapter(client: VllmClient, alphabet: Tokens, name: str, noise: float) -> EngineModel:
+    prompt, source = _prompt_in(alphabet), client.adapters.get(name, "")
+    logprobs = (await _score(client, prompt, model=name)).scores_of(prompt)
+    return EngineModel(source, tuple(logprobs[-_ADAPTER_LOGPROBS:]), None, noise=noise)
+
+
+async def _noise_of(client: VllmClient, prompt: list[int]) -> float:
+    """Compares the logprobs of some tokens as they were decoded with those of the same tokens in a prompt.
+
+    In half precision they may agree and still differ in another batch. Its logits give it away, since they lie on
+    a coarse grid, and so do the gaps between two logprobs.
+    """
+    drawn = await _score(client, prompt, **_ANY_TOKENS)
+    longer = prompt + (drawn.token_ids or [])
+    again = await _score(client, longer, prompt_logprobs=1)
+    decoded = drawn.logprobs.token_logprobs if drawn.logprobs else []
+    prefilled = again.scores_of(longer)[len(prompt) - 1 :]
+    if not decoded or len(decoded) != len(prefilled):
+        return MOST_NOISE
+    noise = fmean([abs(one - other) for one, other in zip(decoded, prefilled, strict=True)])
+    pairs = [list(each.values()) for each in again.prompt_logprobs or () if each and len(each) == 2]
+    steps = [(one.logprob - other.logprob) / _HALF_PRECISION_GRID for one, other in pairs]
+    is_half = 2 * sum([abs(step - round(step)) < 0.02 for step in steps]) > len(steps)
+    return min(max(noise, is_half * _HALF_PRECISION_NOISE), MOST_NOISE)
+
+
+def _prompt_in(alphabet: Tokens) -> list[int]:
+    return [int(token) for token in Random(0).choices(alphabet, k=_PROMPT_TOKENS)]
+
+
+async def _score(client: VllmClient, prompt: list[int], **options: Any) -> _Choice:
+    body = {"prompt": prompt, "max_tokens": 1, "temperature": 0, "prompt_logprobs": 0}
+    scored = await _if_offered(
+        client, COMPLETIONS, body | {"cache_salt": PROBE_SALT.hex()} | options, _Scored
     )
+    return scored.choices[0] if scored and scored.choices else _Choice()
 
 
 async def _if_offered(client: VllmClient, path: str, body: dict[str, Any], kind: type[T]) -> T | None:
