@@ -170,7 +170,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [W17: A handoff by layer lost the corrected cache hit](bug-w17-layered-handoff-loses-the-hit.md)
 - [W18: A scheduler that was cut off contradicted a final answer](bug-w18-a-final-answer-goes-back.md)
 - [W19: A final answer named pods that the stream had left](bug-w19-earlier-pods-are-named.md)
-- [W20: A resume's first token was taken for the request's](bug-w20-the-first-token-is-misdated.md) (**partly fixed**)
+- [W20: A resume's first token was taken for the request's](bug-w20-the-first-token-is-misdated.md)
 - [W21: A resume from the last event lost `stop_reason`](bug-w21-resume-loses-stop-reason.md)
 - [W22: After a cut just past the headers, the response named a cancelled request](bug-w22-response-names-cancelled-request.md)
 
@@ -301,7 +301,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
 - [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)
 - [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
-- [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md) (**partly fixed**)
+- [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
 - [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)

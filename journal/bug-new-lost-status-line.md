@@ -8,24 +8,25 @@ sent the call again, and both requests were completed and billed.
 **Cause.** A client that has heard nothing has no id, and cannot tell a lost answer from a frozen scheduler.
 
 **Fix.** Every try of a call has the same `X-Call-Key`. After one that went unanswered, the next scheduler asks the
-others whether they accepted that key, and if so resumes that request (`api/calls.py`). The key goes to a peer with the
-copy of the request's records, for which a completion already waits. A first try that arrives after the second is
-recognised by a scheduler that knows the key. A key is hashed with its tenant's name, and the id that it leads to is
-signed for that tenant.
+others whether they accepted that key, and if so resumes that request (`api/calls.py`). The key goes to a neighbour
+and to another region with the copies of the request's records, for which a completion waits. A first try that arrives
+after the second is recognised by a scheduler that knows the key. A key is hashed with its tenant's name, and the id
+that it leads to is signed for that tenant.
 
-That fails if both schedulers are dead or cut off. To wait for them would stop the client
-from leaving a frozen scheduler, and to let the client choose the id would let a request skip admission as a resume. A
-key in the store would come half a second too late, and not at all from a region that is cut off. The best lead is to
-hold a completion until the client has confirmed its `200`, which costs every call a second request.
+That fails if all who know the key are dead or cut off, and no scheduler can mend that. One that is cut off must go on
+completing replies, and the client of one that is frozen must be served elsewhere. To the client and to the second
+scheduler those two look exactly alike. Nor can the bills be merged afterwards, since a completion is final. Only the
+client could tell the first scheduler that its `200` has come. To hold each completion for that would cost every call a
+second request, which behind a load balancer goes to another scheduler: so, in the very case, to one that is out of reach.
 
 **Test.** `tests/api/test_one_call.py::test_a_call_whose_whole_answer_is_lost_is_still_one_request`,
-`test_a_try_that_is_overtaken_by_the_next_is_not_a_second_request`, `test_a_flood_of_keys_takes_bounded_memory`, and
-`test_a_call_is_one_request_though_its_scheduler_is_lost_with_its_answer`, whose second case is expected to fail. The
-review has no script for it.
+`test_a_try_that_is_overtaken_by_the_next_is_not_a_second_request`, `test_a_flood_of_keys_takes_bounded_memory`,
+`test_so_it_is_though_that_whole_region_is_lost`, and `test_a_call_is_one_request_though_its_scheduler_is_lost_with_its_answer`,
+whose second case is expected to fail. The review has no script for it.
 
-**Cost.** Two headers and two messages, and about 200 bytes to a peer for each call. A request that leaves a frozen
+**Cost.** Two headers and two messages, and about 200 bytes to two peers for each call. A request that leaves a frozen
 scheduler waits up to 0.3 s more, or a tenth of its time, which the simulator does not model. A scheduler keeps up to
-50,000 keys, its peer's included, for ten minutes.
+75,000 keys, its peers' included, for ten minutes.
 
-**Known issue.** If no byte of an answer reaches the shipped client, and both the scheduler that wrote it and the peer
-with its copy are then out of reach (or have since had ten minutes, or 50,000 calls, to forget it), the call is sent again and a reply that had already been completed is billed twice.
+**Known issue.** If no byte of an answer reaches the shipped client, and the scheduler that wrote it is then out of reach together with both its copies, at a
+neighbour and in another region (or ten minutes, or 75,000 calls, have passed), the call is sent again and a reply that had already been completed is billed twice.

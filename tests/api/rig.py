@@ -234,6 +234,14 @@ class Rig:
         site = self._sites[name] = Site(core, api_server, url, self.http)
         return site
 
+    async def start_in_two_regions(self) -> list[Site]:
+        """Two neighbours, and one that is far away."""
+        sites = [await self.start(name) for name in "abc"]
+        sites[2].core.me = replace(sites[2].core.me, region=FLEET.regions[1].name)
+        for site in sites:
+            site.core.on_members({each.core.me.name: each.core.me for each in sites})
+        return sites
+
     def kill(self, site: Site) -> None:
         """Nothing more is said, shipped or written. Its disk stays."""
         del self._cores[site.core.me.name], self._sites[site.core.me.name]

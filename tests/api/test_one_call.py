@@ -330,7 +330,7 @@ async def test_a_flood_of_keys_takes_bounded_memory(rig, monkeypatch):
     [
         "a",
         pytest.param(
-            "ab", marks=pytest.mark.xfail(strict=True, reason="only two schedulers know the key of a call")
+            "ab", marks=pytest.mark.xfail(strict=True, reason="all who know the key of the call are away")
         ),
     ],
 )
@@ -351,6 +351,17 @@ async def test_a_call_is_one_request_though_its_scheduler_is_lost_with_its_answe
     proxy.answer, began_s = swallow_and_kill, time.monotonic()
     chunks = await call_async([proxy.url, sites["c"].url], ASK | {"stream": True})
     assert {chunks[-1].id.encode()} == proxy.request_ids
+
+
+async def test_so_it_is_though_that_whole_region_is_lost(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.calls._ASK_S", 30)
+    for name in ("copies._ANSWER_S", "writer.HOLD_S", "wal.HOLD_S"):
+        monkeypatch.setattr(f"lanternfall.api.request_log.{name}", 30)
+    site, neighbour, far = await rig.start_in_two_regions()
+    unheard = await site.run(completion(), x_call_key="same")
+    rig.kill(site)
+    rig.kill(neighbour)
+    assert (await far.run(completion(), x_call_key="same", x_sent_before="1")).id == unheard.id
 
 
 async def test_a_try_that_is_overtaken_by_the_next_is_not_a_second_request(site):

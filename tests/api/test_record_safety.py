@@ -9,13 +9,12 @@ import time
 from types import SimpleNamespace
 
 import pytest
-from msgspec.structs import replace
 
 from lanternfall.api.request_log import copies, wal, writer
 from lanternfall.api.request_log.records import Record, pack, salvage, unpack
 from lanternfall.protocol.messages import KeepRecords
 from tests.api import test_request_log
-from tests.api.rig import FLEET, completion, eventually
+from tests.api.rig import completion, eventually
 from tests.api.test_request_log import (
     UNKNOWN,
     begun,
@@ -112,18 +111,10 @@ async def test_a_completion_outlasts_its_schedulers_disk_while_the_store_is_away
     assert (await other.look_up(heard.id)).json()["plan"]
 
 
-async def in_two_regions(rig):
-    sites = [await rig.start(name) for name in "abc"]
-    sites[2].core.me = replace(sites[2].core.me, region=FLEET.regions[1].name)
-    for site in sites:
-        site.core.on_members({each.core.me.name: each.core.me for each in sites})
-    return sites
-
-
 async def test_a_completion_outlasts_its_region_while_the_store_is_away(rig, store, monkeypatch):
     monkeypatch.setattr(copies, "ADOPT_S", 0.1)
     await store.kill()
-    site, neighbour, far = await in_two_regions(rig)
+    site, neighbour, far = await rig.start_in_two_regions()
     heard = await site.run(completion())
     await eventually(lambda: log_of(far).wal.size_bytes == log_of(site).wal.size_bytes)
     rig.kill(site)
@@ -133,13 +124,44 @@ async def test_a_completion_outlasts_its_region_while_the_store_is_away(rig, sto
     assert await outcome(far, heard) == COMPLETED
 
 
-@pytest.mark.xfail(strict=True, reason="an ending does not wait for a round trip to another region")
 async def test_no_reply_is_seen_complete_before_another_region_has_its_record(rig, store, patient):
     await store.kill()
-    site, _, far = await in_two_regions(rig)
+    site, _, far = await rig.start_in_two_regions()
+    keep, delayed = far.core.handlers[KeepRecords], []
+    far.core.handlers[KeepRecords] = lambda *message: delayed.append(message)
+    running = await is_held(site, site.run(completion()))
+    await eventually(lambda: len(log_of(site).held_endings._lagging(log_of(site)._written_s)) == 1)
+    assert log_of(site).held_endings and not running.done()
+    far.core.handlers[KeepRecords] = keep
+    keep(*delayed[0])
+    assert (await running).ending == "length"
+
+
+@pytest.mark.parametrize("resumable", ["0", "1"])
+async def test_a_stream_gets_keep_alives_while_its_ending_is_held(rig, patient, disk, resumable):
+    site = await rig.start()
+    disk.stall("fsync")
+    heard = await site.open(completion(), x_resumable=resumable)
+    await heard.until(lambda heard: heard.raw.rpartition(b"data: ")[2].count(b": keep-alive") == 3)
+    assert log_of(site).held_endings
+    disk.thaw()
+    assert (await heard.until()).ending == "length"
+    assert resumable == "1" or b"keep-alive\ndata" not in heard.raw
+
+
+async def test_only_the_first_ending_waits_for_a_region_that_is_away(rig, monkeypatch):
+    site, _, far = await rig.start_in_two_regions()
     del far.core.handlers[KeepRecords]
-    _, held = await asyncio.wait([asyncio.ensure_future(site.run(completion()))], timeout=20)
-    assert held
+    assert (await site.run(completion())).ending == "length"
+    await eventually(lambda: log_of(site)._senders[1].copied.is_away)
+    monkeypatch.setattr(writer, "HOLD_S", 60)
+    assert (await site.run(completion())).ending == "length"
+
+
+def test_a_peer_is_not_taken_to_be_away_for_its_distance():
+    safeguard = wal.Safeguard(lambda: None, travel_s=60)
+    safeguard.reach(time.monotonic() - 30)
+    assert not safeguard.is_away
 
 
 async def test_a_peer_lets_go_of_its_copies_once_the_store_has_them(rig):

@@ -369,37 +369,40 @@ async def test_an_outcome_names_the_last_pods_though_the_record_of_the_move_is_l
     assert (await site.look_up((await heard.until()).id)).json()["decode_pod"] == "other"
 
 
-@pytest.mark.parametrize(("tokens", "first_tokens"), [(5, []), (0, ["b"])])
-async def test_a_resumes_first_token_is_the_requests_only_if_its_client_had_none(rig, tokens, first_tokens):
+@pytest.mark.parametrize(("tokens", "mark"), [(5, -1), (5, 0), (0, 0)])
+async def test_a_resume_does_not_date_the_first_token(rig, tokens, mark):
+    """The last two cases leave the same records, and the same event id."""
     first, second = await rig.start("a", stepping=True), await rig.start("b")
     heard = await begun(first, tokens)
     first.api_server.streams.request_log.write = lambda record: None  # A kill leaves no time for an ending.
     rig.kill(first)
-    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    await second.run(completion(), last_event_id=heard.marks[mark][0])
     steps = (await second.look_up(heard.id)).json()["timeline"]
-    assert [step["scheduler"] for step in steps if step["event"] == "first_token"] == first_tokens
+    assert [step["scheduler"] for step in steps if step["event"] == "first_token"] == []
 
 
-@pytest.mark.xfail(strict=True, reason="Only the scheduler that was killed knew that it had sent a token")
-async def test_a_resume_from_before_the_tokens_that_its_client_had_does_not_date_the_first(rig):
-    first, second = await rig.start("a", stepping=True), await rig.start("b")
-    heard = await begun(first, 5)
-    first.api_server.streams.request_log.write = lambda record: None
-    rig.kill(first)
-    await second.run(completion(), last_event_id=heard.marks[0][0])
-    steps = (await second.look_up(heard.id)).json()["timeline"]
-    assert "b" not in [step["scheduler"] for step in steps if step["event"] == "first_token"]
+async def test_nor_does_it_if_the_first_connection_sent_none_since_another_resume_may_have(rig):
+    first, lost, last = *await registered(rig, "a", "b"), await rig.start("c")
+    await hang_up(first, heard := await begun(first))
+    lost.api_server.streams.request_log.write = lambda record: None
+    unrecorded = await lost.open(completion(), last_event_id=heard.marks[0][0])
+    await eventually(lambda: lost.core.jobs)
+    lost.core.emit(5)
+    await unrecorded.until(lambda heard: heard.tokens)
+    rig.kill(lost)
+    await last.run(completion(), last_event_id=heard.marks[0][0])
+    assert "first_token" not in [step["event"] for step in (await last.look_up(heard.id)).json()["timeline"]]
 
 
-@pytest.mark.parametrize(("resumes_ms", "first_tokens"), [(1100, [1.1]), (0, [])])
+@pytest.mark.parametrize(("written_ms", "first_tokens"), [(900, [0.9]), (6900, [])])
 def test_a_first_token_that_was_written_after_its_client_had_left_is_not_the_requests(
-    resumes_ms, first_tokens
+    written_ms, first_tokens
 ):
     records = [
         Record("id", 0, "accepted", 10, "frozen"),
-        Record("id", 0, "cancelled", 7000, "frozen", first_token_ms=6900),
+        Record("id", 0, "cancelled", 7000, "frozen", first_token_ms=written_ms),
         Record("id", 0, "resumed", 1000, "other", 1),
-        Record("id", 0, "completed", 9000, "other", 1, first_token_ms=resumes_ms),
+        Record("id", 0, "completed", 9000, "other", 1, first_token_ms=1100),
     ]
     assert [step["at"] for step in timeline(records) if step["event"] == "first_token"] == first_tokens
 

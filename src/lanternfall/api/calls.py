@@ -3,8 +3,8 @@
 Such a client has no id to resume by, and cannot tell a lost answer from a frozen scheduler, so it sends the call
 again. A short reply may by then be complete, and billed. So it gives every try of a call the same key, and says
 when one may have got through. The scheduler then asks the others for the id that went with that `200`, and treats
-the request as a resume from there. A key is also copied to a peer, with the request's records, so that it outlasts
-its scheduler.
+the request as a resume from there. A key is also copied with the request's records, so that it outlasts its
+scheduler, and its region.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ from lanternfall.protocol.node import Node
 
 _ASK_S = 0.3  # A round trip across the world. A scheduler that takes longer is probably why the client left.
 _ASK_SHARE = 0.1  # Of the time that the request has left.
-_KEPT_S, _MAX_KEPT = 600.0, 50_000  # As long as a call has by default.
+_KEPT_S, _MAX_KEPT = 600.0, 75_000  # As long as a call has by default. Two thirds are peers' keys.
 
 
 def call_key(tenant: str, http: HttpRequest) -> bytes:

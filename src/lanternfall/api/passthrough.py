@@ -188,7 +188,7 @@ class PassthroughStream(ResponseStream):
         elif self.end and not waiting:
             if self.parsed.with_usage:
                 last += self._formatter.usage_event(self._usage(self.sse_encoder.position))
-            ending = partial(connection.end_events, self._with_preamble(last + DONE))
+            ending = partial(self._end_events, last + DONE)
             self._complete(self._transcript.finish_reason, ending)
 
     def _passthrough_event(self, position: int, delta: Delta, end: int) -> bytes:

@@ -4,6 +4,7 @@ Nothing that a client has been sent is ever taken back, and the text does not de
 batched. So a stream can be cut after any event, and resumed by a scheduler that has no memory of it.
 """
 
+import asyncio
 import dataclasses
 import logging
 import time
@@ -190,7 +191,7 @@ class ResponseStream:
     def __init__(self, owner: StreamOwner, connection: HttpConnection, parsed: ParsedRequest) -> None:
         self.parsed, self.connection = parsed, connection
         self.slot: int | None = None
-        self.accepted = self.closed = False
+        self.accepted = self.closed = self._is_held = False
         self.accepted_s = self.first_token_s = 0.0
         self.move_to = ""  # The hint that goes with its refusal, if it is refused.
         resumed = parsed.resume_token
@@ -334,7 +335,7 @@ class ResponseStream:
         elif self.parsed.has_events:
             told = error.for_a_resume() if self.parsed.resume_token else error
             status = b"" if self.parsed.streamed else b"status: %d\n" % told.status
-            self.connection.end_events(self._with_preamble(b"%bdata: %b\n\n" % (status, told.body)))
+            self._end_events(b"%bdata: %b\n\n" % (status, told.body))
         else:
             self.connection.refuse(error, self.parsed.signed_id.id)
 
@@ -369,9 +370,9 @@ class ResponseStream:
             self._close("cancelled", "client_disconnected")
 
     def record(self, event: Event, reason: str = "", placement: Placement | None = None) -> Record:
-        resumed, first_token_s = self.parsed.resume_token, self.first_token_s
-        if resumed and resumed.position:
-            first_token_s = 0.0  # Its client had the first from another connection.
+        resumed = self.parsed.resume_token
+        # Even a resume from the start may follow tokens on another connection, which no record need show.
+        first_token_s = 0.0 if resumed else self.first_token_s
         is_ending = event in ENDINGS
         # So that an answer names the right pods even if the record of a move is lost.
         shows_plan = event == "resumed" or (is_ending and (resumed or len(self.plans) > 1))
@@ -441,7 +442,7 @@ class ResponseStream:
             last += self._formatter.usage_event(
                 usage(self.prompt_tokens, self.cached_tokens, self.sse_encoder.position)
             )
-        self._complete(reason, partial(self.connection.end_events, last + DONE), tokens)
+        self._complete(reason, partial(self._end_events, last + DONE), tokens)
 
     def _answer_whole(self) -> None:
         reason = FINISH_REASON_OF[self.end]
@@ -468,20 +469,30 @@ class ResponseStream:
         """No client sees an ending that is not safely on record. Its tokens need not wait for that."""
 
         def send() -> None:
+            self._is_held = False
             if not self.connection.transport.is_closing():
                 send_ending()
 
         self._close("completed", reason)
         if last_tokens:
             self.connection.send(last_tokens)
-        request = self.parsed.request
-        until_s = request.deadline_s - _TRAVEL_S
-        if self.parsed.is_resumable:  # A longer silence would send its client elsewhere.
-            if time.monotonic() - self.sse_encoder.written_s > request.heartbeat_s / 4:
-                self.sse_encoder.written_s = time.monotonic()
-                self.send_keep_alive()
-            until_s = min(until_s, self.sse_encoder.written_s + 0.9 * request.heartbeat_s)
-        self._owner.request_log.when_safe(send, until_s)
+        self._is_held = self.parsed.has_events
+        self._owner.request_log.when_safe(send, self.parsed.request.deadline_s - _TRAVEL_S)
+        self._keep_alive_while_held()
+
+    def _keep_alive_while_held(self) -> None:
+        """The sweep no longer sees this stream, and silence would send its client elsewhere."""
+        if not self._is_held or self.connection.transport.is_closing():
+            return
+        interval_s, now_s = self.parsed.request.heartbeat_s / 2, time.monotonic()
+        if now_s > self.sse_encoder.written_s + interval_s / 2:
+            self.sse_encoder.written_s = now_s
+            self.send_keep_alive()
+        wait_s = self.sse_encoder.written_s + interval_s - now_s
+        asyncio.get_running_loop().call_later(wait_s, self._keep_alive_while_held)
+
+    def _end_events(self, ending: bytes) -> None:
+        self.connection.end_events(self._with_preamble(ending))
 
     def _plan_header(self) -> bytes:
         if not (plan := self._placement):

@@ -5,10 +5,10 @@ records to the nearest other that answers, and later tells it how far the store 
 second. If no such word comes, the holder adopts the copies: it logs and ships them as it does its own. It need not
 know whether their sender or the store is away, since a record may be stored twice.
 
-A whole region can be lost too. So if that peer is a neighbour, another region gets a copy as well, which no ending
-waits for.
+A whole region can be lost too. So if that peer is a neighbour, another region gets a copy as well, and an ending
+waits for both.
 
-The keys of calls travel with the records (see `api.calls`), so the peer knows of a call before it is completed.
+The keys of calls travel with the records (see `api.calls`), so both peers know of a call before it is completed.
 """
 
 import asyncio
@@ -29,9 +29,9 @@ _ANSWER_S = (
     0.1  # Beyond the round trip. An ending can then still wait for the next peer. The last gets double.
 )
 _PROBE_S = 0.25
-_FAR_GATHER_S = 0.1  # So that copies leave most of the quota on a link to prompts.
+_FAR_GATHER_S = 0.01
 _MAX_UNSENT = 50_000  # Records. Beyond that, the oldest rest on this scheduler's disk alone.
-_MESSAGE_BYTES = 32 * 1024
+_MESSAGE_BYTES = 64 * 1024  # One for each round trip must keep up with a busy scheduler.
 
 Call = tuple[bytes, bytes]  # Its key, and its first event id.
 
@@ -60,7 +60,8 @@ class CopySender:
     def note_stored(self, through_s: float) -> None:
         self._node.io.broadcast(sorted(self._holders), RecordsStored(self._process, through_s))
         self._holders = {name: last_s for name, last_s in self._holders.items() if last_s > through_s}
-        self._discard(through_s)
+        if self.copied.is_away:  # Otherwise an ending may be waiting for these.
+            self._discard(through_s)
 
     async def keep_sending(self) -> None:
         while True:
@@ -91,6 +92,7 @@ class CopySender:
                 break
         peer = heard[0]
         self._holders[peer] = through_s
+        self.copied.travel_s = 2 * self._rtt_s(peer)  # The next record must first wait for this message.
         self._node.io.send(peer, KeepRecords(self._process, from_s, through_s, bytes(batch), tuple(calls)))
         if not await self._is_kept_within(self._rtt_s(peer) + _ANSWER_S * (1 if heard[1:] else 2)):
             self._silent.add(peer)
@@ -137,6 +139,8 @@ class FarCopySender(CopySender):
     def add(self, news: bytes | Call, written_s: float) -> None:
         if self._peers():
             super().add(news, written_s)
+        else:
+            self.copied.is_away = True
 
     def _rank(self, me: str, others: list[str]) -> list[str]:
         far = [name for name in others if self._node.members[name].region != self._node.io.me.region]

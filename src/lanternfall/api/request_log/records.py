@@ -8,7 +8,6 @@ outcome needs a final record (the event `verdict`), which a reader writes once i
 import struct
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import groupby
 from math import inf
 from typing import Any, Literal
 from zlib import crc32
@@ -191,15 +190,11 @@ _SHOWN_OF_A_PLAN = ("source_pod", "prefill_pod", "decode_pod", "moved_tokens")
 _CLOCK_ERROR_MS = 250
 
 
-def _with_first_token(in_order: list[Record]) -> Record | None:
-    """A scheduler that was frozen may write its first token long after its client has resumed elsewhere."""
-    first, left_ms = None, inf
-    for _, group in groupby(reversed(in_order), key=lambda record: record.connection_number):
-        records = list(group)
-        in_time = [record for record in records if 0 < record.first_token_ms < left_ms + _CLOCK_ERROR_MS]
-        first = in_time[-1] if in_time else first
-        left_ms = min(left_ms, *(record.at_ms for record in records))
-    return first
+def _with_first_token(records: list[Record]) -> Record | None:
+    """Only the first connection's is surely the request's, and not if its client had by then resumed elsewhere."""
+    left_ms = min((record.at_ms for record in records if record.connection_number), default=inf)
+    firsts = (record for record in records if not record.connection_number)
+    return next((record for record in firsts if 0 < record.first_token_ms < left_ms + _CLOCK_ERROR_MS), None)
 
 
 def timeline(records: list[Record]) -> list[dict[str, Any]]:

@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 
 MAX_WAL_BYTES = 1024 * 1024 * 1024
 MAX_IN_MEMORY = 100_000  # Records: a minute's worth at full load.
-HOLD_S = 0.25  # The longest that an ending waits for its record to be safe.
+HOLD_S = 0.25  # The longest that an ending waits for its record to be safe, beyond the time to travel.
 GATHER_S = 0.002  # Between two turns, so that a busy scheduler pays for batches and not for records.
 _RETRY_S = 0.25
 _SEGMENT_BYTES, _SECTOR_BYTES = 1024 * 1024, 4096
@@ -37,9 +37,10 @@ class Safeguard:
     on_change: Callable[[], None]
     through_s: float = 0.0  # It has all that was written until then.
     is_away: bool = False
+    travel_s: float = 0.0  # How much longer than `HOLD_S` it may take, for being far away.
 
     def reach(self, through_s: float) -> None:
-        self.through_s, self.is_away = through_s, time.monotonic() - through_s > HOLD_S
+        self.through_s, self.is_away = through_s, time.monotonic() - through_s > HOLD_S + self.travel_s
         self.on_change()
 
     def give_up(self) -> None:

@@ -360,7 +360,7 @@ _NOTHING = (0.0, b"")
 
 
 class HeldEndings:
-    """Keeps a client from seeing its reply complete until the record is synced here, and is at a peer.
+    """Keeps a client from seeing its reply complete until the record is synced here, and is at its peers.
 
     A disk or a peer that has stopped must not stop streams. So an ending waits only briefly, and a safeguard that
     has kept one waiting in vain is not waited for again until it has caught up.
@@ -375,7 +375,8 @@ class HeldEndings:
         return len(self._held)
 
     def hold(self, send: Callable[[], None], written_s: float, until_s: float) -> None:
-        wait_s = min(HOLD_S, until_s - time.monotonic())
+        travel_s = max(each.travel_s for each in self.safeguards)
+        wait_s = min(HOLD_S + travel_s, until_s - time.monotonic())
         if wait_s > 0 and self._lagging(written_s):
             self._held[send] = written_s, asyncio.get_running_loop().call_later(wait_s, self._expire, send)
         else:
@@ -394,8 +395,9 @@ class HeldEndings:
     def _expire(self, send: Callable[[], None]) -> None:
         written_s, _ = self._held[send]
         self._release(send)
-        if time.monotonic() > written_s + HOLD_S / 2:  # Otherwise it only had a near deadline.
-            for safeguard in self._lagging(written_s):
+        for safeguard in self._lagging(written_s):
+            # Otherwise it only had a near deadline.
+            if time.monotonic() > written_s + HOLD_S / 2 + safeguard.travel_s:
                 safeguard.give_up()
 
     def _release(self, send: Callable[[], None]) -> None:
@@ -419,11 +421,11 @@ class Writer:
         self.held_endings = HeldEndings()
         self.wal = WriteAheadLog(folder, self.held_endings.review)
         self._copies = CopySender(node, self.held_endings.review)
-        self._senders = self._copies, FarCopySender(node, lambda: None)
+        self._senders = self._copies, FarCopySender(node, self.held_endings.review)
         node.handlers[RecordsKept] = self._on_kept
         self.calls = Calls(node)
         self._others_copies = CopyHolder(node, self.wal.append, self.calls.note)
-        self.held_endings.safeguards += self.wal.written, self.wal.synced, self._copies.copied
+        self.held_endings.safeguards += self.wal.written, self.wal.synced, *(s.copied for s in self._senders)
         # These must run for as long as records are written, and until `close` has returned.
         self.safekeeping = (
             self.wal.keep_writing,
@@ -463,10 +465,11 @@ class Writer:
 
     def note_call(self, key: bytes, event_id: bytes) -> None:
         self.calls.note(key, event_id)
-        self._copies.add((key, event_id), time.monotonic())
+        for copies in self._senders:
+            copies.add((key, event_id), time.monotonic())
 
     def when_safe(self, send: Callable[[], None], until_s: float) -> None:
-        """Calls `send` once all that has been written would outlast this machine, or else by `until_s`."""
+        """Calls `send` once all that has been written would outlast this region, or else by `until_s`."""
         self.wal.ask_for_sync()
         self.held_endings.hold(send, self._written_s, until_s)
 
