@@ -210,7 +210,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [X9: A scheduler stayed with a store node that was cut off](bug-x9-an-isolated-store-node-holds-its-clients.md)
 - [X10: A scheduler that lost only the store took a revoked key](bug-x10-cut-from-the-store-keeps-a-key.md)
 - [X11: After the store was restored, a revoked key worked, and no other could be revoked](bug-x11-a-restored-store-revives-keys.md)
-- [X12: Settings that a full disk refused were never saved](bug-x12-a-failed-save-revives-a-key.md) (**partly fixed**)
+- [X12: Settings that a full disk refused were never saved](bug-x12-a-failed-save-revives-a-key.md)
 - [X13: `--state` was ignored if `LANTERNFALL_STORE` was exported](bug-x13-the-environment-overrides-state.md)
 - [X14: `up` let in a key that its fleet file no longer listed](bug-x14-up-revives-a-key.md)
 - [X15: The cluster's first API key could not be revoked](bug-x15-the-first-key-cannot-be-revoked.md)
@@ -305,7 +305,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
 - [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
-- [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md) (**partly fixed**)
+- [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
 - [Numbers such as 1e308 froze a scheduler](bug-new-large-exponents-freeze-a-scheduler.md)
 - [A region whose pods stall for seconds at a time accepts requests that it cannot finish](bug-new-long-stalls-are-noticed-late.md) (**open**)
 - [A call whose `200` was lost became two requests](bug-new-lost-status-line.md) (**partly fixed**)

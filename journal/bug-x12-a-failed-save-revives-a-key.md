@@ -1,23 +1,24 @@
 # X12: Settings that a full disk refused were never saved
 
-**Status:** partly fixed
+**Status:** fixed
 
-**How it showed.** Long after there was room, a restart with the store away brought a revoked key back.
+**How it showed.** Long after there was room, a restart with the store away brought a revoked key back. So did a restart
+with the disk still full, or with the copy damaged.
 
-**Cause.** The copy was written once, as the settings were taken up.
+**Cause.** The copy was written once, as the settings were taken up, and nothing on the disk showed that it was old.
 
 **Fix.** A task of its own saves whatever is in force, and tries until the disk takes it. `publish` waits for that, and
-names the nodes that have not saved. One that restarts while its disk is still full gets the settings from the store or
-any peer. If it hears neither, it has only the old ones: a disk that took no write looks just like one that missed
-nothing, and a scheduler must be able to start from its disk alone. Space set aside for the next copy would help on
-some file systems. That has not been tried.
+names the nodes that have not saved. Before each save the node renames an empty file after the serial, which needs no
+space. A scheduler that starts with older settings than that name opens no port until the store or a peer has given it
+some that are as new. A disk that refuses even a rename, like one that is rolled back, is that of a node which missed the
+publication: nothing on it can tell.
 
 **Test.** `tests/cluster/test_following_settings.py::test_settings_that_a_disk_refused_are_saved_once_it_has_room`,
+`tests/cluster/test_following_settings.py::test_a_node_whose_disk_lacks_a_revocation_waits_after_a_restart_until_it_hears_it`,
+`tests/cluster/test_publishing.py::test_a_key_stays_revoked_at_a_node_that_restarts_alone_with_its_disk_still_full`,
 `tests/cluster/test_publishing.py::test_a_key_is_revoked_despite_a_store_node_that_has_no_peers_and_a_disk_that_is_full`.
-`revocation_not_saved_after_full_disk` and `revoked_key_returns_after_full_disk` now exit with 0. What is left:
-`tests/cluster/test_following_settings.py::test_a_key_stays_revoked_at_a_node_that_restarts_alone_with_its_disk_still_full`.
+`revocation_not_saved_after_full_disk` and `revoked_key_returns_after_full_disk` now exit with 0.
 
-**Cost.** `publish` takes 15 s if a node's disk stays full. The key is refused from the start of that wait.
-
-**Known issue.** A scheduler whose full disk could not save a revocation, and that restarts while it hears neither the
-store nor any peer, takes the revoked key until it hears one, so make room at once on any node that `publish` names.
+**Cost.** `publish` takes 15 s if a node's disk stays full. The key is refused from the start of that wait. A scheduler
+that could not save serves nobody after a restart until it hears the settings. If every copy of them is lost, an operator
+must publish again, or delete the file that its log names.

@@ -206,17 +206,82 @@ async def test_settings_that_a_disk_refused_are_saved_once_it_has_room(tmp_path)
     assert restarted.takes("first") and not restarted.takes("leaked")
 
 
-@pytest.mark.xfail(strict=True, reason="a disk that takes no write cannot show that its settings are old")
-async def test_a_key_stays_revoked_at_a_node_that_restarts_alone_with_its_disk_still_full(tmp_path):
-    node = Follower(tmp_path, FakeTable(settings(2, "first"), 5))
-    (tmp_path / "settings/.node.draft").mkdir()
+@pytest.mark.parametrize("trouble", ["full", "damaged"])
+async def test_a_node_whose_disk_lacks_a_revocation_waits_after_a_restart_until_it_hears_it(
+    trouble, tmp_path
+):
+    node = Follower(tmp_path, FakeTable(published := settings(3, "first"), 5))
+    if trouble == "full":
+        (tmp_path / "settings/.node.draft").mkdir()
     async with node.following():
         await until(lambda: not node.takes("leaked"))
-        await asyncio.sleep(0.05)
-    restarted = Follower(tmp_path, FakeTable(is_away=True))
+        await until(lambda: node.settings.status().is_saved or any(tmp_path.glob("settings/.node.had-*-3")))
+    (tmp_path / "settings/node").write_bytes(b"\xc1 damaged")
+    restarted = Follower(tmp_path, table := FakeTable(settings(2, "first", "leaked"), 4))
     await restarted.settings.load_copy()
-    await restarted.settings.catch_up()
-    assert not restarted.takes("leaked")
+    waiting = asyncio.create_task(restarted.settings.until_current())
+    await until(lambda: restarted.settings.status().serial == 2)
+    assert not (await asyncio.wait([waiting], timeout=0.1))[0]
+    table.restore(published, 5)
+    await asyncio.wait_for(waiting, 30)
+    assert restarted.takes("first") and not restarted.takes("leaked")
+
+
+async def test_a_node_waits_for_nobody_if_its_copy_is_current_or_another_cluster_used_its_disk(tmp_path):
+    async with Follower(tmp_path, FakeTable(settings(2, "first"), 5)).following() as node:
+        await until(lambda: node.settings.status() == SettingsStatus(2))
+    for secret in SECRET, b"of another cluster":
+        restarted = Follower(tmp_path, FakeTable(is_away=True), secret=secret)
+        await restarted.settings.load_copy()
+        await asyncio.wait_for(restarted.settings.until_current(), 30)
+
+
+STORED = {  # Beside settings of serial 90 and history (1, 2), with the keys "first", "leaked" and "new".
+    "an earlier publication, from a backup": (50, (1,), True),
+    "one of 0.2.0": (50, (), True),
+    "a later one by a clock that is behind, after a restore": (60, (1, 3), False),
+    "the same after the store was wiped": (60, (3,), False),
+    "one that happens to have the same serial": (90, (1, 3), False),
+}
+
+
+@pytest.mark.parametrize(("serial", "history", "is_older"), STORED.values(), ids=STORED)
+async def test_of_two_publications_that_nothing_orders_neither_revives_a_key(
+    serial, history, is_older, tmp_path
+):
+    forgotten = settings(90, "first", "leaked", "new", history=(1, 2))
+    table = FakeTable(settings(serial, "first", "early", history=history), 5)
+    returning = Follower(tmp_path, FakeTable(forgotten, 4), "returning")
+    await returning.settings.catch_up()
+    returning.settings._table = table
+    table.connection.count += 1
+    await returning.settings.catch_up()
+    newcomer = Follower(tmp_path, table, "newcomer")
+    await newcomer.settings.catch_up()
+    for node in returning, newcomer:
+        assert [node.takes(key) for key in ("first", "leaked", "early")] == [True, is_older, False]
+
+
+async def test_a_peer_with_a_forgotten_publication_revives_no_key_even_for_a_moment(tmp_path):
+    async def watch(fleet):
+        keys.update(key for each in fleet.tenants for key in each.key_sha256)
+
+    revoking = Settings(60, "", (tenant("first", has_cluster_key=False),), FLEET.objectives, history=(3,))
+    pod = Follower(tmp_path, FakeTable(settings(90, "first", "leaked", history=(2,)), 4), "pod", "decode")
+    node, keys = Follower(tmp_path, FakeTable(msgspec.msgpack.encode(revoking), 5), peers=[pod]), set()
+    node.settings._reconfigure_api = watch
+    await node.settings.catch_up()
+    async with pod.following(), node.following():
+        await until(lambda: node.settings.status().serial > 90 and not pod.takes("leaked"))
+    assert keys == {digest_of("first")}
+
+
+async def test_a_node_that_starts_on_the_published_fleet_learns_what_that_follows(tmp_path):
+    node = Follower(tmp_path, table := FakeTable(settings(90, "first", "leaked", history=(2,)), 5), serial=90)
+    await node.settings.catch_up()
+    table.restore(settings(60, "first", history=(3,)), 1)
+    await node.settings.catch_up()
+    assert not node.takes("leaked")
 
 
 async def test_a_damaged_copy_is_not_passed_on_and_one_without_a_checksum_is_still_read(tmp_path):

@@ -126,27 +126,59 @@ def test_a_publisher_whose_clock_is_behind_revokes_a_key_after_the_store_is_rest
 
 CLOCKS = {  # How far ahead the publisher's is, before the store loses its disk and after.
     "the later one is behind": (0, -3600),
-    "the earlier one was ahead": pytest.param(
-        3600, 0, marks=pytest.mark.xfail(strict=True, reason="only clocks order the two publications")
-    ),
+    "the earlier one was ahead": (3600, 0),
 }
 
 
 @pytest.mark.live
 @pytest.mark.parametrize(("before_s", "after_s"), CLOCKS.values(), ids=CLOCKS)
-def test_a_publication_outranks_one_that_only_absent_nodes_have(before_s, after_s, bare, monkeypatch):
-    def publish(ahead_s):
+def test_a_publication_that_only_absent_nodes_have_revives_no_key(before_s, after_s, bare, monkeypatch):
+    def publish(ahead_s, *keys):
         clock = SimpleNamespace(time_ns=lambda: time.time_ns() + ahead_s * 10**9, monotonic=time.monotonic)
         monkeypatch.setattr(config_sync, "time", clock)
-        return config_sync.publish(
-            FLEET, StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
-        ).serial
+        access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+        return config_sync.publish(replace(FLEET, tenants=tuple(map(tenant, keys))), access).serial
 
-    forgotten = publish(before_s)
+    def statuses():
+        return [bare.get(SCHEDULER, "/v1/models", key).status_code for key in ("first", "leaked", "new")]
+
+    forgotten = publish(before_s, "first", "leaked")
+    bare.node("scheduler", SCHEDULER, "us-east")
+    eventually((bare.folder / "settings" / SCHEDULER).exists)
+    bare.stop(SCHEDULER)
     bare.stop("store")
     shutil.rmtree(bare.folder / "store")
     bare.start_store()
-    assert publish(after_s) > forgotten
+    serial = publish(after_s, "first", "new")
+    assert before_s or serial > forgotten
+    bare.node("scheduler", SCHEDULER, "us-east")
+    assert eventually(statuses) == [200, 401, 401 if before_s else 200]
+    publish(0, "first", "new")
+    assert statuses() == [200, 401, 200]
+
+
+@pytest.mark.live
+def test_a_key_stays_revoked_at_a_node_that_restarts_alone_with_its_disk_still_full(bare, monkeypatch):
+    def statuses():
+        return [bare.get(SCHEDULER, "/v1/models", key).status_code for key in ("first", "leaked")]
+
+    bare.publish(replace(FLEET, tenants=(tenant("first"), tenant("leaked"))))
+    bare.node("scheduler", SCHEDULER, "us-east")
+    eventually((copy := bare.folder / "settings" / SCHEDULER).exists)
+    copy.with_name(f".{SCHEDULER}.draft").mkdir()
+    monkeypatch.setattr(config_sync, "_AWAIT_NODES_S", 0)
+    access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+    config_sync.publish(replace(FLEET, tenants=(tenant("first"),)), access)
+    log = bare.folder / "logs" / f"{SCHEDULER}.log"
+    eventually(lambda: "could not save the settings" in log.read_text())
+    bare.stop(SCHEDULER)
+    bare.stop("store")
+    bare.node("scheduler", SCHEDULER, "us-east")
+    eventually(lambda: "serves nobody" in log.read_text() or statuses(), within_s=90)
+    with pytest.raises(OSError):
+        statuses()
+    bare.start_store()
+    assert eventually(statuses) == [200, 401]
 
 
 ANSWERS = {

@@ -333,7 +333,7 @@ def publish(
     if done.unsaved:
         print(
             f"Not saved by {in_runs(sorted(done.unsaved))}. Until its disk takes them, one that restarts "
-            "takes the old keys until it reaches the store or another node."
+            "serves nobody until it reaches the store or another node that has them."
         )
     if done.out_of_touch:
         print(

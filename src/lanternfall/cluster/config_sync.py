@@ -2,15 +2,20 @@
 
 A revoked key must stay revoked, so settings carry a serial number and no node ever goes back to older ones, even
 through a restart while the store is away. Whoever has newer ones passes them on: the store, a peer, or the disk.
+Where a node cannot tell which settings are the newest, it errs towards refusing a key.
 """
 
 import asyncio
+import glob
+import hmac
 import logging
+import secrets
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 from random import random, sample
 
 import msgspec
@@ -43,7 +48,7 @@ from lanternfall.protocol.control_messages import AskSettings, TellSettings
 from lanternfall.protocol.node import Member, Node, StoreEntry, starting_nodes
 from lanternfall.runtime.membership import MemberRecord, read_members
 from lanternfall.runtime.node import MEMBERS_TABLE
-from lanternfall.runtime.process import rest, write_atomically
+from lanternfall.runtime.process import rest, sync_directory, write_atomically
 from lanternfall.runtime.store import StoreAway, Table
 
 log = logging.getLogger(__name__)
@@ -54,10 +59,35 @@ _POLL_S, _REREAD_S, _RETRY_SAVING_S = 1.5, 60.0, 0.25
 _ASKED, _MAX_TOLD = 2, 8
 _PIECE_BYTES = 30_000  # Any node may send this much over any link.
 _ANSWER_S = 0.5
+_MAX_HISTORY = 1000
 _AWAIT_ELECTION_S, _AWAIT_NODES_S, _AWAIT_BUSY_S = 60.0, 15.0, 600.0
 
 # Applies new settings. It may raise `InputError`, but only before it has done more than revoke keys.
 Reconfigure = Callable[[Fleet], Awaitable[None]]
+
+
+class SerialMark:
+    """The highest serial that a node has had, in the name of an empty file, which a full disk can still rename."""
+
+    def __init__(self, copy: Path, secret: bytes) -> None:
+        cluster = hmac.new(secret, b"serial mark", "sha256").hexdigest()[:8]
+        self._stem = copy.with_name(f".{copy.name}.had-{cluster}-")
+        marks = copy.parent.glob(f"{glob.escape(self._stem.name)}[0-9]*")
+        self.serial = max((int(mark.name.rpartition("-")[2]) for mark in marks), default=0)
+
+    @property
+    def path(self) -> Path:
+        return Path(f"{self._stem}{self.serial}")
+
+    def raise_to(self, serial: int) -> None:
+        if serial > self.serial:
+            raised = Path(f"{self._stem}{serial}")
+            if self.path.exists():
+                self.path.rename(raised)
+            else:
+                raised.touch(0o600)
+            self.serial = serial
+            sync_directory(raised.parent)
 
 
 class SettingsFollower:
@@ -81,14 +111,17 @@ class SettingsFollower:
         self._setup, self._core, self._table, self._reconfigure_api = setup, core, table, reconfigure_api
         self._heard_lately, self._on_other_model = heard_lately, on_other_model
         self._copy = setup.directory("settings") / core.io.me.name
+        self._mark = SerialMark(self._copy, setup.secret)
         fleet, serial = setup.layout.fleet, 0 if setup.layout.nodes else setup.settings_serial
         self._status = SettingsStatus(serial)
-        first = Settings(serial, "", fleet.tenants, fleet.objectives, setup.config.model_digest)
-        # The newest that it has taken up, as they were published, and their serial.
-        self._content, self._serial = msgspec.msgpack.encode(first), serial
+        # The newest that it has taken up, and the last that it found in the store.
+        self._newest = Settings(serial, "", fleet.tenants, fleet.objectives, setup.config.model_digest)
+        self._stored: Settings | None = None
+        self._content = msgspec.msgpack.encode(self._newest)
         self._checksum = zlib.crc32(self._content)
         self._pieces: dict[int, bytearray] = {}  # What peers have begun to tell it, by checksum.
-        self._saved_serial = self._seen_revision = self._read_on = 0
+        self._saved = b""
+        self._seen_revision = self._read_on = 0
         self._reread_at_s = self._asked_at_s = 0.0
         self._taking, self._has_changed = asyncio.Lock(), asyncio.Event()
         self._told = asyncio.Queue[bytes](_MAX_TOLD)
@@ -96,13 +129,30 @@ class SettingsFollower:
 
     def status(self) -> SettingsStatus:
         return replace(
-            self._status, is_saved=self._saved_serial == self._serial, is_busy=self._taking.locked()
+            self._status,
+            is_saved=self._saved == self._content,
+            is_busy=self._taking.locked(),
+            publication_id=self._newest.history[-1] if self._newest.history else 0,
         )
 
     async def load_copy(self) -> None:
         if saved := read_copy(self._copy, self._setup.secret):
             await self._take(saved)
-            self._saved_serial = self._serial if saved == self._content else 0
+            self._saved = saved
+
+    async def until_current(self) -> None:
+        """Returns at once, unless the node has had newer settings than its disk could keep."""
+        if self._newest.serial < self._mark.serial:
+            log.warning(
+                "serves nobody until the store or another node gives it the settings that its disk lacks. If "
+                "they are lost, publish again, or accept older keys: delete %s and restart",
+                self._mark.path,
+            )
+        while self._newest.serial < self._mark.serial:
+            self.ask_peers()
+            await self.catch_up()
+            await self.hear_peers_out()
+            await rest(_POLL_S * random())
 
     async def catch_up(self) -> bool:
         """Returns whether the store answered."""
@@ -116,8 +166,8 @@ class SettingsFollower:
             if entry is None and self._seen_revision:
                 return True
             entry = entry or StoreEntry(b"", 0)
-            serial = await self._take(entry.value) if entry.value else 0
-            if serial is not None and serial < self._serial and self._core.io.me.role == "scheduler":
+            serial = await self._take(entry.value, is_stored=True) if entry.value else 0
+            if serial is not None and serial < self._newest.serial and self._core.io.me.role == "scheduler":
                 # Otherwise a node that starts on an empty disk would be given the revoked keys.
                 await self._table.put(SETTINGS_KEY, self._content, revision=entry.revision)
             self._seen_revision = entry.revision
@@ -167,28 +217,30 @@ class SettingsFollower:
         has_failed = False
         while True:
             self._has_changed.clear()
-            if (serial := self._serial) == self._saved_serial:
+            if self._content == self._saved:
                 await self._has_changed.wait()
                 continue
             try:
-                await asyncio.to_thread(
-                    write_atomically,
-                    self._copy,
-                    with_checksum(self._content, self._setup.secret),
-                    durably=True,
-                )
-                self._saved_serial, has_failed = serial, False
+                await asyncio.to_thread(self._save, self._content, self._newest.serial)
+                has_failed = False
             except OSError as error:
                 if not has_failed:
                     log.warning("could not save the settings, and will keep trying: %s", error.strerror)
                 has_failed = True
                 await rest(_RETRY_SAVING_S)
 
+    def _save(self, content: bytes, serial: int) -> None:
+        try:
+            self._mark.raise_to(serial)
+        finally:
+            write_atomically(self._copy, with_checksum(content, self._setup.secret), durably=True)
+        self._saved = content
+
     def _question(self, checksum: int = 0, offset: int = 0) -> AskSettings:
-        return AskSettings(max(self._serial, self._status.refused_serial), checksum, offset)
+        return AskSettings(max(self._newest.serial, self._status.refused_serial), checksum, offset)
 
     def _on_ask(self, sender: str, ask: AskSettings) -> None:
-        if ask.serial < self._serial:
+        if ask.serial < self._newest.serial:
             offset = ask.offset if ask.checksum == self._checksum else 0
             piece = self._content[offset : offset + _PIECE_BYTES]
             self._core.io.send(sender, TellSettings(piece, self._checksum, offset, len(self._content)))
@@ -210,25 +262,34 @@ class SettingsFollower:
             with suppress(asyncio.QueueFull):
                 self._told.put_nowait(bytes(self._pieces.pop(tell.checksum)))
 
-    async def _take(self, content: bytes) -> int | None:
+    async def _take(self, content: bytes, *, is_stored: bool = False) -> int | None:
         """Applies the settings if they are newer and valid. Returns their serial, if they can be read."""
         serial = None
         try:
             settings = msgspec.msgpack.decode(content, type=Settings)
             serial = settings.serial
             async with self._taking:
-                if serial > self._serial and await self._apply(settings):
-                    self._content, self._serial, self._checksum = content, serial, zlib.crc32(content)
+                if bool(settings.basis) != bool(self._setup.layout.nodes):
+                    return serial  # Only one of the two is of a cluster that `up` runs.
+                if is_stored:
+                    self._stored = settings
+                newest = max(self._newest, settings, key=lambda each: (each.serial, bool(each.history)))
+                if self._stored and _is_rival(self._stored, newest):
+                    log.error("two publications are in no known order; only keys of both work until the next")
+                    newest = _with_common_keys(newest, self._stored)
+                if newest is not self._newest:
+                    await self._apply(newest)
+                    self._newest = newest
+                    self._content = content if newest is settings else msgspec.msgpack.encode(newest)
+                    self._checksum = zlib.crc32(self._content)
                     self._has_changed.set()
         except (msgspec.DecodeError, InputError) as error:
             log.error("refused the published settings, and kept the old ones: %s", error)
             self._status = SettingsStatus(self._status.serial, serial or 0, str(error))
         return serial
 
-    async def _apply(self, settings: Settings) -> bool:
+    async def _apply(self, settings: Settings) -> None:
         setup, layout = self._setup, self._setup.layout
-        if bool(settings.basis) != bool(layout.nodes):  # Only one of the two is of a cluster that `up` runs.
-            return False
         if not (layout.nodes or models_agree(settings.model_digest, setup.config.model_digest)):
             self._on_other_model()
             raise InputError("they are for another model, tokenizer or chat template")
@@ -242,7 +303,37 @@ class SettingsFollower:
         if is_whole:
             log.info("new settings are in force", extra={"serial": settings.serial})
             self._status = SettingsStatus(settings.serial)
-        return True
+
+
+def _is_rival(stored: Settings, newest: Settings) -> bool:
+    """Whether the store's may be the later all the same: it had forgotten the other, and a clock was wrong."""
+    is_known = bool(stored.history and newest.history)
+    return is_known and stored.serial <= newest.serial and stored.history[-1] not in newest.history
+
+
+def _with_common_keys(newest: Settings, rival: Settings) -> Settings:
+    """Outranks both, and is the same at every node that works it out."""
+    keys = {(tenant.name, key) for tenant in rival.tenants for key in tenant.key_sha256}
+    first, *others = (
+        replace(tenant, key_sha256=tuple(key for key in tenant.key_sha256 if (tenant.name, key) in keys))
+        for tenant in newest.tenants
+    )
+    if rival.tenants[0].has_cluster_key is False or rival.tenants[0].name != first.name:
+        first = replace(first, has_cluster_key=False)
+    history = (*newest.history, *rival.history)
+    return replace(
+        newest,
+        serial=newest.serial + 1,
+        tenants=(first, *others),
+        revoked_sha256=newest.revoked_sha256 | rival.revoked_sha256,
+        history=_followed_by(zlib.crc32(msgspec.msgpack.encode(history)), history, newest.history[-1]),
+    )
+
+
+def _followed_by(own_id: int, history: Sequence[int], *latest: int) -> tuple[int, ...]:
+    """Each id counts once, in its last place."""
+    backwards = list(dict.fromkeys(reversed((*history, *latest, own_id))))
+    return tuple(reversed(backwards[:_MAX_HISTORY]))
 
 
 def _is_in_force(settings: Settings, layout: Layout, fleet_serial: int) -> bool:
@@ -313,9 +404,10 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         before = _published(stored_bootstrap.value, force) or wanted
         layout = before.layout if before.layout.nodes else wanted.layout
         old_fleet, old_serial, revoked = before.layout.fleet, before.serial, frozenset[str]()
+        history: tuple[int, ...] = ()
         with suppress(msgspec.DecodeError):
             old = msgspec.msgpack.decode(stored_settings.value, type=Settings)
-            old_serial, revoked = max(old_serial, old.serial), old.revoked_sha256
+            old_serial, revoked, history = max(old_serial, old.serial), old.revoked_sha256, old.history
             old_fleet = old.over(old_fleet) if _is_in_force(old, layout, before.serial) else old_fleet
         changes = changed_keys(old_fleet, fleet)
         is_same_model = models_agree(before.model_digest, wanted.model_digest)
@@ -335,7 +427,9 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         if check:
             return publication
         # The store may have gone back, and a clock may be behind. So the nodes are asked too.
-        newest = max(old_serial, await _newest_serial(members, access))
+        statuses = await _statuses_of(members, access)
+        newest = max([old_serial, *(max(each.serial, each.refused_serial) for each in statuses)])
+        history = _followed_by(secrets.randbits(32), history, *(each.publication_id for each in statuses))
         now_ms = await table.connection.ask_time_ms()  # Under `up`, the clock that dates the fleet file.
         if not layout.nodes:
             now_ms = max(now_ms, time.time_ns() // 1_000_000)
@@ -346,7 +440,12 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         ):
             return None
         settings = Settings(
-            serial, layout.settings_basis, fleet.tenants, fleet.objectives, wanted.model_digest
+            serial,
+            layout.settings_basis,
+            fleet.tenants,
+            fleet.objectives,
+            wanted.model_digest,
+            history=history,
         )
         if layout.nodes:
             old_keys, keys = (_keys_of(with_cluster_key(each, access.secret)) for each in (old_fleet, fleet))
@@ -436,10 +535,10 @@ async def _status_of(member: Member, client: AdminClient) -> SettingsStatus | No
     return status
 
 
-async def _newest_serial(members: Sequence[Member], access: StoreAccess) -> int:
+async def _statuses_of(members: Sequence[Member], access: StoreAccess) -> list[SettingsStatus]:
     async with aclosing(AdminClient(access)) as client:
         statuses = await asyncio.gather(*(_status_of(member, client) for member in members))
-    return max((max(each.serial, each.refused_serial) for each in statuses if each), default=0)
+    return [status for status in statuses if status]
 
 
 async def _await_nodes(publication: Publication, access: StoreAccess) -> None:

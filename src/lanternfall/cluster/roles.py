@@ -234,6 +234,7 @@ async def _run_scheduler(
         settings.ask_peers()
         await settings.catch_up()  # Otherwise it would honour a key that was revoked while it was down.
         await settings.hear_peers_out()
+        await settings.until_current()
 
     await settings.load_copy()
     async with runtime.running(scheduler):
@@ -286,15 +287,17 @@ async def _run_behind_admin_server(
     settings = _follow_settings(setup, runtime, node, reconfigure_frontend, stopping)
     _offer_operations(server, settings, stopping)
     await settings.load_copy()
-    async with (
-        runtime.running(node),
-        server.open(runtime.site.http_port),
-        _in_background(*jobs, settings.follow(), _report_ready(runtime, node, pipe)),
-    ):
-        tune_garbage_collector()
-        within_s = await stopping
-        if isinstance(node, Pod) and within_s >= _MIN_HAND_OVER_S:
-            await _hand_over(node, within_s)
+    async with runtime.running(node):
+        if reconfigure_frontend and not await _unless_stopped(settings.until_current(), stopping):
+            return
+        async with (
+            server.open(runtime.site.http_port),
+            _in_background(*jobs, settings.follow(), _report_ready(runtime, node, pipe)),
+        ):
+            tune_garbage_collector()
+            within_s = await stopping
+            if isinstance(node, Pod) and within_s >= _MIN_HAND_OVER_S:
+                await _hand_over(node, within_s)
 
 
 async def _hand_over(pod: Pod, within_s: float) -> None:

@@ -229,6 +229,8 @@ class Settings(Struct, frozen=True):
     objectives: Objectives
     model_digest: str = ""  # A node that missed a change of model learns of it here, and stops.
     revoked_sha256: frozenset[str] = frozenset()  # Under `up`, whose fleet file may list them still.
+    # Random ids of the latest publications that it is known to follow, and last its own. 0.2.0 kept none.
+    history: tuple[int, ...] = ()
 
     def over(self, fleet: Fleet) -> Fleet:
         return replace(fleet, tenants=self.tenants, objectives=self.objectives)
@@ -242,6 +244,7 @@ class SettingsStatus(Struct, frozen=True):
     refusal: str = ""  # Why it could not take up newer ones.
     is_saved: bool = True  # Whether those in force are on its disk.
     is_busy: bool = False  # It is taking up newer ones, which is slow if they add many cache domains.
+    publication_id: int = 0  # The last of their `history`.
 
 
 def digest(fleet: Fleet) -> str:

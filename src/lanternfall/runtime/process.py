@@ -158,11 +158,15 @@ def write_atomically(path: Path, content: bytes, *, durably: bool = False) -> No
             os.fsync(file.fileno())
     draft.replace(path)
     if durably:
-        directory = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory)
-        finally:
-            os.close(directory)
+        sync_directory(path.parent)
+
+
+def sync_directory(path: Path) -> None:
+    directory = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(directory)
+    finally:
+        os.close(directory)
 
 
 def write_if_room(path: Path, content: bytes, *, durably: bool = False) -> None:
