@@ -170,7 +170,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [W17: A handoff by layer lost the corrected cache hit](bug-w17-layered-handoff-loses-the-hit.md)
 - [W18: A scheduler that was cut off contradicted a final answer](bug-w18-a-final-answer-goes-back.md)
 - [W19: A final answer named pods that the stream had left](bug-w19-earlier-pods-are-named.md)
-- [W20: A resume's first token was taken for the request's](bug-w20-the-first-token-is-misdated.md) (**partly fixed**)
+- [W20: A resume's first token was taken for the request's](bug-w20-the-first-token-is-misdated.md)
 - [W21: A resume from the last event lost `stop_reason`](bug-w21-resume-loses-stop-reason.md)
 - [W22: After a cut just past the headers, the response named a cancelled request](bug-w22-response-names-cancelled-request.md)
 
@@ -210,7 +210,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [X9: A scheduler stayed with a store node that was cut off](bug-x9-an-isolated-store-node-holds-its-clients.md)
 - [X10: A scheduler that lost only the store took a revoked key](bug-x10-cut-from-the-store-keeps-a-key.md)
 - [X11: After the store was restored, a revoked key worked, and no other could be revoked](bug-x11-a-restored-store-revives-keys.md)
-- [X12: Settings that a full disk refused were never saved](bug-x12-a-failed-save-revives-a-key.md) (**partly fixed**)
+- [X12: Settings that a full disk refused were never saved](bug-x12-a-failed-save-revives-a-key.md)
 - [X13: `--state` was ignored if `LANTERNFALL_STORE` was exported](bug-x13-the-environment-overrides-state.md)
 - [X14: `up` let in a key that its fleet file no longer listed](bug-x14-up-revives-a-key.md)
 - [X15: The cluster's first API key could not be revoked](bug-x15-the-first-key-cannot-be-revoked.md)
@@ -301,11 +301,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
 - [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)
 - [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
-- [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md) (**partly fixed**)
+- [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
 - [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
-- [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md) (**partly fixed**)
+- [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
 - [Numbers such as 1e308 froze a scheduler](bug-new-large-exponents-freeze-a-scheduler.md)
 - [A region whose pods stall for seconds at a time accepts requests that it cannot finish](bug-new-long-stalls-are-noticed-late.md) (**open**)
 - [A call whose `200` was lost became two requests](bug-new-lost-status-line.md) (**partly fixed**)
