@@ -154,7 +154,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [W1: A greedy reply that failed over lost the model's default penalty](bug-w1-greedy-failover-forgot-the-penalty.md)
 - [W2: In bfloat16, a greedy reply that failed over ended with other tokens](bug-w2-greedy-failover-in-bfloat16.md)
 - [W3: An engine that came back with another model went on serving](bug-w3-another-model-was-spliced-in.md) (**partly fixed**)
-- [W4: A late hand-off read KV cache whose lease had ended](bug-w4-late-hand-off-read-reused-blocks.md) (**partly fixed**)
+- [W4: A late hand-off read KV cache whose lease had ended](bug-w4-late-hand-off-read-reused-blocks.md)
 - [W5: Pods with two vocabularies served side by side](bug-w5-an-old-model-rejoins.md)
 - [W6: A gateway that dropped `Last-Event-ID` got two replies spliced together](bug-w6-resume-spliced-behind-a-gateway.md)
 - [W7: One bad byte in the write-ahead log cancelled completed replies](bug-w7-a-bad-byte-cancels-completions.md)

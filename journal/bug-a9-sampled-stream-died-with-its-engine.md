@@ -9,16 +9,25 @@ killed.
 
 **Fix.** The reply is still made again first, so an engine that repeats itself gives the same sample. If that differs,
 and the first attempt is gone or stays silent, plain sampling goes on from the last delivered token with a new seed, and
-does so again if that attempt never begins. A resume never does, since its client may have had later tokens. The model's defaults count, and only vLLM's
-`/v1/completions/render` shows them. Without that route we continue only a request that states every setting. Reading
-`generation_config.json` would miss `--override-generation-config`, and a probe could miss a small penalty, so both
-could give wrong answers.
+does so again if that attempt never begins. A resume does so only if it took a running attempt over, since it then has
+all that any client may have.
 
-**Test.** `tests/engine/vllm/test_unseeded_replies.py::test_each_token_follows_from_exactly_those_before_it`;
-`test_a_default_request_outlives_an_engine_that_does_not_show_its_defaults` is expected to fail. The review's
+The model's defaults count, and only vLLM's `/v1/completions/render` shows them. Without that route the pod tests them.
+A draw that is not the likeliest token shows that they are not greedy. Then a token that has been said races one that has
+not, with a bias that leaves 0.0001 between them, each way and for each penalty. The reply's own logprobs show the margin
+that it really had, so rounding can make the test inconclusive, but not wrong. On vLLM in bfloat16 it passed the stock
+defaults, and caught a penalty of 0.001.
+
+A resume that finds its attempt gone is not continued. The tokens that were sent were only in that attempt and at the
+scheduler that sent them, and a digest cannot give them back. A client's own text does not show that its reply had not
+ended.
+
+**Test.** `tests/engine/vllm/test_unseeded_replies.py`, in which
+`test_plain_sampling_outlives_its_connection_and_its_engine_together` is expected to fail. The review's
 `sampled_stream_dies_with_its_engine` now exits with 0.
 
-**Cost.** The pause includes making the reply again as far as its first difference.
+**Cost.** The pause includes making the reply again as far as its first difference. The test of defaults adds 0.3 s to a
+pod's start.
 
 **Known issue.** On an engine that does not repeat itself, a sampled stream with no seed still ends with
-`resume_mismatch` when its engine is lost, if it has been resumed or vLLM runs without `--enable-scale-out`.
+`resume_mismatch` if its engine is lost while its client has no connection.

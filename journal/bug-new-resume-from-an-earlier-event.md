@@ -13,17 +13,23 @@ on with a sample of its own.
 engines first has every scheduler end the request's other connections, and asks them and the store for those records. It
 goes to the pod that made the furthest, and sends nothing until an attempt has matched all of it.
 
-What is left is a scheduler that is lost, or does not answer in 0.75 s, together with the pod. Nothing then knows what
-was sent. Only storing each token before it is sent would, and refusing all such resumes would end those that a client
-makes from its last event, on engines that do repeat themselves.
+If a scheduler is lost too, or does not answer in 0.75 s, only the pod knows what was sent. Without it no new attempt is
+made, unless the engines repeat themselves, or the client says with `X-Is-Latest` that it has no later event.
+
+What is left is a resume from before the first token, whose pod answers that it has nothing. The pod may have restarted,
+or the stream may have left it. But that is also what every scheduler's death during a prefill looks like, so refusing it
+would end streams at one ordinary fault. Only storing a record before each reply's first token could tell them apart, and
+no request may wait for the store.
 
 **Test.**
-`tests/engine/vllm/test_resumes.py::test_a_resume_from_an_earlier_event_sends_no_other_tokens_than_were_sent_before`,
-whose case `died with its scheduler` is expected to fail, and the three tests after it.
+`tests/engine/vllm/test_resumes.py::test_a_resume_from_an_earlier_event_sends_no_other_tokens_than_were_sent_before` and
+the tests after it, of which `test_a_resume_from_the_first_event_sends_no_other_tokens_after_its_pod_has_restarted` is
+expected to fail.
 
 **Cost.** On real engines a resume waits for the other schedulers' answers: a round trip, or 0.75 s if one is silent,
-and never over a quarter of its time. Tokens that were sent and never arrived must be matched too. `AskOutcome` and a
-record's outline each have a new last field.
+and never over a quarter of its time. Tokens that were sent and never arrived must be matched too. In half precision, a
+resume without `X-Is-Latest` whose pod is lost gets `resume_mismatch` while any scheduler is silent or has just
+restarted. `AskOutcome`, `Replay` and a record's outline each have a new last field.
 
-**Known issue.** On a real engine that does not repeat itself, always resume from the last event that you received: if
-the scheduler and the pod are both lost, a resume from an earlier one may send other tokens after it.
+**Known issue.** On a real engine that does not repeat itself, never resume from a stream's first, empty event once you
+have had tokens: if its scheduler is lost and its pod has forgotten it, you may be sent other tokens.

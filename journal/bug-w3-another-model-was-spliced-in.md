@@ -12,21 +12,30 @@ defaults for sampling, and its vocabulary against the fleet's. No first token is
 the model that has been served for longest, and each offer carries that model and its age, so the memory survives
 restarts. A pod that differs gets no work, and `status` says why.
 
-Behind a proxy an engine can be replaced with no failed health check. So it is also identified again after the proxy's
-own `502`, `503` or `504`, and when the start time in its metrics changes, which takes up to 2 s to notice.
+Behind a proxy an engine can be replaced with no failed call. So no answer is used until the pod has read, after that
+answer came, the engine's start time and its count of calls that load adapters or weights. Adapters are identified and
+remembered as the model is. One that differs fails only its own requests, and changes the cache salts.
 
-The logprobs may differ by 0.3 on average, so a light fine-tune at the same path can pass for the original. A tighter
-limit would shut out good engines for their rounding, and no route shows the weights.
+Logprobs may differ by four times the engine's own noise, and no longer by a fixed 0.3. Noise is measured by scoring
+decoded tokens again as a prompt. In bfloat16 on a CPU that gave exactly 0, though the engine does not repeat itself, so
+half precision is also detected by the grid on which its logits lie. The limit is then 0.06, and 0.0004 in float32. The
+same weights in the two precisions differed by 0.02, and are now told apart.
 
-**Test.** `tests/engine/vllm/test_one_model.py`, in which `test_a_light_fine_tune_at_the_same_path_serves_nothing` is
-expected to fail. The review's `engine_with_another_model_is_spliced_in` now exits with 0.
+What is left cannot be seen from outside. Only vLLM's development routes show the weights, a change that is smaller than
+the rounding moves no answer more than the rounding does, and an engine with no start time in its metrics leaves no
+trace of a swap.
 
-**Cost.** Engines must be started with the same `--model`, and the model changes only when all pods and schedulers stop
+**Test.** `tests/engine/vllm/test_one_model.py`, in which
+`test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed` is expected to fail. The review's
+`engine_with_another_model_is_spliced_in` now exits with 0.
+
+**Cost.** Engines must be started with the same `--model` and precision, and the model changes only when all pods and schedulers stop
 together. A scheduler makes no offer for 0.4 s after it first hears of an engine. Each status and offer has about 400
-more bytes. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
+more bytes, and a status 130 for each adapter. Each call to an engine is followed by a read of two metrics (1 ms), and an
+examination takes 0.4 s on a CPU. The limit for noise has not been tried on a GPU. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
 `Serving` meanwhile, and requests got `503`. It now waits for its pods, for up to 2 minutes
 (`tests/cluster/test_without_the_lab.py::test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_it`).
 
-**Known issue.** Give each version of a model its own path, and each version of an adapter its own name: a light
-fine-tune at the same path, or another adapter under the same name, is taken for the original, as is any engine for
-up to 2 s if a proxy swaps it in without one failed call.
+**Known issue.** Give each version of a model its own path: new weights at the same path are taken for the original if
+they move its logprobs by little more than its own rounding does, or if a proxy swaps their engine in without one failed
+call and its metrics show no start time.

@@ -9,17 +9,17 @@ caller was slowed only afterwards.
 
 **Fix.** With no key, a body for an engine may have 64 KiB. A text of over 512,000 tokens is refused by the scheduler's
 own tokenizer. The wait before another pod is asked grows with the body. One tenant's long bodies may occupy half of the
-pods, other bodies avoid those, and a body counts until the engine has answered, even if its deadline has passed.
+pods, which its name picks so that all schedulers agree. Other bodies avoid those, and a body counts until the engine has answered, even if its deadline has passed.
 
 **Test.**
 `tests/engine/vllm/test_what_engines_are_sent.py::test_a_text_that_would_hold_an_engine_for_seconds_is_refused_here` and
 the two after it. `keyless_tokenize_stops_every_chat` now exits with 0: the slowest chat takes 0.18 s.
-`tests/engine/vllm/test_what_engines_are_sent.py::test_a_tenants_long_texts_leave_an_engine_free_whichever_schedulers_it_uses`
-is expected to fail.
+`test_a_tenants_long_texts_leave_an_engine_free_whichever_schedulers_it_uses` is beside them, and
+`test_a_fleet_of_one_engine_renders_a_short_text_while_it_has_a_long_one` is expected to fail.
 
 **Cost.** A frozen pod delays a text of 100 KB by 1 s, where it was 0.5 s. With several tenants, one's bodies over 16
-KiB are rendered by half of the pods at once. Each scheduler knows only of its own bodies, so one tenant that uses several can still
-occupy every renderer, and with one engine a prompt waits for the body before it. The lead is for the pod to decline a
-tenant's long body, since it sees them all. One engine would need a second rendering thread.
+KiB are rendered by half of the pods. Another scheduler's text that meets one waits 0.5 s, and then goes to another pod.
+With one engine no fix is possible here: vLLM renders on one thread and cannot be interrupted, a text that is cut up
+tokenises differently, and refusing long texts would refuse prompts that fit the window.
 
-**Known issue.** With real engines, a tenant that sends megabytes of text through several schedulers, or to a fleet of one engine, can delay other tenants' text prompts by seconds; prompts given as token ids do not wait.
+**Known issue.** With a fleet of one real engine, a tenant that sends megabytes of text can delay other tenants' text prompts by seconds; prompts given as token ids do not wait.

@@ -115,6 +115,15 @@ async def test_a_resume_that_lost_its_header_is_not_spliced_on(proxy, call, drop
 
 
 @both_clients
+async def test_a_resume_says_that_its_event_is_the_latest(proxy, call):
+    heads = []
+    proxy.on_request = lambda head, body: heads.append(head.lower()) or head + body
+    proxy.cut_first_answer(b'"finish_reason":"length"')
+    await call([proxy.url], ASK | {"stream": True})
+    assert [b"x-is-latest: 1" in head for head in heads if head.startswith(b"post")] == [False, True]
+
+
+@both_clients
 async def test_a_call_that_is_not_streamed_is_resumed_and_not_sent_again(proxy, call):
     proxy.cut_first_answer(b'"finish_reason":"length"')
     (reply,) = await call([proxy.url], ASK, max_retries=0)

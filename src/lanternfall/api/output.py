@@ -152,7 +152,7 @@ class OutputProcessor:
 
     # The request log's `Reader.find_completion`. The reader is built later, since it needs these streams.
     find_completion: Callable[[RequestId, Record | None], Awaitable[Record | None]]
-    take_over: Callable[[RequestId, float], Awaitable[list[Record]]]  # Likewise.
+    take_over: Callable[[RequestId, float], Awaitable[tuple[list[Record], bool]]]  # Likewise.
 
     def __init__(
         self,
@@ -242,9 +242,11 @@ class OutputProcessor:
             return
         request = stream.parsed.request
         self.end_connections(request.id, but=stream)
-        records = await self.take_over(stream.parsed.signed_id, (request.give_up_s - time.monotonic()) / 4)
+        records, is_all = await self.take_over(
+            stream.parsed.signed_id, (request.give_up_s - time.monotonic()) / 4
+        )
         if not stream.closed:
-            stream.note_sent(records)
+            stream.note_sent(records, is_all=is_all)
             self.limits.submit(stream)
 
     def end_connections(self, request_id: str, but: ResponseStream | None = None) -> None:
@@ -268,7 +270,7 @@ class OutputProcessor:
         if stream.closed:
             return
         if completion and request.give_up_s > time.monotonic():
-            stream.note_sent([completion])
+            stream.note_sent([completion], is_all=True)
             self.limits.submit(stream)
         else:
             stream.fail(errors.DEADLINE)

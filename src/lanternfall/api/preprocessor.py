@@ -224,6 +224,8 @@ class Preprocessor:
             delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, account)
             if resume.matches(delivered):
                 resume = replace(resume, tokens=delivered)
+            if http.headers.get(b"x-is-latest") == b"1":
+                resume = replace(resume, is_sure=True)
         elif b"x-is-resume" in http.headers or options.delivered_text:
             raise invalid("Last-Event-ID", "is missing from a resume. A proxy may have dropped it")
         else:

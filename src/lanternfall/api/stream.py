@@ -247,10 +247,12 @@ class ResponseStream:
             self.cached_tokens = min(cached_tokens, self.prompt_tokens)
         self._correct_plan(cached_tokens)
 
-    def note_sent(self, records: list[Record]) -> None:
+    def note_sent(self, records: list[Record], *, is_all: bool) -> None:
         """Holds a resume to the most that those records show was sent, and points it to the pod that made that."""
         request = self.parsed.request
         assert request.resume is not None
+        if is_all:
+            request.resume = dataclasses.replace(request.resume, is_sure=True)
         for outline in [record.inherited for record in records]:
             if outline and outline.sent and outline.sent[0] > request.resume.furthest[0]:
                 request.resume = dataclasses.replace(

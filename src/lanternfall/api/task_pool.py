@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, replace
 from functools import partial
+from hashlib import blake2s
 from typing import TYPE_CHECKING, TypeVar
 
 from lanternfall.api import errors
@@ -197,7 +198,8 @@ class EngineRendering:
     engine. The answer is then routed, chunked and handed off as token ids, like any other prompt.
 
     An engine renders on one thread, and in order. So if there are several tenants, one's long bodies may occupy
-    only half of the pods, and everybody's next body goes to a pod that has no long one.
+    only half of the pods, the same half for every scheduler. Everybody's next body goes to a pod that is not known
+    to have a long one.
     """
 
     def __init__(self, scheduler: "Scheduler", preprocessor: Preprocessor, task_pool: TaskPool) -> None:
@@ -222,7 +224,9 @@ class EngineRendering:
         left_s = self._preprocessor.time_left_s(http, account)
         wait_s = max(left_s, _MIN_RESUME_WAIT_S) if resumed else min(left_s, _MAX_WAIT_S)
         resumed_id = resumed.id if resumed else ""
-        rendered = await self._render(connection, body, wait_s, is_for_chat_route=chat, resumed_id=resumed_id)
+        rendered = await self._render(
+            connection, account.name, body, wait_s, is_for_chat_route=chat, resumed_id=resumed_id
+        )
         return await work(partial(parsed, rendered=rendered))
 
     async def preview(self, connection: HttpConnection, http: HttpRequest, account: Account | None) -> bytes:
@@ -231,7 +235,7 @@ class EngineRendering:
         if not account and len(http.body) > MAX_UNAUTHENTICATED_RENDER_BYTES:
             raise replace(_NEEDS_KEY)
         if body := await work(partial(self._preprocessor.to_render, http, None, cache_domain)):
-            render = partial(self._render, connection, body, _MAX_WAIT_S)
+            render = partial(self._render, connection, account.name if account else "", body, _MAX_WAIT_S)
             # A caller with no key may keep only a small share of one engine's renderer busy.
             rendered = await (
                 render() if account else self._task_pool.in_turn(connection, render, time.monotonic)
@@ -246,6 +250,7 @@ class EngineRendering:
     async def _render(
         self,
         connection: HttpConnection,
+        tenant: str,
         body: bytes,
         wait_s: float,
         *,
@@ -258,7 +263,7 @@ class EngineRendering:
             async with asyncio.timeout(wait_s):
                 await (renders := connection.quota.renders).acquire()
                 try:
-                    return await self._ask_pods(connection, ask, is_resume=bool(resumed_id))
+                    return await self._ask_pods(connection, tenant, ask, is_resume=bool(resumed_id))
                 finally:
                     self._release_when_done(ask.id, renders)
         except TimeoutError:
@@ -283,7 +288,9 @@ class EngineRendering:
         held = sum([job.quota is quota for job in self._long_jobs()])
         return held > 0 and quota.cpu.share < 1 and 2 * (held + 1) > len(self._usable_pods())
 
-    async def _ask_pods(self, connection: HttpConnection, ask: Render, is_resume: bool) -> RenderedPrompt:
+    async def _ask_pods(
+        self, connection: HttpConnection, tenant: str, ask: Render, is_resume: bool
+    ) -> RenderedPrompt:
         asked: list[str] = []
         timeout_s, failures, had_pod_s = _FIRST_TIMEOUT_S, 0, time.monotonic()
         quota, is_long = connection.quota, len(ask.body) > _LONG_BODY_BYTES
@@ -291,7 +298,11 @@ class EngineRendering:
             if is_long and self._has_half_of_pods(quota):
                 await asyncio.sleep(_LONG_POLL_S)
                 continue
-            if (pod := self._choose_pod(asked)) is None:
+            pods = self._usable_pods()
+            if is_long and quota.cpu.share < 1:
+                pods.sort(key=lambda each: blake2s(f"{tenant}\0{each.name}".encode()).digest())
+                del pods[max(len(pods) // 2, 1) :]
+            if (pod := self._choose_pod(pods, asked)) is None:
                 if not is_resume and time.monotonic() - had_pod_s > _AWAIT_PODS_S:
                     raise replace(errors.NO_PODS)
                 await asyncio.sleep(_POLL_S)
@@ -318,12 +329,12 @@ class EngineRendering:
         """A draining pod will do."""
         return [pod for pod in self._scheduler.cluster_state.pods.values() if pod.up and not pod.load.fault]
 
-    def _choose_pod(self, asked: list[str]) -> str | None:
+    def _choose_pod(self, pods: list["PodState"], asked: list[str]) -> str | None:
         """One of the nearest, among those that have been asked least and are not busy."""
         rng, busy = self._scheduler.io.rng, {job.pod for job in self._long_jobs()}
         ranked = [
             (asked.count(pod.name), pod.name in busy, pod.region.rtt_s, rng.random(), pod.name)
-            for pod in self._usable_pods()
+            for pod in pods
         ]
         return min(ranked)[-1] if ranked else None
 

@@ -33,7 +33,7 @@ from lanternfall.config.fleet import InputError, Objectives
 from lanternfall.engine.vllm.client import Generation, VllmClient
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.engine.vllm.health import cache_metrics
-from lanternfall.engine.vllm.leases import Handoff
+from lanternfall.engine.vllm.leases import LEASE_S, Handoff
 from lanternfall.protocol.request import BLOCK_TOKENS, Sampling
 
 _ASSUMED_KV_BYTES_PER_TOKEN = 131_072  # Llama-3.1-8B in 16 bits.
@@ -236,7 +236,8 @@ async def _time_transfers(sender: VllmClient, receiver: VllmClient, max_context:
                 raise InputError(f"--peer {sender.url} has no KV connector")
             started_s = time.monotonic()
             await asyncio.wait_for(
-                receiver.prefill(prompt, _SALT, fetch=Handoff(params, time.monotonic())), _MAX_TRANSFER_S
+                receiver.prefill(prompt, _SALT, fetch=Handoff(params, time.monotonic(), LEASE_S)),
+                _MAX_TRANSFER_S,
             )
             times_s.append(time.monotonic() - started_s)
     except TimeoutError:

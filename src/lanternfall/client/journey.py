@@ -259,6 +259,8 @@ class Journey:
         """Adds to the headers, and returns the body."""
         self._resumed_from, text = self._call.event_id, self._delivered_text()
         headers["Last-Event-ID"], headers["X-Is-Resume"] = self._resumed_from.decode(), "1"
+        if "last-event-id" not in self._request.headers:  # Or its caller may have had later events.
+            headers["X-Is-Latest"] = "1"
         if header := delivered_text_header(text):
             headers["X-Delivered-Text"] = header
         self._has_text_in_body = bool(text) and not (header or self._is_text_refused)

@@ -279,6 +279,7 @@ class Replay(Message):
     end: Annotated[int, Meta(ge=0, le=2)]  # As in a token row.
     running: bool  # Whether more will follow.
     replica_holder: str = ""
+    is_last: bool = True  # Of the pieces in which a long reply is sent.
 
 
 class Claimed(Message):

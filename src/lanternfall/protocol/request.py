@@ -231,6 +231,7 @@ class EngineModel(Struct, frozen=True, array_like=True, gc=False):
     age_s: float = 0.0  # How long the fleet is known to have served it.
     noise: float = MOST_NOISE  # How far the engine's own rounding moves a logprob.
     adapters: "dict[str, EngineModel]" = {}  # By name. An offer has only the one that it needs.
+    samples_plainly: bool = False  # It does not show its `defaults`, but was seen to have plain ones.
 
     @property
     def repeats_itself(self) -> bool:
@@ -299,6 +300,8 @@ class Resume:
     tokens: bytes = b""  # Those that the client has, packed, if it sent them back and they match.
     # The position and digest of the most that any connection was sent, if that is more. Only real engines need it.
     sent: tuple[int, int] | None = None
+    # Whether no client can have more than `furthest`: this one says so, or every connection is accounted for.
+    is_sure: bool = False
 
     @property
     def furthest(self) -> tuple[int, int]:

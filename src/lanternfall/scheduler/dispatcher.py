@@ -30,6 +30,7 @@ from lanternfall.protocol.request import (
     EngineFailure,
     PrefixHasher,
     Refusal,
+    SamplingDefaults,
     memory_blocks,
     reusable_blocks,
 )
@@ -87,6 +88,11 @@ _RIVAL_LASTS_S = 2.0
 _MAX_EXCUSED_S = 2.5  # Two lost offers.
 MAX_ENGINE_FAILURES = 7  # With no new token between them. The pauses add up to about three seconds.
 _ENGINE_BACKOFF_S = 0.05  # It doubles with each of those failures.
+_UNKNOWN_EXTENT = replace(
+    DIVERGED,
+    message="The reply's pod and a scheduler were lost, so what was sent after that event is not known. "
+    "If it is the last that you received, resume with X-Is-Latest: 1.",
+)
 
 
 class Dispatcher:
@@ -167,7 +173,11 @@ class Dispatcher:
             return
         now_s = self._io.now_s()
         urgency, due_s = self._terms(stream, now_s)
-        may_start = True
+        may_start = not self._may_contradict(stream)
+        if not (may_start or stream.hedge):
+            self._sequencer.remove(stream)
+            self._sequencer.api_server.failed(stream.request, _UNKNOWN_EXTENT)
+            return
         if stream.silent_until:
             self._sequencer.restore(stream)
         if stream.accepted and not stream.hedge and self.fails_for_its_size(stream):
@@ -177,7 +187,7 @@ class Dispatcher:
             urgency, due_s = self._terms_of_resume(stream, quota_status, now_s)
             if urgency is not Urgency.RECOVERY and now_s > stream.request.arrived_s + _RESUME_WAITS_S:
                 self.fair_share.note_held_back(stream.request.tenant)
-            may_start = quota_status is not QuotaStatus.FULL
+            may_start &= quota_status is not QuotaStatus.FULL
         if may_start and self._offer(stream, urgency, due_s, now_s):
             return
         if stream.accepted:
@@ -198,6 +208,14 @@ class Dispatcher:
             self._wait(stream, now_s + max(_WAIT_S, (due_s - now_s) / 20))
         else:
             self._settle_for_less(stream)
+
+    def _may_contradict(self, stream: Stream) -> bool:
+        """Whether a new attempt might differ from tokens that a resume's client had, unknown to anybody here."""
+        resume, fleet_model = stream.request.resume, self._cluster_state.fleet_model
+        if not (resume and fleet_model.model and fleet_model.is_settled(self._io.now_s())):
+            return False
+        has_all = stream.was_replayed and not stream.silent_until
+        return not (resume.is_sure or has_all or fleet_model.model.repeats_itself)
 
     def fails_for_its_size(self, stream: Stream) -> bool:
         """Ends a request that even an empty pod has no memory for. Real engines report a window instead."""
@@ -432,13 +450,14 @@ class Dispatcher:
     def may_continue(self, stream: Stream) -> bool:
         """Whether a reply that could not be made again may go on from its last token instead.
 
-        Its client must have asked for no particular sample. And no client may have a later token, which only the
-        scheduler of its first connection can know.
+        Its client must have asked for no particular sample. And no client may have a later token, which only its
+        first connection can know, or one that has taken a running attempt over.
         """
         request, model = stream.request, self._cluster_state.fleet_model.model
-        if request.names_a_sample or request.resume or not (request.sampling and model):
+        has_furthest = not request.resume or (stream.took_over and not stream.silent_until)
+        if request.names_a_sample or not (has_furthest and request.sampling and model):
             return False
-        return request.sampling.is_plain(model.defaults)
+        return request.sampling.is_plain(SamplingDefaults() if model.samples_plainly else model.defaults)
 
     def _plan(self, stream: Stream, routing: RoutingRequest) -> Plan | None:
         if routing.urgency is Urgency.MIGRATE and (leaving := self._cluster_state.pods.get(stream.pods[0])):

@@ -4,7 +4,7 @@ No file says which weights the engines should have, so the fleet remembers. Each
 for how long that has been served. Each offer gives the pod the scheduler's own figure, so the memory outlives any
 node that restarts, and ends only when all have stopped together. That is how a fleet's model is changed.
 
-Each LoRA adapter is remembered in the same way. A pod with another under that name fails only that adapter's requests.
+Each LoRA adapter is remembered likewise. A pod with another under that name fails only that adapter's requests.
 """
 
 from collections import defaultdict

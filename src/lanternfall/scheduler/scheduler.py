@@ -413,6 +413,8 @@ class Scheduler(Node):
         if len(replay.tokens) % TOKEN_BYTES:
             return
         stream = self.sequencer.find(replay.attempt)
+        if stream and replay.is_last and stream.has_attempt(replay.attempt) and not stream.was_replayed:
+            stream.was_replayed, stream.took_over = True, replay.running and not stream.offers
         if stream and stream.hedge and stream.hedge.attempt == replay.attempt:
             self.hedging.on_replay(stream, stream.hedge, replay)
         if not (stream and stream.request.is_passthrough):  # Its tokens came just before, with their deltas.

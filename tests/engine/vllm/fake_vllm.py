@@ -132,6 +132,7 @@ class FakeVllm:
         self.has_render_route, self.parses_reasoning = True, False
         self.default_max_tokens = self.max_tokens_cap = WINDOW_TOKENS
         self.renders, self.model_source = 0, "maker/model"
+        self.renderer = asyncio.Lock()  # It has one thread for chats.
         self.spell: Callable[[list[int]], str] = lambda tokens: " word" * len(tokens)
         self.weights = 0  # Engines with different weights say different things, even greedily.
         self.adapter_weights, self.adapter_source, self.adapter_loads = 0, "maker/adapter", 0
@@ -231,6 +232,8 @@ class FakeVllm:
             return web.Response(status=403)
         self.renders += 1
         body = await http.json()
+        async with self.renderer:
+            pass
         while self.is_hung:
             await asyncio.sleep(0.01)
         if body["messages"][0]["role"] == "tool":
@@ -257,6 +260,8 @@ class FakeVllm:
             scoring_s, self.first_scoring_s = self.first_scoring_s, 0.0
             await asyncio.sleep(scoring_s)
             return web.json_response({"choices": [self._scores_for(body, -10.0 - weights)]})
+        if body.get("cache_salt") == b"probe".hex() and "return_tokens_as_token_ids" in body:
+            return web.json_response({"choices": [_race_of_two_tokens(body)]})
         if http.match_info["chat"] and "kv_transfer_params" not in body:
             return self._answer_greeting(body)
         if http.match_info["chat"]:
@@ -390,6 +395,18 @@ class FakeVllm:
                     break
             await send({"choices": [], "usage": usage})
         return response
+
+
+def _race_of_two_tokens(body: dict[str, Any]) -> dict[str, Any]:
+    """The model likes the first better. Once that has been said, penalties count against it."""
+    one, other = body.get("allowed_token_ids", (5, 6))
+    lead = 0.5 + body.get("logit_bias", {}).get(str(one), 0)
+    lead -= body.get("presence_penalty", 0) + body.get("frequency_penalty", 0)
+    is_greedy = body.get("temperature") == 0 or body.get("top_k") == 1
+    top = {f"token_id:{one}": -1.0, f"token_id:{other}": -1.5}
+    second = one if is_greedy and lead > 0 else other
+    logprobs = {"token_logprobs": [-1.0, top[f"token_id:{second}"]], "top_logprobs": [top, top]}
+    return {"token_ids": [one, second], "logprobs": logprobs}
 
 
 def _error(message: str, param: str | None = None, code: int = 400) -> dict[str, Any]:

@@ -16,8 +16,8 @@ BODY = completion(100, **SAMPLED)
 
 async def begin(rig: Rig) -> tuple[Site, Heard, int]:
     """Gives the number of the engine that makes the reply too."""
-    site = await rig.start()
     rig.set_all(repeats_itself=False, token_s=0.02)
+    site = await rig.start()
     heard = await (await site.open(BODY)).until(lambda heard: len(heard.tokens) > 5)
     return site, heard, int(bool(rig.engines[1].calls))
 
@@ -130,20 +130,16 @@ async def resume_without_its_pod(
 ) -> Heard:
     lose_pod(rig, number)
     resumed = asyncio.create_task(rig.sites[1].run(body, last_event_id=event_id, **headers))
-    await eventually(lambda: rig.engines[1 - number].calls)
+    await eventually(lambda: rig.engines[1 - number].calls or is_hedged(rig.sites[1]))
     rig.sites[1].core.on_peer_down(rig.pods[number].io.me.name)
     return await resumed
 
 
-DIED = pytest.param(
-    "died with its scheduler",
-    marks=pytest.mark.xfail(
-        strict=True, reason="Only a pod and a scheduler that are gone knew what was sent."
-    ),
-)
+def is_hedged(site: Site) -> bool:
+    return any(stream.hedge for stream in site.core.sequencer.by_request.values())
 
 
-@pytest.mark.parametrize("first", ["was closed", "is still open", "completed", DIED])
+@pytest.mark.parametrize("first", ["was closed", "is still open", "completed", "died with its scheduler"])
 async def test_a_resume_from_an_earlier_event_sends_no_other_tokens_than_were_sent_before(rig, first):
     site, heard, number = await begin(rig)
     if first == "was closed":
@@ -154,6 +150,57 @@ async def test_a_resume_from_an_earlier_event_sends_no_other_tokens_than_were_se
         del rig.nodes[site.core.io.me.name]
     again = await resume_without_its_pod(rig, number, heard.marks[0][0])
     assert (again.tokens, again.ending) == ([], "resume_mismatch")
+
+
+@pytest.mark.parametrize("is_latest", [False, True])
+async def test_with_its_scheduler_and_pod_lost_a_reply_is_made_again_only_from_the_latest_event(
+    rig, is_latest
+):
+    """The engines say that they may not repeat themselves, and then do."""
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site = await rig.start()
+    rig.set_all(repeats_itself=True)
+    heard = await (await site.open(BODY)).until(lambda heard: len(heard.tokens) > 5)
+    (event_id, count), number = heard.marks[-1], int(bool(rig.engines[1].calls))
+    del rig.nodes[site.core.io.me.name]
+    again = await resume_without_its_pod(rig, number, event_id, **({"x_is_latest": "1"} if is_latest else {}))
+    wanted = (reply_to(BODY)[count:], "length") if is_latest else ([], "resume_mismatch")
+    assert (again.tokens, again.ending) == wanted
+
+
+@pytest.mark.parametrize("at", [0, 1], ids=["the same scheduler", "another"])
+async def test_with_every_connection_accounted_for_a_reply_is_made_again_from_any_event(rig, at):
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    await rig.start()
+    rig.set_all(repeats_itself=True)
+    heard = await (await rig.sites[1 - at].open(BODY)).until(lambda heard: len(heard.tokens) > 5)
+    again = await resume_without_its_pod(rig, int(bool(rig.engines[1].calls)), heard.marks[0][0])
+    assert (again.tokens, again.ending) == (reply_to(BODY), "length")
+
+
+@pytest.mark.xfail(strict=True, reason="A pod that has restarted is like one that never made a token.")
+async def test_a_resume_from_the_first_event_sends_no_other_tokens_after_its_pod_has_restarted(rig):
+    site, heard, number = await begin(rig)
+    del rig.nodes[site.core.io.me.name]
+    pod = rig.pods[number]
+    for attempt in list(pod.streams.by_attempt):
+        pod.streams.cancel(attempt)
+    pod.streams.replay_buffer = type(pod.streams)(pod, lambda: None).replay_buffer
+    again = await rig.sites[1].run(BODY, last_event_id=heard.marks[0][0])
+    assert again.tokens[: len(heard.tokens)] in ([], heard.tokens)
+
+
+async def test_a_reply_whose_scheduler_was_lost_before_its_first_token_is_resumed(rig):
+    rig.set_all(repeats_itself=False)
+    site = await rig.start()
+    rig.set_all(prefill_s=1000)
+    heard = await (await site.open(BODY)).until(lambda heard: heard.marks)
+    await eventually(lambda: rig.calls)
+    del rig.nodes[name := site.core.io.me.name]
+    rig.set_all(prefill_s=0.0)
+    for pod in rig.pods:
+        pod.on_peer_down(name)
+    assert (await rig.sites[1].run(BODY, last_event_id=heard.marks[0][0])).ending == "length"
 
 
 @pytest.mark.parametrize("more", [{}, {"stop": "§"}, {"logprobs": 1}], ids=str)

@@ -60,6 +60,15 @@ NOT_PLAIN = {
     "a tiny temperature": ({"temperature": 1e-6}, {}),
     "the model's penalty": ({}, {"defaults": {"frequency_penalty": 0.5}}),
     "the model's top_k of 1": ({}, {"defaults": {"top_k": 1}}),
+    "a slight reward that the engine does not show": (
+        {},
+        {"defaults": {"frequency_penalty": -0.005}, "has_render_route": False},
+    ),
+    "hidden penalties that cancel out at first": (
+        {},
+        {"defaults": {"frequency_penalty": -1, "presence_penalty": 1}, "has_render_route": False},
+    ),
+    "a top_k of 1 that the engine does not show": ({}, {"defaults": {"top_k": 1}, "has_render_route": False}),
     "a penalty that the engine does not show": (
         {},
         {"defaults": {"presence_penalty": 1}, "has_render_route": False},
@@ -73,18 +82,47 @@ async def test_anything_but_plain_sampling_is_never_continued(rig, more, habits)
     assert (heard.tokens, heard.ending) == (rig.engines[0].replies[0][: len(heard.tokens)], "resume_mismatch")
 
 
-async def test_a_resume_is_never_continued_since_its_client_may_have_had_later_tokens(rig):
+@pytest.mark.parametrize("mark", [0, -1], ids=["from its first event", "from its last"])
+async def test_a_resume_that_took_its_attempt_over_is_continued_beyond_all_that_was_sent(rig, mark):
+    del rig.engines[1]
+    site, body = await rig.start(), completion(200)
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
+    await heard.response.aclose()
+    event_id, count = heard.marks[mark]
+    again = await rig.sites[1].open(body, last_event_id=event_id)
+    await again.until(lambda again: len(again.tokens) > len(heard.tokens))
+    rig.set_all(breaks_after=150, token_s=0.0)
+    tokens, replies = heard.tokens[:count] + (await again.until()).tokens, rig.engines[0].replies
+    given = len(rig.calls[-1]["prompt"]) - len(body["prompt"])
+    assert (tokens, again.ending) == (replies[0][:given] + replies[-1], "length") and given > len(
+        heard.tokens
+    )
+
+
+async def test_a_resume_that_finds_no_attempt_is_never_continued_since_its_client_may_have_had_later_tokens(
+    rig,
+):
     del rig.engines[1]
     site = await rig.start()
     rig.set_all(repeats_itself=False, token_s=0.02, breaks_after=30)
     heard = await (await site.open(BODY)).until(lambda heard: heard.tokens)
     await heard.response.aclose()
+    await eventually(lambda: not rig.pods[0].jobs_now)
     assert (await rig.sites[1].run(BODY, last_event_id=heard.marks[-1][0])).ending == "resume_mismatch"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Only an engine with --enable-scale-out shows its defaults for sampling."
-)
+@pytest.mark.xfail(strict=True, reason="Only the attempt that was lost had all that any client may have.")
+async def test_plain_sampling_outlives_its_connection_and_its_engine_together(rig):
+    del rig.engines[1]
+    site = await rig.start()
+    rig.set_all(repeats_itself=False, token_s=0.02, breaks_after=30)
+    heard = await (await site.open(BODY)).until(lambda heard: heard.tokens)
+    await heard.response.aclose()
+    await eventually(lambda: not rig.pods[0].jobs_now)
+    assert (await rig.sites[1].run(BODY, last_event_id=heard.marks[-1][0])).ending == "length"
+
+
 async def test_a_default_request_outlives_an_engine_that_does_not_show_its_defaults(rig):
     assert (await lose_its_engine(rig, BODY, has_render_route=False)).ending == "length"
 

@@ -2,9 +2,11 @@
 
 import asyncio
 import json
+from math import inf
 
 import pytest
 
+from lanternfall.api.task_pool import _Job
 from lanternfall.protocol.messages import Render
 from tests.api.rig import eventually
 from tests.engine.vllm.test_real_engine_paths import rig as rig
@@ -116,16 +118,28 @@ async def test_short_deadlines_buy_no_more_of_the_engines_time(rig):
     await eventually(lambda: not renders.locked())
 
 
-@pytest.mark.xfail(strict=True, reason="each scheduler knows only of the bodies that it has sent itself")
 async def test_a_tenants_long_texts_leave_an_engine_free_whichever_schedulers_it_uses(rig):
     await rig.start()
     asked = overhear(rig, loses=lambda ask: True)
     waiting = []
-    for site, pod in zip(rig.sites, rig.pods, strict=False):
+    for site, pod in zip(rig.sites, rig.pods, strict=True):
         site.api_server.quotas.of_tenant["ada"].cpu.set_share(0.5, 1)  # As if it had neighbours.
-        site.api_server._rendering._choose_pod = lambda asked, name=pod.io.me.name: name  # By chance.
+        site.api_server._rendering._long_jobs = lambda others=set(rig.pods) - {pod}: [
+            _Job(
+                rig.sites[0].api_server.quotas.operator, other.io.me.name, True, inf
+            )  # So that each prefers another pod.
+            for other in others
+        ]
         waiting.append(asyncio.create_task(site.open(saying("words " * 300_000))))
-    await eventually(lambda: len(asked) == len(waiting))
+    await eventually(lambda: len(asked) >= len(waiting))
     for each in waiting:
         each.cancel()
     assert len({pod for pod, _ in asked}) < len(rig.pods)
+
+
+@pytest.mark.xfail(strict=True, reason="An engine renders on one thread, and a text cannot be cut up.")
+async def test_a_fleet_of_one_engine_renders_a_short_text_while_it_has_a_long_one(rig):
+    del rig.engines[1]
+    site = await rig.start()
+    async with rig.engines[0].renderer:  # As by another tenant's long text.
+        assert (await site.open(saying("Hello"), x_deadline_ms="2000")).response.status_code == 200

@@ -25,6 +25,7 @@ from lanternfall.api.ids import FleetClock, RequestId
 from lanternfall.api.output import OutputProcessor
 from lanternfall.api.request_log.archive import RETENTION_S, Archive
 from lanternfall.api.request_log.records import (
+    ENDINGS,
     SOLE,
     LongHistory,
     Outline,
@@ -139,8 +140,8 @@ class Reader:
                 task.cancel()
             await asyncio.gather(*sources, return_exceptions=True)
 
-    async def take_over(self, signed_id: RequestId, within_s: float) -> list[Record]:
-        """Ends the request's connections to other schedulers, and gives the records that come in time."""
+    async def take_over(self, signed_id: RequestId, within_s: float) -> tuple[list[Record], bool]:
+        """Ends its connections to other schedulers. Gives the records that come in time, and whether all did."""
         within_s, records = min(within_s, ASK_S), list[Record]()
 
         async def read() -> None:
@@ -153,9 +154,13 @@ class Reader:
         async with asyncio.TaskGroup() as tasks:
             reading = tasks.create_task(read())
             question = await self._ask(signed_id, takes_over=True, within_s=within_s)
-            if not question.silent and all(question.recalls_whole.values()):
+            if has_all := not question.silent and all(question.recalls_whole.values()):
                 reading.cancel()
-        return records + question.records
+        records += question.records
+        # A scheduler that is gone for good is not even silent. The connection that asks is still open.
+        name = self._node.io.me.name
+        others = [r for r in records if r.event in ENDINGS or r.scheduler != name]
+        return records, (has_all and all_have_ended(others)) or any(r.event == "completed" for r in records)
 
     async def _settle(self, signed_id: RequestId, max_records: float) -> dict[str, Any]:
         stored = await self._archive.read(signed_id.page, signed_id.id, max_records=max_records)

@@ -174,6 +174,7 @@ class VllmClient:
         self.url = url.partition("?")[0].rstrip("/")
         self.window_tokens = 0  # 0 until the engine has reported it.
         self.last_token_s = float("-inf")  # On the monotonic clock.
+        self.answered_posts = 0  # Of the model itself. They show that an examination is getting on.
         self.caches_prefixes = True
         self.model = self.model_source = ""  # The name that it serves, and what it was started with.
         self.adapters: dict[str, str] = {}  # Where each was loaded from, by its name.
@@ -265,6 +266,7 @@ class VllmClient:
         headers = {"Content-Type": "application/json"}
         turn = self._turn(prefill_tokens) if prefill_tokens else nullcontext()
         async with turn, self._call("POST", path, data=data, headers=headers) as response:
+            self.answered_posts += path == COMPLETIONS
             return msgspec.json.decode(await response.read(), type=kind)
 
     async def token_limit(self, path: str, body: dict[str, Any]) -> int | None:

@@ -22,7 +22,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.errors import EngineAway, EngineError
-from lanternfall.engine.vllm.identity import OtherModel, identify, identify_adapter
+from lanternfall.engine.vllm.identity import OtherModel, identify, identify_adapter, samples_plainly
 from lanternfall.engine.vllm.lease_meter import SHORTEST_S, LeaseMeter
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.request import EngineModel
@@ -268,6 +268,8 @@ class EngineHealth:
         if difference and self._is_pinned:
             raise OtherModel(difference)
         if difference or self._model is None:
+            if model.defaults is None:
+                model = replace(model, samples_plainly=await samples_plainly(self._client, self._alphabet))
             self._model, self._since_s[""] = model, time.monotonic()
 
     async def _examine_adapter(self, name: str) -> None:
@@ -285,13 +287,18 @@ class EngineHealth:
 
     async def _in_time(self, probe: Awaitable[object]) -> None:
         within_s = HUNG_S + 2 * self._queued_s()
+        task, answered = asyncio.ensure_future(probe), None
         try:
-            async with asyncio.timeout(within_s):
-                await probe
-        except TimeoutError:
-            if time.monotonic() - self._client.last_token_s > within_s:
-                raise _NoToken(f"it made no token in {within_s:.0f} s") from None
-            self._is_known = False  # It is only busy, so the probe is tried again.
+            while answered != self._client.answered_posts:
+                answered = self._client.answered_posts
+                if (await asyncio.wait([task], timeout=within_s))[0]:
+                    task.result()
+                    return
+        finally:
+            task.cancel()
+        if time.monotonic() - self._client.last_token_s > within_s:
+            raise _NoToken(f"it made no token in {within_s:.0f} s")
+        self._is_known = False  # It is only busy, so the probe is tried again.
 
     def _set_fault(self, fault: str) -> None:
         if fault == self.fault:

@@ -7,9 +7,10 @@ that the engine's own rounding makes.
 """
 
 import re
+from itertools import product
 from random import Random
 from statistics import fmean
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from msgspec import Struct
 
@@ -25,6 +26,7 @@ _HALF_PRECISION_GRID, _HALF_PRECISION_NOISE = 2**-12, 0.015
 # With no seed, which a CPU engine could die of.
 _ANY_TOKENS = {"max_tokens": 16, "temperature": 2, "top_k": 0, "top_p": 1, "min_p": 0, "ignore_eos": True}
 _ANY_TOKENS |= {"logprobs": 0, "return_token_ids": True}
+_NO_PENALTIES, _LEAST_PENALTY = {"presence_penalty": 0, "frequency_penalty": 0}, 1e-4
 _WORD = re.compile("[a-z]{3,}")  # What each token of the alphabet spells, after a space.
 
 
@@ -42,6 +44,7 @@ class _Logprob(Struct):
 
 class _Drawn(Struct):
     token_logprobs: list[float]
+    top_logprobs: list[dict[str, float]] = []
 
 
 class _Choice(Struct):
@@ -101,15 +104,69 @@ async def _noise_of(client: VllmClient, prompt: list[int]) -> float:
     return min(max(noise, is_half * _HALF_PRECISION_NOISE), MOST_NOISE)
 
 
+async def samples_plainly(client: VllmClient, alphabet: Tokens) -> bool:
+    """Whether defaults that an engine does not show are seen to be neither greedy nor a penalty."""
+    prompt = _prompt_in(alphabet)
+    drawn = (
+        await _draw(client, prompt, max_tokens=16, ignore_eos=True, logprobs=1, **_NO_PENALTIES)
+    ).logprobs
+    steps = zip(drawn.token_logprobs, drawn.top_logprobs, strict=False) if drawn else ()
+    if not any(own < max(top.values(), default=own) for own, top in steps):
+        return False
+    # A token that has been said once races one that has not, and a bias makes that very close. Any penalty would
+    # then turn a narrow win into a loss, or the reverse.
+    if (first := await _race(client, prompt, 0.0, _NO_PENALTIES)) is None:
+        return False
+    for left_out, margin in product(_NO_PENALTIES, (_LEAST_PENALTY, -_LEAST_PENALTY)):
+        stated = {name: 0 for name in _NO_PENALTIES if name != left_out}
+        raced = await _race(client, prompt, margin - first.lead, stated)
+        if not (raced and abs(raced.lead - margin) < _LEAST_PENALTY / 2 and raced.has_won == (margin > 0)):
+            return False
+    return True
+
+
+class _Race(NamedTuple):
+    lead: float  # Of the token that was said before, with its bias and before any penalty.
+    has_won: bool
+
+
+async def _race(
+    client: VllmClient, prompt: list[int], bias: float, penalties: dict[str, int]
+) -> _Race | None:
+    said, other = pair = sorted(set(prompt))[:2]
+    options = {
+        "allowed_token_ids": pair,
+        "logprob_token_ids": pair,
+        "logprobs": 0,
+        "logit_bias": {said: bias},
+    }
+    options |= {"max_tokens": 2, "min_tokens": 1, "stop_token_ids": [other], "temperature": 0}
+    choice = await _draw(client, prompt, **options, **penalties)
+    try:
+        top = (choice.logprobs.top_logprobs if choice.logprobs else [])[1]
+        lead = top[f"token_id:{said}"] - top[f"token_id:{other}"] + bias
+    except LookupError:
+        return None
+    tokens = choice.token_ids
+    return _Race(lead, tokens == [said, said]) if tokens in ([said, said], pair) else None
+
+
 def _prompt_in(alphabet: Tokens) -> list[int]:
     return [int(token) for token in Random(0).choices(alphabet, k=_PROMPT_TOKENS)]
 
 
 async def _score(client: VllmClient, prompt: list[int], **options: Any) -> _Choice:
-    body = {"prompt": prompt, "max_tokens": 1, "temperature": 0, "prompt_logprobs": 0}
-    scored = await _if_offered(
-        client, COMPLETIONS, body | {"cache_salt": PROBE_SALT.hex()} | options, _Scored
-    )
+    return await _ask(client, prompt, {"max_tokens": 1, "temperature": 0, "prompt_logprobs": 0} | options)
+
+
+async def _draw(client: VllmClient, prompt: list[int], **options: Any) -> _Choice:
+    as_ids = {"return_token_ids": True, "return_tokens_as_token_ids": True}
+    return await _ask(client, prompt, as_ids | {"repetition_penalty": 1} | options)
+
+
+async def _ask(client: VllmClient, prompt: list[int], options: dict[str, Any]) -> _Choice:
+    body = {"prompt": prompt, "cache_salt": PROBE_SALT.hex()} | options
+    scored = await _if_offered(client, COMPLETIONS, body, _Scored)
     return scored.choices[0] if scored and scored.choices else _Choice()
 
 
