@@ -7,7 +7,7 @@ hit.
 
 **Cause.** The correction was sent when the prefill ended. The last layer had left just before, and the decode pod had stopped listening.
 
-**Fix.** The hit is known once the last chunk has begun, so the correction now goes ahead of that chunk's first layer.
+**Fix.** The hit is known once the last chunk has begun, so the correction now goes with that chunk's layers.
 
 **Test.** `tests/pod/test_corrected_hits.py::test_a_handoff_by_layer_is_preceded_by_the_true_hit`. `layered_handoff_loses_the_cache_hit`
 exits with 0.

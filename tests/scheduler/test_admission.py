@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Objectives
 from lanternfall.controller.observation import Telemetry
 from lanternfall.protocol.control_messages import Demand, Status
-from lanternfall.protocol.messages import Attach, CacheHit, Offer, Urgency
+from lanternfall.protocol.messages import Attach, Offer, Replay, Urgency
 from lanternfall_lab.emulation.events import Evict, Kill, Preempt
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 
@@ -160,10 +160,11 @@ def test_a_resume_is_told_a_hit_that_was_not_known_when_its_request_was_accepted
     follower = rig.ask(prompt, 100)
     request_id, scheduler = follower.id, rig.schedulers()[0]
     rig.run_for(resumes_after_s)
-    rig.tamper = lambda sender, to, message: hits.append(message) if type(message) is CacheHit else message
+    rig.tamper = lambda sender, to, message: hits.append(message) if type(message) is Replay else message
     scheduler.io.send(pod_of(follower), Attach(1 << 32, request_id, 0, claim=False))
     rig.run_for(0.1)
-    assert follower.placements[0].awaits_prefix and hits == [CacheHit(1 << 32, 7936)]
+    assert follower.placements[0].awaits_prefix
+    assert [(each.attempt, each.cached_tokens) for each in hits] == [(1 << 32, 7936)]
 
 
 def test_the_sizer_is_told_of_work_that_waits_at_admission():

@@ -139,7 +139,12 @@ _SHOWN_BREACHES_OF_A_SEED = 3
 
 def campaign(
     seeds: Annotated[int, typer.Option(min=1, help="How many seeds to run.")] = 100,
-    seed: Annotated[int, typer.Option(min=0, help="The first. Alone, its faults are listed too.")] = 0,
+    seed: Annotated[
+        int,
+        typer.Option(
+            min=0, help="The first. Alone, its faults are listed too. Lower ones than the default draw less."
+        ),
+    ] = 1_000_000,
     policy: o.Policy = "lanternfall",
     hostile: Annotated[bool, typer.Option(help="Forge messages too, and look only for crashes.")] = False,
     processes: Annotated[int | None, typer.Option(min=1, help="By default, one for each core.")] = None,

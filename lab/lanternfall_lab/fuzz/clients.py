@@ -2,7 +2,7 @@
 
 They stand where the HTTP server would, and so also hold a scheduler to the `StrictApiServer` protocol. A client
 whose scheduler dies or freezes resumes at another, after the shipped client's wait. It is owed an ending by its
-deadline if any scheduler is running.
+deadline if any scheduler is running. A scheduler's clock may drift, and its deadlines are counted on that clock.
 """
 
 from collections import Counter
@@ -14,6 +14,7 @@ import numpy as np
 
 from lanternfall.client.failover import MIN_DEADLINE_S, ClientTimeouts, last_try_s
 from lanternfall.native.events import digest_of
+from lanternfall.pod.agent import Pod
 from lanternfall.protocol import request as request_model
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
 from lanternfall.protocol.request import (
@@ -29,6 +30,7 @@ from lanternfall.protocol.request import (
     Rows,
 )
 from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall_lab.fuzz.hits import TrueHits
 from lanternfall_lab.fuzz.traffic import GENEROUS_DEADLINE_S, Ask
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.sim.host import Host
@@ -37,6 +39,8 @@ _DIGEST_KEY = 0x0123456789ABCDEF  # These clients forge nothing, so it need not 
 _WATCH_S = 0.05
 _TIMEOUTS = ClientTimeouts()
 _JUST_FROZEN_S = 2.5
+_RECOVERY_S = 25.0  # The longest that a scheduler waits for a lost attempt, and some more.
+_ROUNDING_S = 1e-6
 
 
 @dataclass(eq=False)
@@ -48,6 +52,8 @@ class StrictClient:
     tokens: list[int] = field(default_factory=list)
     deliveries_s: list[float] = field(default_factory=list)
     placements: list[Placement] = field(default_factory=list)
+    cached_tokens: int | None = None  # As its usage would give it. See `ResponseStream.place`.
+    is_first_prefill: bool = True
     outcome: str = ""  # An `Ending`'s or a `Refusal`'s value, `cancelled`, or `unheard`.
     ended_s: float = 0.0
     connection: "tuple[StrictApiServer, Request] | None" = None
@@ -63,7 +69,9 @@ class StrictClients:
         self.open: dict[StrictClient, None] = {}  # A set that keeps its order, so that runs repeat.
         self.breaches: list[str] = []  # Each starts with the name of the check that it failed.
         self.seen: Counter[str] = Counter()
-        self.clock = cluster.clock
+        self.clock, self.true_hits = cluster.clock, TrueHits()
+        self.calm_from_s = float("inf")  # No fault begins or ends after this.
+        self.tpot_s = cluster.config.fleet.objectives.tpot_s  # The slowest that has been in force.
         self._rng, self._hasher = rng, PrefixHasher(cluster.config.secret)
         self._api_servers: list[StrictApiServer] = []
         self._none_ran_s = float("-inf")  # When there was last no scheduler running anywhere.
@@ -77,6 +85,14 @@ class StrictClients:
             return scheduler
 
         return build_with_api_server
+
+    def watching_the_engine_of(self, build: Build) -> Build:
+        def build_and_watch(io: NodeIO, config: ClusterConfig) -> Node:
+            pod = cast(Pod, build(io, config))
+            self.true_hits.watch(pod.hardware)
+            return pod
+
+        return build_and_watch
 
     def send(self, ask: Ask) -> StrictClient:
         self.seen["requests"] += 1
@@ -106,6 +122,12 @@ class StrictClients:
     def breach(self, check: str, client: StrictClient, what: str) -> None:
         self.breaches.append(f"{check}: at {self.clock.now_s:.3f} s, {client.id} {what}")
 
+    def had_time(self, client: StrictClient) -> bool:
+        """Whether it could have recovered from the last fault, and then had its whole reply at the TPOT SLO."""
+        calm_s = client.deadline_s - max(self.calm_from_s, client.sent_s)
+        needed_s = _RECOVERY_S + len(client.ask.reply) * self.tpot_s
+        return client.ask.deadline_s >= GENEROUS_DEADLINE_S or calm_s > needed_s
+
     def _connect(self, client: StrictClient) -> None:
         """A new request may land on a frozen scheduler. A client that has had to move probes first."""
         is_new = self.clock.now_s == client.sent_s
@@ -128,6 +150,7 @@ class StrictClients:
         if client.accepted:
             self.seen["resumes"] += 1
             have, spent_s = np.array(client.tokens, np.uint32).tobytes(), self.clock.now_s - client.sent_s
+            spent_s += ask.unread_s
             sent_back = have if len(client.tokens) % 2 else b""  # Not every client sends its text back.
             pod = client.placements[-1].decode_pod
             resume = Resume(
@@ -140,8 +163,8 @@ class StrictClients:
             root=root,
             hashes=self._hasher.chain(root, prompt),
             max_tokens=ask.max_tokens,
-            arrived_s=api_server.host.now_s(),
-            deadline_s=client.deadline_s + api_server.host.skew_s,
+            arrived_s=api_server.host.now_s() - is_new * ask.unread_s,
+            deadline_s=api_server.host.reading_at(client.deadline_s),
             ignore_eos=ask.ignore_eos,
             sim_output_tokens=ask.sim_output_tokens,
             flex=ask.flex,
@@ -149,6 +172,7 @@ class StrictClients:
             client=client,
         )
         client.connection, client.connected_s = (api_server, request), self.clock.now_s
+        client.is_first_prefill = True
         api_server.host.run(api_server.submit, (request,))
 
     def _hang_up(self, client: StrictClient) -> None:
@@ -162,7 +186,7 @@ class StrictClients:
         could_move = (
             client.ask.deadline_s >= MIN_DEADLINE_S and self._none_ran_s < self.clock.now_s - 2 * _WATCH_S
         )
-        if (client.accepted and could_move) or (client.connection and client.connection[0].host.running):
+        if (client.accepted and could_move) or (client.connection and _could_end(*client.connection)):
             self.breach("lost", client, "has heard no ending by its deadline")
         self.finish(client, "unheard")
 
@@ -224,6 +248,7 @@ class StrictApiServer(request_model.ApiServerInterface):
 
     def refused(self, request: Request, why: Refusal) -> None:
         if client := self._listener(request):
+            self._note_deferral(request)
             if client.accepted:
                 self._clients.breach("failed", client, "was refused after it had been accepted")
             self._clients.finish(client, why.value)
@@ -234,12 +259,21 @@ class StrictApiServer(request_model.ApiServerInterface):
         assert slot not in self._by_slot and self._slots[request] is None, "a slot or a request was reused"
         self._slots[request], self._by_slot[slot] = slot, request
         if client := self._listener(request):
+            self._note_deferral(request)
             client.accepted = True
 
     def placed(self, request: Request, placement: Placement) -> None:
         if client := self._listener(request):
             self._clients.seen["placed again" if client.placements else placement.transport] += 1
             client.placements.append(placement)
+            client.is_first_prefill = not client.tokens and placement.cached_tokens < len(client.ask.prompt)
+            if client.is_first_prefill:
+                client.cached_tokens = placement.cached_tokens if placement.is_hit_known else None
+
+    def measured(self, request: Request, cached_tokens: int) -> None:
+        if (client := self._listener(request)) and (client.is_first_prefill or client.cached_tokens is None):
+            self._clients.seen["hits corrected"] += cached_tokens != client.cached_tokens
+            client.cached_tokens = cached_tokens
 
     def let_go(self, request: Request, why: str = "") -> None:
         if client := self._listener(request):
@@ -267,10 +301,12 @@ class StrictApiServer(request_model.ApiServerInterface):
             return
         ask, breach = client.ask, self._clients.breach
         if ending is Ending.DEADLINE:
-            if ask.deadline_s >= GENEROUS_DEADLINE_S:
+            if self._clients.had_time(client) or self.host.now_s() < request.give_up_s - _ROUNDING_S:
                 breach("failed", client, f"ran out of time after {len(client.tokens)} tokens")
         elif (client.tokens, ending.value) != (ask.reply, ask.finish_reason):
             breach("wrong", client, f"ended with {ending.value} after {len(client.tokens)} tokens")
+        elif client.cached_tokens not in (None, *(hits := self._clients.true_hits.by_request[client.id])):
+            breach("untrue", client, f"was told that {client.cached_tokens} tokens were cached, not {hits}")
         self._clients.finish(client, ending.value)
 
     def failed(self, request: Request, failure: EngineFailure) -> None:
@@ -281,6 +317,11 @@ class StrictApiServer(request_model.ApiServerInterface):
         else:
             self._forget(request)
 
+    def _note_deferral(self, request: Request) -> None:
+        if request.is_deferrable and not request.resume:
+            is_over = self.host.now_s() - request.arrived_s > request.allowed_s / 2
+            self._clients.seen["deferred to the end" if is_over else "deferred"] += 1
+
     def _listener(self, request: Request) -> StrictClient | None:
         """Nobody, if the client has left and the scheduler, being paused, has not yet been told."""
         assert request in self._slots, "the door heard of a request that had ended"
@@ -290,3 +331,8 @@ class StrictApiServer(request_model.ApiServerInterface):
     def _forget(self, request: Request) -> None:
         if (slot := self._slots.pop(request)) is not None:
             del self._by_slot[slot]
+
+
+def _could_end(api_server: StrictApiServer, request: Request) -> bool:
+    """A request that comes with milliseconds left has a margin that one late timer uses up."""
+    return api_server.host.running and request.deadline_s - request.give_up_s > api_server.host.turn_s

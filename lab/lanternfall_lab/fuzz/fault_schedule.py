@@ -1,14 +1,16 @@
-"""Draws faults and sets them loose. Every one of them has ended by the end of the schedule.
+"""Draws faults and sets them loose. All have ended by the end of the schedule, but those that never do.
 
 Faults come in clumps, a few hundred milliseconds apart, so that the second strikes while the first is being
 recovered from.
 """
 
 from collections.abc import Callable
+from dataclasses import replace
+from math import inf
 from random import Random
 
 from lanternfall.protocol.control_messages import CLOUD_NODE, Drain
-from lanternfall.protocol.node import Role
+from lanternfall.protocol.node import POD_ROLES, Role
 from lanternfall_lab.emulation.events import (
     Evict,
     Kill,
@@ -20,7 +22,9 @@ from lanternfall_lab.emulation.events import (
     Slow,
     Wipe,
 )
+from lanternfall_lab.fuzz.fleets import with_other_settings
 from lanternfall_lab.fuzz.stage import Stage
+from lanternfall_lab.sim.host import Host
 from lanternfall_lab.sim.network import Mischief
 
 MAX_LATE_S = 3.0
@@ -31,18 +35,21 @@ _ROLES: tuple[Role, ...] = (
 )
 
 
+Fault = Callable[[float], object]  # Given how long it lasts. It returns a line for the log.
+
+
 class FaultSchedule:
+    clumps = 2, 5, 12
+
     def __init__(self, stage: Stage, rng: Random, seconds: float) -> None:
         self.log: list[str] = []
         self._stage, self._rng, self._fleet = stage, rng, stage.cluster.config.fleet
         self._ends_s = stage.clock.now_s + seconds
         self._spare_pods = 0
-        kinds: list[Callable[[float], object]] = [self._strike, self._strike, self._preempt, self._slow]
-        kinds += [self._evict, self._change_role, self._garble, self._reprice]
-        if self._fleet.links:
-            kinds += [self._partition, self._squeeze]
+        stage.clients.calm_from_s = self._ends_s + MAX_LATE_S
+        kinds = self._kinds()
         kinds = rng.sample(kinds, rng.randint(1, len(kinds)))  # With fewer kinds, each gets to run deep.
-        for _ in range(rng.choice((2, 5, 12))):
+        for _ in range(rng.choice(self.clumps)):
             at_s = stage.clock.now_s + rng.uniform(0, seconds)
             for _ in range(rng.choice((1, 2, 4))):
                 if at_s < self._ends_s:
@@ -63,11 +70,21 @@ class FaultSchedule:
         """Call again and again after the last fault: a pod that was told to leave may be the last that decodes."""
         stage = self._stage
         stage.network.mischief = None
-        if not any(pod.open and pod.role == "decode" for _, pod in stage.world.pods()):
+        if not any(
+            pod.open and pod.role == "decode" and self._is_whole(host) for host, pod in stage.world.pods()
+        ):
             self._spare_pods += 1
             stage.world.boot(f"spare-pod-{self._spare_pods}", "decode", self._fleet.regions[0].name)
 
-    def _loose(self, fault: Callable[[float], object]) -> None:
+    def _is_whole(self, pod: Host) -> bool:
+        return True
+
+    def _kinds(self) -> list[Fault]:
+        kinds: list[Fault] = [self._strike, self._strike, self._preempt, self._slow]
+        kinds += [self._evict, self._change_role, self._garble, self._reprice]
+        return [*kinds, self._partition, self._squeeze] if self._fleet.links else kinds
+
+    def _loose(self, fault: Fault) -> None:
         now_s = self._stage.clock.now_s
         for_s = min(self._rng.choice((0.05, 0.5, 1.5, 3.0, 8.0)), self._ends_s - now_s)
         self.log.append(f"{now_s:7.3f} s  {fault(for_s)}")
@@ -130,3 +147,72 @@ class FaultSchedule:
         max_late_s = rng.choice((0.01, 0.3, MAX_LATE_S))
         self._stage.network.mischief = Mischief(Random(rng.random()), lost, late, repeated, max_late_s)
         return f"messages {lost=} {late=} {repeated=} {max_late_s=}"
+
+
+class WideFaultSchedule(FaultSchedule):
+    """Also cuts single pairs of nodes, publishes settings, and does damage that is never repaired.
+
+    That damage spares the first scheduler, and its way to the store. `heal` gives it a decode pod that has none, so
+    every stream can still be finished, if the cluster finds the way.
+    """
+
+    clumps = 4, 12, 30
+
+    def __init__(self, stage: Stage, rng: Random, seconds: float) -> None:
+        super().__init__(stage, rng, seconds)
+        self._home = self._fleet.regions[0].name
+        self._damaged: set[str] = set()  # Nodes and regions.
+        for _ in range(rng.choice((0, 0, 1, 3))):
+            stage.clock.call_at(self._ends_s - rng.uniform(0, seconds), self._loose, self._damage)
+
+    def _is_whole(self, pod: Host) -> bool:
+        return pod.me.region == self._home and pod.me.name not in self._damaged
+
+    def _kinds(self) -> list[Fault]:
+        return [*super()._kinds(), self._cut, self._cut, self._publish]
+
+    def _cut(self, for_s: float) -> str:
+        hosts, rng = self._stage.cluster.hosts, self._rng
+        names = [name for name, host in hosts.items() if host.me.role in ("scheduler", *POD_ROLES)]
+        one, other = rng.sample(names if len(names) > 1 and rng.random() < 0.8 else [*hosts], 2)
+        pairs = [(one, other), (other, one)][: rng.choice((1, 2))]
+        for pair in pairs:
+            self._stage.faults.cut(*pair, for_s)
+        if for_s == inf:
+            self._damaged |= {one, other}
+        return f"cut {pairs} {for_s=}"
+
+    def _publish(self, _: float) -> str:
+        """Each node hears of it in its own time. A tenant that is removed goes on sending."""
+        stage, cluster = self._stage, self._stage.cluster
+        fleet = with_other_settings(self._rng, self._fleet)
+        cluster.config = replace(cluster.config, fleet=fleet)
+        stage.clients.tpot_s = max(stage.clients.tpot_s, fleet.objectives.tpot_s)
+        for host in cluster.hosts.values():
+            if host.me.role in ("scheduler", *POD_ROLES):
+                at_s = stage.clock.now_s + self._rng.uniform(0, MAX_LATE_S)
+                stage.clock.call_at(at_s, host.run, self._take_settings, (host,))
+        return f"published {fleet.objectives} for {len(fleet.tenants)} tenants"
+
+    def _take_settings(self, host: Host) -> None:
+        host.node.reconfigure(self._stage.cluster.config.fleet)
+
+    def _damage(self, _: float) -> str:
+        stage, rng = self._stage, self._rng
+        if rng.random() < 0.35:
+            return self._cut(inf)
+        spared = f"{self._home}-scheduler-0"
+        names = [name for name, host in stage.cluster.hosts.items() if host.alive and name != spared]
+        stores = stage.cluster.store.regions
+        victim = rng.choice([*names, *stores, *list(self._fleet.region_named)[1:]])
+        self._damaged.add(victim)
+        if 2 * sum(bool({name, region} & self._damaged) for name, region in stores.items()) > len(stores):
+            self._damaged.remove(victim)
+            return f"{victim} is spared"
+        if victim in self._fleet.region_named:
+            return self._apply(Partition(regions=(victim,), for_s=inf, one_way=rng.random() < 0.4))
+        events: list[Kill | Pause | Slow] = [Kill(for_s=inf), Pause(for_s=inf)]
+        if victim in names and stage.cluster.hosts[victim].me.role in POD_ROLES:
+            events.append(Slow(factor=1000, for_s=inf))
+        stage.faults.strike(victim, event := rng.choice(events))
+        return f"{event} {victim}"

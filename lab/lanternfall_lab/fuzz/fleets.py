@@ -6,7 +6,16 @@ from random import Random
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Link, Region, Sizing, Tenant
+from lanternfall.config.fleet import (
+    DEFAULT_PROFILE,
+    Fleet,
+    Link,
+    Objectives,
+    Region,
+    Sizing,
+    Tenant,
+    TenantObjectives,
+)
 from lanternfall.protocol.request import BLOCK_TOKENS
 
 _ODD_PROFILE = "odd"
@@ -38,6 +47,43 @@ def draw_fleet(rng: Random) -> Fleet:
         role_change_s=rng.choice((0.0, 1.0)),
         sizing=Sizing(slot_s=2.0),
     )
+
+
+def draw_wide_fleet(rng: Random) -> Fleet:
+    """The same, with any tenants and objectives, and now and then with regions of servers that share both jobs."""
+    fleet = draw_fleet(rng)
+    if rng.random() < 0.3:
+        profiles = {name: replace(each, engine="server", lanes=1) for name, each in fleet.profiles.items()}
+        regions = [
+            replace(each, prefill_pods=0, decode_pods=rng.choice((3, 5, 10)), max_pods=12)
+            if each.decode_pods
+            else each
+            for each in fleet.regions[:2]
+        ]
+        fleet = replace(fleet, profiles=profiles, regions=(*regions, *fleet.regions[2:]))
+    return with_other_settings(rng, fleet)
+
+
+def with_other_settings(rng: Random, fleet: Fleet) -> Fleet:
+    """Draws all that can be published to a running cluster."""
+    tpot_ms, interval_ms = rng.choice((30, 50, 50, 100)), rng.choice((50, 200, 200, 600))
+    objectives = Objectives(
+        ttft_base_ms=interval_ms + 2 * tpot_ms + rng.choice((50, 200, 3000)),
+        admission_wait_ms=rng.choice((None, None, 500, 10_000, 60_000)),
+        tpot_ms=tpot_ms,
+        delivery_interval_ms=interval_ms,
+        replicate_from_tokens=rng.choice((0, 0, 1000)),
+        shed=rng.choice((0.0, 0.1, 1.0)),
+    )
+    tenants = [
+        Tenant(
+            name=f"tenant-{n}",
+            weight=rng.choice((0.1, 1, 1, 10)),
+            objectives=TenantObjectives(admission_wait_ms=rng.choice((None, None, 0, 5000))),
+        )
+        for n in range(rng.randint(1, 6))
+    ]
+    return replace(fleet, objectives=objectives, tenants=tuple(tenants))
 
 
 def min_tokens_of_memory(fleet: Fleet) -> int:

@@ -28,11 +28,11 @@ _FORGERIES_OF_A_KIND = 150  # After about this many, a kind is forged less and l
 
 
 class HostileStage(Stage):
-    def __init__(self, fleet: Fleet, cores: Cores, seed: int = 0) -> None:
+    def __init__(self, fleet: Fleet, cores: Cores, seed: int = 0, host_kind: type[Host] = Host) -> None:
         self._rng = Random(f"hostile {seed}")
         self._names = ["", "stranger", *fleet.region_named]
         self._recent_integers = [0] * 16
-        super().__init__(fleet, cores, seed)
+        super().__init__(fleet, cores, seed, host_kind)
         self._names += self.cluster.hosts
 
     def send(self, sender: Host, to: str, message: Message) -> None:

@@ -9,21 +9,39 @@ from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 
+from lanternfall.config.fleet import Fleet
 from lanternfall.pod.agent import USAGE_INTERVAL_S
 from lanternfall.protocol.messages import Offer
-from lanternfall_lab.fuzz.fault_schedule import MAX_LATE_S, FaultSchedule
-from lanternfall_lab.fuzz.fleets import draw_fleet
+from lanternfall.protocol.node import CLOCK_RATE_MARGIN
+from lanternfall_lab.fuzz.clocks import DriftingHost
+from lanternfall_lab.fuzz.fault_schedule import MAX_LATE_S, FaultSchedule, WideFaultSchedule
+from lanternfall_lab.fuzz.fleets import draw_fleet, draw_wide_fleet
 from lanternfall_lab.fuzz.hostile import HostileStage
 from lanternfall_lab.fuzz.leftovers import leftovers
 from lanternfall_lab.fuzz.stage import Stage
-from lanternfall_lab.fuzz.traffic import draw_traffic
+from lanternfall_lab.fuzz.traffic import Ask, draw_traffic, draw_wide_traffic
 from lanternfall_lab.policies import cores_for
+from lanternfall_lab.sim.host import Host
 
 _READY_S = 1.5
-_FAULTS_S = 6.0
 _STALLS_EVERY = 3  # Seeds.
 _DRAINS_WITHIN_S = 60.0  # Longer than any hold's expiry.
 _HUNG_CPU_S = 60.0
+
+
+@dataclass(frozen=True)
+class _Scope:
+    fleet: Callable[[Random], Fleet]
+    traffic: Callable[[Random, Fleet, float], list[Ask]]
+    fault_schedule: type[FaultSchedule]
+    host: type[Host]
+    seconds: float
+
+
+# Lower seeds draw just what they always have, so that one which once showed a bug still has that case.
+FIRST_WIDE_SEED = 1_000_000
+_NARROW = _Scope(draw_fleet, draw_traffic, FaultSchedule, Host, 6.0)
+_WIDE = _Scope(draw_wide_fleet, draw_wide_traffic, WideFaultSchedule, DriftingHost, 20.0)
 
 
 @dataclass
@@ -36,21 +54,22 @@ class SeedReport:
 
 def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -> SeedReport:
     """With `hostile`, nodes also get forged messages. A liar can spoil a reply, so only crashes count."""
-    fleet = draw_fleet(Random(f"fleet {seed}"))
-    stage = (HostileStage if hostile else Stage)(fleet, cores_for(policy), seed)
+    scope = _WIDE if seed >= FIRST_WIDE_SEED else _NARROW
+    fleet = scope.fleet(Random(f"fleet {seed}"))
+    stage = (HostileStage if hostile else Stage)(fleet, cores_for(policy), seed, scope.host)
     report = SeedReport(seed)
     try:
         with _cpu_limit(_HUNG_CPU_S):
             stage.run_for(_READY_S)
-            for ask in draw_traffic(Random(f"traffic {seed}"), fleet, _FAULTS_S):
+            for ask in scope.traffic(Random(f"traffic {seed}"), fleet, scope.seconds):
                 stage.clock.call_at(_READY_S + ask.at_s, stage.clients.send, ask)
-            fault_schedule = FaultSchedule(stage, Random(f"storm {seed}"), _FAULTS_S)
+            fault_schedule = scope.fault_schedule(stage, Random(f"storm {seed}"), scope.seconds)
             if seed % _STALLS_EVERY == 0:
                 fault_schedule.add_stalls(Random(f"stalls {seed}"))
             report.faults = fault_schedule.log
-            stage.run_for(_FAULTS_S)
+            stage.run_for(scope.seconds)
             if hostile:
-                stage.run_for(_FAULTS_S / 2)
+                stage.run_for(MAX_LATE_S)
             else:
                 report.breaches += _settle(stage, fault_schedule)
     except Exception:
@@ -67,6 +86,8 @@ def _settle(stage: Stage, fault_schedule: FaultSchedule) -> list[str]:
     while stage.clients.open:
         stage.run_for(0.25)
         fault_schedule.heal()
+    for host, pod in stage.world.pods():  # One that is slow for good may be minutes from the end of a step.
+        host.run(pod.hardware.set_slowdown, (1.0,))
     ends_s, wait_s = stage.clock.now_s + _DRAINS_WITHIN_S, 0.25
     stage.run_for(max(wait_s, quiet_s - stage.clock.now_s))
     while (held := _held(stage)) and stage.clock.now_s < ends_s:
@@ -77,7 +98,7 @@ def _settle(stage: Stage, fault_schedule: FaultSchedule) -> list[str]:
 
 
 def _held(stage: Stage) -> list[str]:
-    hosts = [host for host in stage.cluster.hosts.values() if host.alive]
+    hosts = [host for host in stage.cluster.hosts.values() if host.running]
     return [f"leaked: {host.me.name} holds {held}" for host in hosts if (held := leftovers(host.node))]
 
 
@@ -107,7 +128,7 @@ def _note_offer(
 def _kept_after_a_jump(stage: Stage) -> dict[tuple[str, str], float]:
     for host, _ in stage.world.pods():
         host.skew_s += _DRAINS_WITHIN_S
-    stage.run_for(USAGE_INTERVAL_S)
+    stage.run_for(USAGE_INTERVAL_S * CLOCK_RATE_MARGIN)
     return _kept(stage)
 
 
@@ -116,6 +137,7 @@ def _kept(stage: Stage) -> dict[tuple[str, str], float]:
     return {
         (host.me.name, request): until_s
         for host, pod in stage.world.pods()
+        if host.running
         for request, (until_s, _, _) in pod.streams.replay_buffer.replies.items()
     }
 

@@ -12,7 +12,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control_messages import all_kinds
 from lanternfall.protocol.messages import Message
-from lanternfall.protocol.node import ClusterConfig, Role
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Role
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.scheduler import Scheduler
@@ -33,8 +33,8 @@ def off_the_wire(message: Message) -> Message:
 
 
 class Stage:
-    def __init__(self, fleet: Fleet, cores: Cores, seed: int = 0) -> None:
-        self.cluster = VirtualCluster(ClusterConfig(fleet, b"campaign", STAND_IN_ALPHABET), seed)
+    def __init__(self, fleet: Fleet, cores: Cores, seed: int = 0, host_kind: type[Host] = Host) -> None:
+        self.cluster = VirtualCluster(ClusterConfig(fleet, b"campaign", STAND_IN_ALPHABET), seed, host_kind)
         self.clock, self.network = self.cluster.clock, self.cluster.network
         self.clients = StrictClients(self.cluster, Random(f"clients {seed}"))
         self.sent: Counter[str] = Counter()  # Messages, by kind.
@@ -43,6 +43,8 @@ class Stage:
 
         def builder_for(role: Role) -> Build:
             build = cores.for_role(role)
+            if role in POD_ROLES:
+                return self.clients.watching_the_engine_of(build)
             return self.clients.at_the_api_server_of(build) if role == "scheduler" else build
 
         self.world = VirtualEmulation(self.cluster, builder_for, _AUDIT_S)

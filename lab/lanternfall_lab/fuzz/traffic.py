@@ -1,6 +1,6 @@
 """Requests at the edges: of a block, of a reply, of a deadline, and of a client's timeout."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from random import Random
 
 import numpy as np
@@ -15,6 +15,7 @@ GENEROUS_DEADLINE_S = 300.0  # Far beyond the fault schedule, and all the work t
 
 _NO_TOKENS: Tokens = np.zeros(0, np.uint32)
 _LONG_REPLY_TOKENS = 560  # Spills over a page of the token log.
+_DEFERRABLE_S = 1000.0
 
 
 @dataclass(eq=False)
@@ -31,6 +32,9 @@ class Ask:
     deadline_s: float = GENEROUS_DEADLINE_S
     cancels_after_s: float | None = None
     reconnects_after_s: tuple[float, ...] = ()  # Its connection breaks, with the last few tokens still in it.
+    unread_s: float = (
+        0.0  # It has lain at its scheduler for this long already, which `deadline_s` leaves out.
+    )
     reply: list[int] = field(init=False)
     finish_reason: str = field(init=False)
 
@@ -64,6 +68,25 @@ def draw_traffic(rng: Random, fleet: Fleet, seconds: float) -> list[Ask]:
             prompt = np.concatenate([opening, words(rng, rng.choice((0, 1, 5, BLOCK_TOKENS, 700)))])
             prompt = prompt[: max_context_tokens - max_tokens] if len(prompt) else words(rng, 1)
             asks.append(_ask(rng, fleet, at_s, prompt, max_tokens))
+    return asks
+
+
+def draw_wide_traffic(rng: Random, fleet: Fleet, seconds: float) -> list[Ask]:
+    """The same, with deadlines that span a recovery, work that is deferred, and a few very long replies."""
+    asks, deferred_share = draw_traffic(rng, fleet, seconds), rng.choice((0, 0.3, 1))
+    for ask in asks:
+        if ask.flex and rng.random() < deferred_share:
+            # Most are well into their deferral, since it takes many CPU-seconds to sit through a whole one.
+            ask.unread_s = rng.choice((0, 0.5, 0.7, 0.74, 0.74)) * _DEFERRABLE_S
+            ask.deadline_s = _DEFERRABLE_S - ask.unread_s
+        elif rng.random() < 0.25:
+            ask.deadline_s = rng.choice((2, 15, 30, 40, 60))
+    for at in rng.sample(range(len(asks)), rng.choice((0, 0, 0, 1, 3))):
+        room_tokens = int(0.7 * min_tokens_of_memory(fleet)) - len(asks[at].prompt)
+        tokens, deadline_s = min(rng.choice((1000, 2500)), room_tokens), rng.choice((60, 850))
+        asks[at] = replace(
+            asks[at], max_tokens=tokens, sim_output_tokens=tokens, deadline_s=deadline_s, unread_s=0.0
+        )
     return asks
 
 

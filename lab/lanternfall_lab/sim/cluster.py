@@ -16,8 +16,8 @@ _MEMBERSHIP_INTERVAL_S = 0.25
 
 
 class VirtualCluster:
-    def __init__(self, config: ClusterConfig, seed: int) -> None:
-        self.config = config
+    def __init__(self, config: ClusterConfig, seed: int, host_kind: type[Host] = Host) -> None:
+        self.config, self._host_kind = config, host_kind
         self.rng = Random(seed)
         self.clock = Clock()
         self.network = Network(config.fleet, self.clock)
@@ -32,7 +32,8 @@ class VirtualCluster:
         """Makes a node, or a new incarnation of one. It starts once it can reach the store."""
         self._incarnations += 1
         me = Member(name, role, region, self._incarnations)
-        host = self.hosts[name] = Host(me, self.clock, self.network.send, Random(self.rng.getrandbits(64)))
+        rng = Random(self.rng.getrandbits(64))
+        host = self.hosts[name] = self._host_kind(me, self.clock, self.network.send, rng)
         host.store = StoreClient(self.store, host)
         host.node = build(host, self.config if self.clock.now_s else replace(self.config, is_founding=True))
         return host

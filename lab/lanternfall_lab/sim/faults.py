@@ -61,7 +61,7 @@ class VirtualFaults:
             case Kill() | Wipe() | Pause() | Slow():
                 names = self._pick(event)
                 for name in names:
-                    self._strike(name, event)
+                    self.strike(name, event)
                 return names
             case _:
                 self._world.cloud.apply(event)
@@ -70,7 +70,11 @@ class VirtualFaults:
     def pause(self, names: list[str], for_s: float) -> None:
         for name in names:
             if name in self._cluster.hosts:
-                self._strike(name, Pause(for_s=for_s))
+                self.strike(name, Pause(for_s=for_s))
+
+    def cut(self, sender: str, receiver: str, for_s: float) -> None:
+        """Loses all that one node sends to another, with no sign to either."""
+        self._hold(self._cluster.network.cut_nodes, (sender, receiver), for_s, lambda: None)
 
     def _pick(self, event: OnNodes) -> list[str]:
         nodes: list[tuple[str, str, str]] = [
@@ -90,7 +94,7 @@ class VirtualFaults:
             return "decode" if cast(Pod, host.node).streams.by_attempt else "prefill"
         return role
 
-    def _strike(self, name: str, event: Kill | Wipe | Pause | Slow) -> None:
+    def strike(self, name: str, event: Kill | Wipe | Pause | Slow) -> None:
         if name in self._cluster.store.regions:
             for_s = event.for_s + (0 if isinstance(event, Pause) else _RESTART_S)
             self._hold(self._store_faults, (name, isinstance(event, Wipe)), for_s, self._weaken_store)

@@ -15,6 +15,7 @@ Carry = Callable[["Host", str, Message], None]
 class Host:
     node: Node
     store: Store
+    turn_s = 0.0  # A timer is late by less than this.
 
     def __init__(self, me: Member, clock: Clock, carry: Carry, rng: Random) -> None:
         self.me = me
@@ -30,6 +31,10 @@ class Host:
 
     def now_s(self) -> float:
         return self._clock.now_s + self.skew_s
+
+    def reading_at(self, true_s: float) -> float:
+        """What its clock will show at that moment of the simulation."""
+        return true_s + self.skew_s
 
     def send(self, to: str, message: Message) -> None:
         self._carry(self, to, message)

@@ -41,6 +41,7 @@ class Network:
     def __init__(self, fleet: Fleet, clock: Clock) -> None:
         self.hosts: dict[str, Host] = {}
         self.cut: set[tuple[str, str]] = set()  # Directed pairs of regions between which all is lost.
+        self.cut_nodes: list[tuple[str, str]] = []  # The same, of single nodes. Cuts may overlap.
         self.mischief: Mischief | None = None
         self.links = {
             pair: EmulatedLink(fleet, link, lambda: clock.now_s, clock.call_at, self._deliver_at)
@@ -57,7 +58,7 @@ class Network:
 
     def send(self, sender: Host, to: str, message: Message) -> None:
         receiver = self.hosts.get(to)
-        if receiver is None:
+        if receiver is None or (self.cut_nodes and (sender.me.name, to) in self.cut_nodes):
             return
         region = receiver.me.region
         if region == sender.me.region:
@@ -101,6 +102,6 @@ class Network:
     def reset(self, dead: Host, peer: Host) -> None:
         """Tells `peer` that its connection to `dead` broke, if the news can get there."""
         pair = dead.me.region, peer.me.region
-        if pair not in self.cut:
+        if pair not in self.cut and (dead.me.name, peer.me.name) not in self.cut_nodes:
             at_s = self._clock.now_s + IN_REGION_DELAY_S + self._fleet.delay_s(*pair)
             self._clock.call_at(at_s, peer.run, peer.node.on_peer_down, (dead.me.name,))

@@ -40,7 +40,6 @@ from lanternfall.protocol.control_messages import (
 from lanternfall.protocol.messages import (
     Attach,
     Blocks,
-    CacheHit,
     CacheTargets,
     Cancel,
     ChangeReplicaHolder,
@@ -236,7 +235,6 @@ class Pod(PodNode):
             # From the next pod on the route.
             Granted: jobs.on_granted,
             Declined: jobs.on_declined,
-            CacheHit: jobs.on_cache_hit,
             Blocks: jobs.on_blocks,
             RemoteBlocks: jobs.on_remote_blocks,
             # From a scheduler.

@@ -18,7 +18,6 @@ from lanternfall.pod.kv_replication import Replicas
 from lanternfall.pod.state import DecodeStream, Job, PodNode
 from lanternfall.protocol.messages import (
     Attach,
-    CacheHit,
     ChangeReplicaHolder,
     Claimed,
     Declined,
@@ -73,20 +72,28 @@ class ReplayBuffer:
     def replay(self, attach: Attach) -> Iterator[Replay]:
         """It has no tokens if the request was never here, or has been forgotten."""
         _, tokens, end = self.replies.get(attach.request_id, (0.0, b"", GOES_ON))
-        return replay_of(attach, tokens, end, running=False)
+        return replay_of(attach, tokens, end, self.hit_tokens.get(attach.request_id), running=False)
 
 
 def replay_of(
-    attach: Attach, tokens: bytes, end: int, *, running: bool, replica_holder: str = ""
+    attach: Attach,
+    tokens: bytes,
+    end: int,
+    hit_tokens: int | None,
+    *,
+    running: bool,
+    replica_holder: str = "",
 ) -> Iterator[Replay]:
     """The part of a reply that `attach` asks for, in pieces. Only the last says how the reply stands."""
     count = len(tokens) // TOKEN_BYTES
     position = min(attach.position, count)
     while count - position > _REPLAY_TOKENS:
         piece = tokens[position * TOKEN_BYTES : (position + _REPLAY_TOKENS) * TOKEN_BYTES]
-        yield Replay(attach.attempt, position, piece, GOES_ON, True, replica_holder)
+        yield Replay(attach.attempt, position, piece, GOES_ON, True, replica_holder, hit_tokens)
         position += _REPLAY_TOKENS
-    yield Replay(attach.attempt, position, tokens[position * TOKEN_BYTES :], end, running, replica_holder)
+    yield Replay(
+        attach.attempt, position, tokens[position * TOKEN_BYTES :], end, running, replica_holder, hit_tokens
+    )
 
 
 _ASK_EVERY_S = 3.0
@@ -308,6 +315,7 @@ class DecodeStreams:
                 deadline_s,
                 inf if offer.reply.slo_in_s is None else job.offered_s + offer.reply.slo_in_s,
                 job.prompt_hit_tokens,
+                job.corrected_hit_tokens,
             )
             self.by_attempt[offer.attempt] = self._by_request[offer.reply.request_id] = stream
             if offer.context_tokens >= _WORTH_RETURNING_TOKENS:  # Its next turn may not wait for the reply.
@@ -349,7 +357,7 @@ class DecodeStreams:
     def _on_first_token(self, sequence: Sequence, row: bytes, end: int) -> None:
         stream = self.by_attempt[sequence.attempt]
         if row:
-            self._io.send(stream.scheduler, TokenFrame(row))
+            self._io.send(stream.scheduler, TokenFrame(row, cached_tokens=stream.corrected_hit_tokens))
         if end != GOES_ON:
             self._stop(stream, end)
             self._prefills.on_decode_changed()
@@ -544,9 +552,6 @@ class DecodeStreams:
     def attach(self, scheduler: str, attach: Attach) -> None:
         # Two attempts of one request may be running here, and on a real engine their tokens may differ.
         stream = self.by_attempt.get(attach.attempt) or self._by_request.get(attach.request_id)
-        replay_hit_tokens = self.replay_buffer.hit_tokens.get(attach.request_id)
-        if (hit_tokens := stream.hit_tokens if stream else replay_hit_tokens) is not None:
-            self._io.send(scheduler, CacheHit(attach.attempt, hit_tokens))
         if stream is None:
             for message in (
                 *self.replay_buffer.pass_through_again(attach),
@@ -564,5 +569,7 @@ class DecodeStreams:
         ):
             self._io.send(scheduler, message)
         reply, running = self._engine.reply_of(stream.sequence), stream.attempt == attach.attempt
-        for piece in replay_of(attach, reply, GOES_ON, running=running, replica_holder=stream.replica_holder):
+        for piece in replay_of(
+            attach, reply, GOES_ON, stream.hit_tokens, running=running, replica_holder=stream.replica_holder
+        ):
             self._io.send(scheduler, piece)

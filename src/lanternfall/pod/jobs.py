@@ -18,7 +18,6 @@ from lanternfall.protocol.messages import (
     EXPIRY_GRACE_S,
     Attach,
     Blocks,
-    CacheHit,
     Cancel,
     Declined,
     DeclineReason,
@@ -279,6 +278,9 @@ class Jobs:
     def _receive(self, sender: str, attempt: int, kv_chunks: list[KvChunk], fabric_s: float | None) -> None:
         if not (job := self._supplied_by(sender, attempt)):
             return
+        for kv_chunk in kv_chunks:
+            if kv_chunk.cached_tokens is not None:
+                job.corrected_hit_tokens = kv_chunk.cached_tokens
         if all(self._engine.receive(job.sequence, kv_chunk, fabric_s) for kv_chunk in kv_chunks):
             self._check_received(job)
         else:
@@ -315,8 +317,6 @@ class Jobs:
             self._prefills.release(task, task.done_tokens)
         else:
             capabilities, job.phase = self._engine.capabilities, Phase.PREFILLING
-            if job.answer.awaits_prefix:  # Its leader has finished, or was cancelled and left less.
-                self._correct_hit(job, sequence.cached_blocks * BLOCK_TOKENS)
             task.on_chunk = partial(self._in_flight.advance, job)
             if offer.route[0].layered and capabilities.by_layer and not offer.reply:
                 task.on_layer = partial(self._send_layer, job)
@@ -326,7 +326,7 @@ class Jobs:
 
     def _send_layer(self, job: Job, end_tokens: int, layer_group: int) -> None:
         if job.phase is Phase.PREFILLING and end_tokens == job.offer.context_tokens:
-            self._check_hit(job)  # Downstream stops listening once it has the last layer.
+            self._check_hit(job)  # In time for the last layers to carry it.
         self.kv_sender.send_layer(job, end_tokens, layer_group)
 
     def _finish(self, job: Job) -> None:
@@ -351,23 +351,15 @@ class Jobs:
         if not job.remote:
             self._io.call_at(sent_s, self._close, job)
 
-    def on_cache_hit(self, sender: str, hit: CacheHit) -> None:
-        """The prefill pod's engine found a different cache hit from the one in its grant."""
-        if job := self._supplied_by(sender, hit.attempt):
-            self._correct_hit(job, hit.cached_tokens)
-
     def _check_hit(self, job: Job) -> None:
-        """Call once its last chunk has begun. A server may have evicted what the grant counted on."""
+        """Call once its last chunk has begun. A server may have evicted what the grant counted on.
+
+        The correction travels with the KV cache, and then with the first token, so it cannot be lost or overtaken.
+        """
         cached_tokens = max(job.offer.context_tokens - job.sequence.prefilled_tokens, 0)
         is_measured = job.offer.route[0].computes and not job.answer.estimated
-        if is_measured and cached_tokens != job.answer.cached_tokens:
-            self._correct_hit(job, cached_tokens)
-
-    def _correct_hit(self, job: Job, cached_tokens: int) -> None:
-        """Tells downstream the true cache hit. Downstream ignores this if it has not had the grant yet."""
-        job.answer.awaits_prefix, job.answer.cached_tokens = False, cached_tokens
-        job.is_hit_measured = True
-        self._io.send(job.downstream, CacheHit(job.offer.attempt, cached_tokens))
+        if is_measured and (cached_tokens != job.answer.cached_tokens or job.answer.awaits_prefix):
+            job.corrected_hit_tokens = cached_tokens
 
     def _start_stream(self, job: Job) -> None:
         if (decline_reason := self._streams.start(job)) is None:

@@ -5,6 +5,8 @@ goes straight over the fabric. Between regions it goes only as fast as the link'
 link's reserved share holds however many pods are sending.
 """
 
+from msgspec.structs import replace
+
 from lanternfall.engine.interface import ALL_LAYERS
 from lanternfall.pod.state import Job, Phase, PodNode, RemoteTransfer
 from lanternfall.protocol.control_messages import (
@@ -162,6 +164,8 @@ class KvSender:
                 job.sent_blocks = end_block
 
     def send_kv_chunk(self, job: Job, kv_chunk: KvChunk, size_bytes: int) -> None:
+        if job.corrected_hit_tokens is not None:
+            kv_chunk = replace(kv_chunk, cached_tokens=job.corrected_hit_tokens)
         if job.remote:
             self.remote.add(job.remote, kv_chunk, size_bytes)
         else:

@@ -82,7 +82,7 @@ class Job:
     followers: list["Job"] = field(default_factory=list)
     leads_from: bytes = b""  # The hash of the next block that it is bringing into the prefix cache.
     pending_blocks: bytes = b""
-    is_hit_measured: bool = False  # The figure in `answer` has been corrected since the grant.
+    corrected_hit_tokens: int | None = None  # Its true cache hit, if `answer` has another or only a hope.
 
     def bring_forward(self, by_s: float) -> None:
         """Makes it due sooner, here and upstream. Call before its prefill is queued."""
@@ -103,8 +103,9 @@ class Job:
         """The request's cache hit, if this attempt is the one that prefills its prompt, and the figure is known."""
         offer, answer = self.offer, self.answer
         is_first = offer.reply and not offer.reply.so_far and not offer.route[-1].takes_over
-        is_known = self.is_hit_measured or not (answer.estimated or answer.awaits_prefix)
-        return answer.cached_tokens if is_first and is_known else None
+        if not is_first or answer.estimated:
+            return None
+        return answer.cached_tokens if self.corrected_hit_tokens is None else self.corrected_hit_tokens
 
     @property
     def tenant(self) -> str:
@@ -129,6 +130,7 @@ class DecodeStream:
     slo_s: float  # Token `i` meets the SLO if it leaves by this time, plus `i` times the TPOT SLO.
     # The request's cache hit, for a client that resumes from an event id which has an earlier figure.
     hit_tokens: int | None = None
+    corrected_hit_tokens: int | None = None  # As in `Job`.
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
     asked_to_migrate_s: float = float("-inf")

@@ -158,7 +158,9 @@ class Granted(Message):
     host_tokens: TokenCount = 0  # The part of `cached_tokens` that is loaded from host memory.
     estimated: bool = False  # The counts of cached tokens are the pod's guess at what its engine has.
     prefill_pod: str = ""  # Set if the decode pod chose another than the plan's: an alternate, or itself.
-    awaits_prefix: bool = False  # Another job is computing some of `cached_tokens`. A `CacheHit` will follow.
+    awaits_prefix: bool = (
+        False  # Another job is computing some of `cached_tokens`, so a correction will follow.
+    )
 
 
 class Declined(Message):
@@ -183,6 +185,7 @@ class KvChunk(Struct, frozen=True, array_like=True, gc=False):
     layer_group: int  # Or -1 for all of them.
     data: bytes
     checksum: int  # Covers the data and the blocks' hashes.
+    cached_tokens: TokenCount | None = None  # The prefill's true cache hit, if its grant had another.
 
 
 class Blocks(Message):
@@ -257,6 +260,8 @@ class TokenFrame(Message):
 
     rows: bytes
     wants_answer: bool = False  # A pod stops the streams of a scheduler that stays silent.
+    # With a first token: its attempt's true cache hit, if its grant had another.
+    cached_tokens: TokenCount | None = None
 
 
 class Listening(Message):
@@ -279,6 +284,7 @@ class Replay(Message):
     end: Annotated[int, Meta(ge=0, le=2)]  # As in a token row.
     running: bool  # Whether more will follow.
     replica_holder: str = ""
+    cached_tokens: TokenCount | None = None  # The request's cache hit, if this pod knows it.
 
 
 class Claimed(Message):
@@ -325,7 +331,7 @@ class Working(Message):
 
 
 class CacheHit(Message):
-    """How much of the context an engine says that it had cached. It corrects the figure in `Granted`."""
+    """How much of the context a real engine says that it had cached. It corrects the figure in `Granted`."""
 
     attempt: Id
     cached_tokens: Amount

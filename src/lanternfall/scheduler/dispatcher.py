@@ -696,7 +696,8 @@ class Dispatcher:
         now_s = self._io.now_s()
         for attempt in migrate.attempts:
             stream = self._sequencer.find(attempt)
-            if stream and stream.live == attempt:
+            # The first token brings the request's cache hit, which a pod that is handed the stream does not know.
+            if stream and stream.live == attempt and self._sequencer.position(stream):
                 self._drop_pending(stream)  # The pod asks again only if the last try came to nothing.
                 stream.avoid = {sender}
                 self._offer(stream, Urgency.MIGRATE, stream.request.deadline_s, now_s)

@@ -57,6 +57,7 @@ from lanternfall.protocol.request import (
     ApiServerInterface,
     Ending,
     Request,
+    attempt_of,
     unpack_rows,
 )
 from lanternfall.scheduler.cluster_state import ClusterState, PodState
@@ -336,6 +337,8 @@ class Scheduler(Node):
         self.partitions.token_senders.add(sender)
         if frame.wants_answer:
             self.io.send(sender, Listening())
+        if frame.cached_tokens is not None and len(frame.rows) == ROW_BYTES:
+            self._on_cache_hit(sender, CacheHit(attempt_of(frame.rows, 0), frame.cached_tokens))
         if not len(frame.rows) % ROW_BYTES:
             self.pod_health.on_frame(sender, frame.rows)
             self.frame_batcher.add(sender, frame.rows)
@@ -412,6 +415,8 @@ class Scheduler(Node):
             return
         if len(replay.tokens) % TOKEN_BYTES:
             return
+        if replay.cached_tokens is not None:
+            self._on_cache_hit(sender, CacheHit(replay.attempt, replay.cached_tokens))
         stream = self.sequencer.find(replay.attempt)
         if stream and stream.hedge and stream.hedge.attempt == replay.attempt:
             self.hedging.on_replay(stream, stream.hedge, replay)

@@ -5,8 +5,9 @@ from typer.testing import CliRunner
 
 from lanternfall.cli.main import app
 from lanternfall.pod import decode
+from lanternfall.pod.jobs import Jobs
 from lanternfall_lab.fuzz import run
-from lanternfall_lab.fuzz.run import run_seed
+from lanternfall_lab.fuzz.run import FIRST_WIDE_SEED, run_seed
 
 RARE_PATHS = (
     "resumes",
@@ -18,7 +19,14 @@ RARE_PATHS = (
     "busy",
     "deadline_exceeded",
     "stop",
+    "hits corrected",
+    "deferred",
+    "deferred to the end",
 )
+
+
+def seeds(count):
+    return range(FIRST_WIDE_SEED, FIRST_WIDE_SEED + count)
 
 
 def failures(reports):
@@ -26,20 +34,25 @@ def failures(reports):
 
 
 def test_a_short_campaign_keeps_every_promise_and_reaches_the_rare_paths():
-    reports = [run_seed(seed) for seed in range(60)]
+    reports = [run_seed(seed) for seed in (*range(20), *seeds(25))]
     assert failures(reports) == {}
     seen = sum((report.seen for report in reports), Counter())
     assert [path for path in RARE_PATHS if not seen[path]] == []
 
 
+@pytest.mark.parametrize("seed", [180024, 901453, 902139, 904044, 904691])
+def test_a_seed_that_once_held_memory_for_a_minute_passes(seed):
+    assert run_seed(seed).breaches == []
+
+
 def test_forged_messages_crash_no_core():
-    reports = [run_seed(seed, hostile=True) for seed in range(12)]
+    reports = [run_seed(seed, hostile=True) for seed in (*range(8), *seeds(4))]
     assert failures(reports) == {}
     assert sum(report.seen["forgeries"] for report in reports) > 20_000
 
 
 def test_a_seed_repeats_exactly():
-    assert run_seed(3) == run_seed(3) != run_seed(4)
+    assert run_seed(FIRST_WIDE_SEED) == run_seed(FIRST_WIDE_SEED) != run_seed(FIRST_WIDE_SEED + 1)
 
 
 PLANTED = {
@@ -54,7 +67,7 @@ PLANTED = {
 
 @pytest.mark.parametrize(("policy", "check"), PLANTED.items())
 def test_a_planted_bug_is_caught(policy, check):
-    assert any(breach.startswith(check) for seed in range(100) for breach in run_seed(seed, policy).breaches)
+    assert any(breach.startswith(check) for seed in seeds(100) for breach in run_seed(seed, policy).breaches)
 
 
 @pytest.mark.parametrize("for_s", [90, float("inf")])
@@ -74,6 +87,11 @@ def test_a_reply_whose_expiry_is_renewed_once_is_caught(monkeypatch):
     renewed, rightly = set(), decode.ReplayBuffer.expire
     monkeypatch.setattr(decode.ReplayBuffer, "expire", expire_at_the_second_time)
     assert "keeps replies" in run_seed(0).breaches[0]
+
+
+def test_a_cache_hit_that_is_never_corrected_is_caught(monkeypatch):
+    monkeypatch.setattr(Jobs, "_check_hit", lambda self, job: None)
+    assert any(breach.startswith("untrue") for seed in seeds(100) for breach in run_seed(seed).breaches)
 
 
 def test_a_hang_is_caught(monkeypatch):

@@ -1,0 +1,16 @@
+# A lost correction left a false cache hit in the usage
+
+**Status:** fixed
+
+**How it showed.** In one seed of 150, the campaign found a completed reply whose `cached_tokens` was not what any engine had had.
+
+**Cause.** A server may evict or gain a prefix between its grant and its prefill. The true hit then went in a message of its own, from the
+prefill pod to the decode pod and on to the scheduler. If either was lost, or overtook the grant, or was overtaken, the grant's figure stood.
+
+**Fix.** The correction has no message of its own. It travels in the KV chunks, then in the first token's frame, and in every replay, so no
+first token comes without it.
+
+**Test.** `tests/pod/test_corrected_hits.py::test_no_lost_message_leaves_a_completed_reply_with_a_false_hit`. The review has no script for it.
+
+**Cost.** `KvChunk`, `TokenFrame` and `Replay` each have a new last field, of one byte when it is not used. A request that waits for another's
+prefill learns its hit with its first token, and no longer when that prefill ends.
