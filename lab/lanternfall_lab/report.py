@@ -81,7 +81,9 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
         "idle events": _idle_events(r.events_without_effect),
         "truncated": f"{r.truncated:,} prompts" if r.truncated else "",
         **{name: f"{value:,.2f}" for name, value in costs.items()},
-        "promises": f"{r.wrong} wrong, {r.lost} lost, {r.limit_violations} over a limit",
+        "promises": f"{r.wrong} wrong, {r.lost} lost, {r.limit_violations} over a limit"
+        + f", {r.given_up} given up" * bool(r.given_up)
+        + f", {r.false_hits} false cache hits" * bool(r.false_hits),
         "load": "[bold green]held"
         if r.held
         else f"[bold red]not held:[/] {'; '.join(r.not_held_because[:6])}",

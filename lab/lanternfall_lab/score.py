@@ -26,6 +26,7 @@ Histogram = dict[int, int]  # Counts by whole milliseconds, rounded up.
 
 BANDS = ("under 2k", "2-8k", "8-32k", "over 32k")
 COMPLETED = ("good", "late_first_token", "fell_behind", "stalled")
+_MAX_MARGIN_S = 2.5  # Twice the most by which a scheduler may end a stream before its deadline.
 
 
 def band_of(prompt_tokens: int) -> str:
@@ -45,7 +46,7 @@ def judge_timing(*, flex: bool, first_late_s: float, worst_late_s: float, longes
 
 class ScoreCounters(Struct):
     measure_from_s: float
-    # All but `verdicts` and `resumes` leave out the warm-up.
+    # All but `verdicts`, `resumes`, `given_up` and `false_hits` leave out the warm-up.
     cells: dict[str, int] = {}  # By "verdict/region/minute/band".
     flex_cells: dict[str, int] = {}  # The part of `cells` that is flex work.
     flex_ttft_ms: Histogram = {}
@@ -67,6 +68,8 @@ class ScoreCounters(Struct):
     gone_hits: int = 0
     verdicts: dict[str, int] = {}
     resumes: int = 0
+    given_up: int = 0
+    false_hits: int = 0
 
     def count(
         self,
@@ -109,6 +112,10 @@ class ScoreCounters(Struct):
         if verdict in COMPLETED:
             record(self.pause_ms, longest_gap_s)
 
+    def count_error(self, left_s: float) -> None:
+        """An accepted stream was ended with that much of its time left, and for no fault of its own."""
+        self.given_up += left_s > _MAX_MARGIN_S
+
     def count_plan(
         self,
         at_s: float,
@@ -117,13 +124,14 @@ class ScoreCounters(Struct):
         prompt_tokens: int,
         cached_tokens: int,
     ) -> None:
+        self.false_hits += cached_tokens > prompt_tokens
         if at_s >= self.measure_from_s:
             if transport:
                 self.transports[transport] = self.transports.get(transport, 0) + 1
             self.disaggregated += is_disaggregated is True
             self.colocated += is_disaggregated is False
             self.prompt_tokens += prompt_tokens
-            self.cached_tokens += min(cached_tokens, prompt_tokens)
+            self.cached_tokens += cached_tokens
 
     def count_shed(self, at_s: float) -> None:
         self.shed += at_s >= self.measure_from_s
@@ -136,6 +144,8 @@ class ScoreCounters(Struct):
         self.cached_tokens += other.cached_tokens
         self.gone_hits += other.gone_hits
         self.resumes += other.resumes
+        self.given_up += other.given_up
+        self.false_hits += other.false_hits
         self.watched += other.watched
         self.shed += other.shed
         self.conversations += other.conversations
@@ -210,6 +220,8 @@ class Result(Struct, kw_only=True):
     wrong: int
     lost: int
     limit_violations: int
+    given_up: int = 0  # Among `errors`: accepted streams that were ended while they still had time.
+    false_hits: int = 0  # Requests whose cache hit was said to be longer than their prompt.
     held: bool
     not_held_because: list[str]
     ttft_p50_ms: float | None  # These four are None if there was nothing to measure.
@@ -245,7 +257,7 @@ class Result(Struct, kw_only=True):
 
     @property
     def kept_promises(self) -> bool:
-        return not (self.wrong or self.lost or self.limit_violations)
+        return not (self.wrong or self.lost or self.limit_violations or self.given_up or self.false_hits)
 
 
 def score(
@@ -264,7 +276,8 @@ def score(
     plans = counters.disaggregated + counters.colocated
     gap_p99_ms = _measured(counters.gap_ms, 0.99)
 
-    failings = ["a promise was broken"] if wrong or lost or books.limit_violations else []
+    is_void = wrong or lost or books.limit_violations or counters.given_up or counters.false_hits
+    failings = ["a promise was broken"] if is_void else []
     failings += _too_few_good(good / max(offered, 1), by_part)
     if (gap_p99_ms or 0) > HELD_GAP_P99_MS:
         failings.append(f"p99 gap of {gap_p99_ms} ms")
@@ -279,6 +292,8 @@ def score(
         wrong=wrong,
         lost=lost,
         limit_violations=books.limit_violations,
+        given_up=counters.given_up,
+        false_hits=counters.false_hits,
         held=not failings,
         not_held_because=failings,
         ttft_p50_ms=_measured(counters.ttft_ms, 0.5),

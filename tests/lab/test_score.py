@@ -56,6 +56,21 @@ def test_a_limit_violation_voids_the_run():
     assert not result.held and not result.kept_promises
 
 
+def test_a_cache_hit_that_is_longer_than_its_prompt_voids_the_run():
+    counters = counters_of()
+    counters.count_plan(1, "reuse", False, 100, 100)
+    assert scored(counters).kept_promises
+    counters.count_plan(1, "reuse", False, 100, 101)
+    assert not scored(counters).held and not scored(counters).kept_promises
+
+
+@pytest.mark.parametrize(("left_s", "is_kept"), [(1.25, True), (10, False)])
+def test_an_accepted_stream_may_end_in_an_error_only_as_its_time_runs_out(left_s, is_kept):
+    counters = counters_of()
+    counters.count_error(left_s)
+    assert scored(counters).kept_promises == is_kept
+
+
 def test_tallies_add_up():
     whole = counters_of((5, "late_first_token", {"ttft_s": 3}))
     whole.add(counters_of((20, "late_first_token", {"ttft_s": 2}), (1, "lost", {"at_s": 0})))

@@ -13,7 +13,7 @@ import numpy as np
 
 from lanternfall.config.fleet import InputError
 from lanternfall.protocol.reference import MASK, Tokens, continuation
-from lanternfall_lab.loadgen.history import Alphabet, Exchange, Limits, read_history
+from lanternfall_lab.loadgen.history import GIVING_UP, Alphabet, Exchange, Limits, read_history
 
 PROMISES = {
     1: "every completed stream equals the reference",
@@ -24,6 +24,7 @@ PROMISES = {
 }
 
 Breach = tuple[int, str]  # The promise, and how it was broken.
+_MAX_MARGIN_S = 2.5  # Twice the most by which a scheduler may end a stream before its deadline.
 
 
 @dataclass
@@ -103,6 +104,9 @@ def _admission(exchange: Exchange) -> Iterator[Breach]:
     for attempt in exchange.attempts:
         if attempt.status == 429 and attempt.resumed_after is not None:
             yield 4, "a resume was refused for lack of capacity"
+        left_s = exchange.deadline_s - (attempt.ended_s or exchange.deadline_s)
+        if attempt.status == 200 and attempt.error in GIVING_UP and left_s > _MAX_MARGIN_S:
+            yield 4, f"it was accepted, and ended with {attempt.error} {left_s:.1f} s before its deadline"
         if attempt.status in (429, 503) and attempt.retry_after is None:
             yield 4, f"a {attempt.status} had no Retry-After"
         if attempt.status is not None and attempt.status >= 500 and attempt.status != 503:

@@ -10,6 +10,7 @@ from lanternfall.config.cost_model import Count
 from lanternfall.config.fleet import InputError
 
 FINISH_REASONS = ("stop", "length")
+GIVING_UP = ("deadline_exceeded", "resume_timed_out", "internal_error")  # No request is to blame for these.
 
 
 class Attempt(Struct, gc=False):

@@ -11,7 +11,7 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.protocol.reference import state_of
 from lanternfall_lab.limits import TPOT_LIMIT_S, ttft_limit_s
 from lanternfall_lab.loadgen.clients import Client
-from lanternfall_lab.loadgen.history import Exchange, line_of
+from lanternfall_lab.loadgen.history import GIVING_UP, Exchange, line_of
 from lanternfall_lab.loadgen.speech import Speech
 from lanternfall_lab.schedulers import REACH_S
 from lanternfall_lab.score import Histogram, ScoreCounters, Verdict, add_counts, judge_timing, record
@@ -76,6 +76,8 @@ class Judge:
         if any(attempt.resumed_after is not None for attempt in transcript.attempts):
             self.counters.count_moved(verdict, _longest_gap_s(deliveries))
         if client.accepted:
+            if (last := transcript.attempts[-1]).error in GIVING_UP and last.ended_s is not None:
+                self.counters.count_error(client.deadline_s - last.ended_s)
             known_tokens = 0 if transcript.cached_tokens is None else call.prompt_tokens
             self.counters.count_plan(
                 arrival.at_s,

@@ -112,11 +112,11 @@ class VirtualApiServer(ApiServerInterface):
     def refused(self, request: Request, why: Refusal) -> None:
         if why is Refusal.SHED:
             self._counters.count_shed(request.client.call.arrival.at_s)
-        self.ended(request, why)
+        self._end(request, why)
 
     def failed(self, request: Request, failure: EngineFailure) -> None:
         """No pod has memory for it. That is scored as a refusal, or as an error once it has been accepted."""
-        self.ended(request, Ending.DEADLINE if request.client.accepted else Refusal.BUSY)
+        self._end(request, Ending.DEADLINE if request.client.accepted else Refusal.BUSY)
 
     def hint(self, request: Request, move_to: str) -> None:
         client: VirtualClient = request.client
@@ -162,7 +162,12 @@ class VirtualApiServer(ApiServerInterface):
     def deliver(self, rows: Rows) -> None:
         self._streams.deliver(self._stream_in_slot.take(rows[:, SLOT]), rows, self._clock.now_s)
 
-    def ended(self, request: Request, ending: Ending | Refusal) -> None:
+    def ended(self, request: Request, ending: Ending) -> None:
+        if ending not in (Ending.STOP, Ending.LENGTH):
+            self._counters.count_error(request.deadline_s - self.host.now_s())
+        self._end(request, ending)
+
+    def _end(self, request: Request, ending: Ending | Refusal) -> None:
         client = self._hang_up(request)
         client.ending, client.ended_s = ending, self._clock.now_s + client.delay_s
         self._on_end(client)

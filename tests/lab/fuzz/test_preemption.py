@@ -7,15 +7,22 @@ from lanternfall_lab.workloads.preemption import CROWD_STREAMS, STRAGGLERS
 EVERYONE = CROWD_STREAMS + STRAGGLERS
 
 
-def crowd_of(workload, policy="lanternfall"):
-    result = simulate(Options(workload=workload, policy=policy, load=0.02, warmup_s=0, seconds=1))
+def result_of(workload, policy="lanternfall"):
+    return simulate(Options(workload=workload, policy=policy, load=0.02, warmup_s=0, seconds=1))
+
+
+def crowd_of(workload):
+    result = result_of(workload)
     assert result.kept_promises
     assert result.watched.offered == EVERYONE
     return result.watched
 
 
 def test_without_failover_every_stream_on_the_pod_fails():
-    assert crowd_of("preemption", "no-failover").completed == 0
+    result = result_of("preemption", "no-failover")
+    assert (result.watched.offered, result.watched.completed) == (EVERYONE, 0)
+    assert (result.wrong, result.lost, result.limit_violations) == (0, 0, 0)
+    assert result.given_up >= EVERYONE and not result.kept_promises
 
 
 def test_with_it_all_complete_exactly():
