@@ -8,27 +8,58 @@ import asyncio
 import json
 import os
 import re
+import ssl
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cache
 from random import Random
 from urllib.parse import urlsplit
+
+import psutil
+
+from tools.audit.site import Site
 
 Link = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 BROKEN = (OSError, EOFError, asyncio.LimitOverrunError)
 LARGEST_BODY_BYTES = 4 * 2**20
 RESUMABLE = "X-Resumable: 1\r\n"
+_LONG_HEADERS = b"".join(b"X-%d: %b\r\n" % (number, b"x" * 7900) for number in range(100))
 _LETTERS = bytes(97 + byte % 26 for byte in range(256))
+
+
+@cache
+def _trusting(ca_file: str) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=ca_file)
 
 
 @dataclass
 class Attacker:
     schedulers: list[str]
     other_ports: list[str]  # The first region's pods', and the dashboard's.
+    node_ports: list[str]  # Where that region's first scheduler and its pods listen for other nodes.
     keys: dict[str, str]
+    ca_file: str | None = None
     rng: Random = field(default_factory=lambda: Random(1))
     seen: Counter[str] = field(default_factory=Counter)
+
+    @classmethod
+    def of(cls, site: Site, keys: dict[str, str]) -> "Attacker":
+        schedulers = site.nodes("scheduler")
+        pods = [pod for pod in site.nodes("prefill", "decode") if pod["region"] == schedulers[0]["region"]]
+        node_ports = [
+            f"tcp://{each.laddr[0]}:{each.laddr[1]}"
+            for node in (schedulers[0], *pods)
+            for each in psutil.Process(node["pid"]).net_connections("tcp")
+            if each.laddr
+            and each.status == psutil.CONN_LISTEN
+            and each.laddr[1] != urlsplit(node["url"]).port
+        ]
+        others = [*(pod["url"] for pod in pods), site.listing["dashboard"]]
+        return cls(
+            [node["url"] for node in schedulers], others, node_ports, keys, site.listing.get("ca_file")
+        )
 
     def head(self, path: str, tenant: str = "", size_bytes: int | None = None, more: str = "") -> bytes:
         more += f"Authorization: Bearer {self.keys[tenant]}\r\n" if tenant else ""
@@ -41,7 +72,8 @@ class Attacker:
 
     async def send(self, data: bytes, url: str = "") -> Link:
         place = urlsplit(url or self.schedulers[0])
-        reader, writer = await asyncio.open_connection(place.hostname, place.port)
+        trust = _trusting(self.ca_file) if place.scheme == "https" else None
+        reader, writer = await asyncio.open_connection(place.hostname, place.port, ssl=trust)
         self.seen["connections"] += 1
         writer.write(data)
         return reader, writer
@@ -84,6 +116,39 @@ async def unfinished_uploads(me: Attacker, tenant: str) -> None:
     await me.hold(me.head(path, tenant, LARGEST_BODY_BYTES) + b" " * (LARGEST_BODY_BYTES - 1))
 
 
+async def unfinished_headers(me: Attacker, tenant: str, url: str = "") -> None:
+    """Many that are each within a limit, or one that never ends."""
+    more = me.rng.choice([_LONG_HEADERS[:30_000], _LONG_HEADERS, b"X: " + b"x" * 250_000])
+    _, writer = await me.send(me.head("/v1/models", tenant)[:-2] + more, url)
+    try:
+        await asyncio.sleep(20)  # Even if it has been refused.
+    finally:
+        writer.transport.abort()
+
+
+async def unfinished_headers_at_other_ports(me: Attacker, tenant: str) -> None:
+    await unfinished_headers(me, tenant, me.other_ports[0])
+
+
+async def unfinished_handshakes(me: Attacker, tenant: str) -> None:
+    """TLS records that begin a greeting of 128 KB."""
+    records = [b"\x01\x01\xff\xff\x03\x03", *[bytes(16_000)] * me.rng.choice([1, 7])]
+    url = me.rng.choice([me.node_ports[0], me.schedulers[0].replace("https", "tcp")])
+    await me.hold(b"".join(b"\x16\x03\x01" + len(each).to_bytes(2, "big") + each for each in records), url)
+
+
+async def padding_at_node_ports(me: Attacker, tenant: str) -> None:
+    """Between nodes, a length with its top bit set announces padding. These announce none, over and over."""
+    _, writer = await me.send(b"", me.rng.choice(me.node_ports))
+    try:
+        while True:
+            writer.write((1 << 31).to_bytes(4, "little") * 50_000)
+            await writer.drain()
+            await asyncio.sleep(0.001)
+    finally:
+        writer.transport.abort()
+
+
 async def idle_connections(me: Attacker, tenant: str) -> None:
     whole = me.head("/v1/models", tenant)
     await me.hold(whole if tenant else me.rng.choice([b"", whole[:20], whole]))
@@ -101,6 +166,16 @@ async def costly_json(me: Attacker, tenant: str) -> None:
     item, size_bytes = me.rng.choice([b"[],", b"1,", b"{},"]), me.rng.choice([250_000, 4_000_000])
     body = b'{"prompt":[%b1]}' % (item * (size_bytes // len(item)))
     await me.ask(me.post("/v1/completions" if tenant else "/tokenize", tenant, body))
+
+
+async def costly_numbers(me: Attacker, tenant: str) -> None:
+    item = me.rng.choice([b"9" * 4000 + b",", b"1e308,"])
+    tool = b'{"type":"function","function":{"name":"a","parameters":{"enum":[%b1]}}}' % (
+        item * (4_000_000 // len(item))
+    )
+    await me.ask(
+        me.post("/tokenize", tenant, b'{"messages":[{"role":"user","content":"a"}],"tools":[%b]}' % tool)
+    )
 
 
 async def tiny_chunks(me: Attacker, tenant: str) -> None:

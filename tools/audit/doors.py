@@ -1,12 +1,17 @@
-"""Tries a calm cluster's locks from outside: `python -m tools.audit.doors`. It takes 90 s, to see idle limits."""
+"""Tries a calm cluster's locks from outside: `python -m tools.audit.doors`. It takes five minutes.
 
+With `--engine URL`, as for `up`, it tries instead what only real engines are open to.
+"""
+
+import argparse
 import asyncio
 import json
 import os
 import re
+import resource
 import socket
 import tempfile
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
@@ -15,6 +20,9 @@ from random import Random
 import psutil
 from aiohttp import web
 
+from tools.audit import engines
+from tools.audit.attacks import Attacker
+from tools.audit.hoards import hoarded
 from tools.audit.record import Json
 from tools.audit.site import Site, running
 
@@ -32,6 +40,13 @@ KEYS = {name: os.urandom(16).hex() for name in TENANTS}
 SECRET_WORD = "zanzibarquokka"
 ADMIN_ROUTES = ("event", "seed", "preempt", "fault", "pods", "nodes", "slow", "evict", "notice", "glance")
 IDLE_S = 75 + 10
+NGINX_PATIENCE_S = 60
+ROOM_FOR_ONE_PROMPT = f"""name = "narrow"
+controllers = 0
+stores = 1
+profiles.default.memory_bytes = {30_000 * 516_096}  # That many tokens.
+regions = [{{ name = "us-east", cloud = "aws", prefill_pods = 0, decode_pods = 1, schedulers = 1 }}]
+"""
 LOOPBACK = "127.0.0.1"
 
 Complaints = AsyncIterator[str]
@@ -166,25 +181,56 @@ async def secrets_are_kept(site: Site) -> Complaints:
             yield f"{place} holds a secret"
 
 
+async def little_is_hoarded(site: Site) -> Complaints:
+    """Unfinished headers and handshakes, unread answers and long words add little to any node's memory."""
+    async for complaint in hoarded(site, KEYS):
+        yield complaint
+
+
+async def proxies_are_not_kept_waiting(site: Site) -> Complaints:
+    """Deferred work that comes in HTTP/1.0 is answered before an nginx would take its scheduler for dead."""
+    attacker = Attacker.of(site, {"own": site.listing["api_key"]})
+    _, running_reply = await attacker.send(
+        attacker.post("/v1/completions", "own", attacker.cold(15_000, 8000))
+    )
+    body = json.dumps({"prompt": [1] * 16_000, "service_tier": "flex", "stream": True}).encode()
+    request = attacker.post("/v1/completions", "own", body, "X-Deadline-Ms: 3600000\r\n")
+    await asyncio.sleep(3)
+    try:
+        await asyncio.wait_for(attacker.ask(request.replace(b"HTTP/1.1", b"HTTP/1.0")), NGINX_PATIENCE_S - 5)
+        if "429" not in attacker.seen:
+            yield f"it was not deferred, so nothing was shown: {dict(attacker.seen)}"
+    except TimeoutError:
+        yield "it had no status line"
+    finally:
+        running_reply.transport.abort()
+
+
+async def try_all(file: Path, *checks: Callable[[Site], Complaints]) -> bool:
+    site, passed = Site(file), True
+    async with site.http:
+        for check in checks:
+            complaints = [complaint async for complaint in check(site)]
+            passed &= not complaints
+            print("BROKEN" if complaints else "kept  ", check.__doc__, flush=True)
+            for complaint in complaints:
+                print("        ", complaint)
+    return passed
+
+
 async def audit(file: Path, collector_port: int) -> bool:
     async def collect(request: web.Request) -> web.Response:
         with file.with_name("traces").open("ab") as traces:
             traces.write(await request.read())
         return web.Response()
 
-    site, app, passed = Site(file), web.Application(), True
+    app = web.Application()
     app.router.add_post("/v1/traces", collect)
     runner = web.AppRunner(app)
     await runner.setup()
     await web.TCPSite(runner, "127.0.0.1", collector_port).start()
     checks = requests_are_private, caches_are_private, tenants_are_limited, faults_need_the_operator
-    async with site.http:
-        for check in (*checks, ports_are_bounded, secrets_are_kept):
-            complaints = [complaint async for complaint in check(site)]
-            passed &= not complaints
-            print("BROKEN" if complaints else "kept  ", check.__doc__, flush=True)
-            for complaint in complaints:
-                print("        ", complaint)
+    passed = await try_all(file, *checks, ports_are_bounded, secrets_are_kept, little_is_hoarded)
     await runner.cleanup()
     return passed
 
@@ -197,14 +243,32 @@ def laptop_with(tenants: dict[str, str], keys: dict[str, str]) -> str:
     )
 
 
-def main() -> int:
-    out = Path(tempfile.mkdtemp(prefix="doors-"))
+def try_simulated(out: Path) -> bool:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     (out / "fleet.toml").write_text(laptop_with(TENANTS, KEYS))
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
     os.environ.update(OTEL_EXPORTER_OTLP_ENDPOINT=f"http://127.0.0.1:{port}", OTEL_TRACES_SAMPLER_ARG="1")
     with running(out / "state", ["--fleet", str(out / "fleet.toml")]) as file:
         passed = asyncio.run(audit(file, port))
+    del os.environ["OTEL_EXPORTER_OTLP_ENDPOINT"]
+    (out / "narrow.toml").write_text(ROOM_FOR_ONE_PROMPT)
+    with running(out / "narrow", ["--fleet", str(out / "narrow.toml")]) as file:
+        passed &= asyncio.run(try_all(file, proxies_are_not_kept_waiting))
+    print("With TLS:")
+    with running(out / "secure", ["--fleet", str(out / "fleet.toml"), "--tls", str(out / "tls")]) as file:
+        return asyncio.run(try_all(file, little_is_hoarded)) and passed
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser("python -m tools.audit.doors", description=__doc__)
+    parser.add_argument("--engine", action="append", metavar="URL", help="a vLLM server on this machine")
+    urls, out = parser.parse_args().engine, Path(tempfile.mkdtemp(prefix="doors-"))
+    if urls:
+        with running(out / "state", [f"--engine={url}" for url in urls]) as file:
+            passed = asyncio.run(try_all(file, *engines.CHECKS))
+    else:
+        passed = try_simulated(out)
     print(f"VERDICT: {'PASS' if passed else 'FAIL'}. The cluster's files are in {out}.")
     return not passed
 

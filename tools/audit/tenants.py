@@ -39,10 +39,13 @@ ROUNDS = [
     [],
     *([Attack(attacks.unfinished_uploads, caller, 80)] for caller in CALLERS),
     *([Attack(attacks.idle_connections, caller, 7000)] for caller in CALLERS),
+    [Attack(attacks.unfinished_headers, caller, 500) for caller in CALLERS],
+    [Attack(attacks.padding_at_node_ports, "", 8)],
     [Attack(attacks.idle_at_other_ports, "", 14_000)],
     [Attack(attacks.scraping_other_ports, "", 600)],
     *([Attack(attacks.tokenizing, caller, 100)] for caller in CALLERS),
     *([Attack(attacks.costly_json, caller, 20)] for caller in CALLERS),
+    [Attack(attacks.costly_numbers, caller, 8) for caller in CALLERS],
     *(
         [Attack(loop, caller, 100) for caller in CALLERS]
         for loop in (attacks.tiny_chunks, attacks.pipelining, attacks.unread_answers)
@@ -83,8 +86,8 @@ def fault_of(exchange: Exchange) -> str | None:
 class HonestTenant:
     """Uses the two schedulers of the first region. The first of them is the one under attack."""
 
-    def __init__(self, site: Site, per_s: float) -> None:
-        self._site, self._per_s, self._rng = site, per_s, Random(1)
+    def __init__(self, site: Site, per_s: float, seed: int) -> None:
+        self._site, self._per_s, self._rng = site, per_s, Random(seed)
         self._oracle = Oracle.load(site.listing["fleet"]["tokenizer"])
         self._openings = [self._rng.choices(self._oracle.alphabet, k=size) for size in OPENING_TOKENS]
         self._schedulers = site.nodes("scheduler")[:2]
@@ -150,11 +153,8 @@ async def play(
 async def audit(file: Path, keys: dict[str, str], options: argparse.Namespace) -> bool:
     site = Site(file)
     site.key = {"Authorization": f"Bearer {keys['honest']}"}
-    home = site.nodes("scheduler")[0]["region"]
-    others = [pod["url"] for pod in site.nodes("prefill", "decode") if pod["region"] == home]
-    others.append(site.listing["dashboard"])
-    attacker = Attacker([node["url"] for node in site.nodes("scheduler")], others, keys)
-    honest = HonestTenant(site, options.rate)
+    attacker = Attacker.of(site, keys)
+    honest = HonestTenant(site, options.rate, options.seed)
     rounds = [each for each in ROUNDS if options.only in " ".join(map(str, each))]
     async with site.http:
         await honest.offer(WARM_UP_S)
@@ -170,6 +170,7 @@ def main() -> int:
     parser = argparse.ArgumentParser("python -m tools.audit.tenants", description=__doc__)
     parser.add_argument("--seconds", type=float, default=15, help="of each round")
     parser.add_argument("--rate", type=float, default=20, help="honest requests a second")
+    parser.add_argument("--seed", type=int, default=1, help="for the honest requests")
     parser.add_argument("--only", default="", help="the rounds with this in their names")
     options, out = parser.parse_args(), Path(tempfile.mkdtemp(prefix="tenants-"))
     keys = {name: os.urandom(16).hex() for name in TENANTS}
