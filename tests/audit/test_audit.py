@@ -7,9 +7,10 @@ import time
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import pytest
 
-from tools.audit import client, judge, outcomes, streams, tenants
+from tools.audit import client, judge, outcomes, streams, tenants, watch
 from tools.audit.faults import BLACKOUT
 from tools.audit.oracle import Oracle, state_of
 from tools.audit.record import Attempt, Bookmark, Chunk, Exchange, Fault, Lookup, Reading, Record
@@ -19,6 +20,10 @@ ORACLE = Oracle({token: f" w{token}" for token in range(1000, 5096)})
 DEADLINE = {"code": "deadline_exceeded"}
 RESUME_TIMED_OUT = {"code": "resume_timed_out", "request_status": "unknown"}
 ROOT = Path(__file__).parents[2]
+
+
+def step(event, at_s, **more):
+    return {"event": event, "at": 1e9 + at_s, "scheduler": "a", **more}
 
 
 def honest():
@@ -32,10 +37,28 @@ def honest():
     second.chunks = [Chunk(3, "4", reply.tokens[2:], reply.text[12:])]
     second.finish_reason, second.done, second.usage = "length", True, usage
     outcome = {"status": "completed", "final": True, "usage": usage, "error": None, "transport": "reuse"}
-    outcome |= {"prefill_pod": "p", "decode_pod": "d", "reason": "cheapest"}
+    outcome |= {"prefill_pod": "p", "decode_pod": "d", "reason": "cheapest", "finish_reason": "length"}
+    pods = {"prefill_pod": "p", "decode_pod": "d"}
+    outcome |= {"plan": pods | {"cached_tokens": 0}, "earlier_plans": []}
+    outcome["timeline"] = [
+        step("arrived", 0),
+        step("accepted", 0, **pods),
+        step("first_token", 1),
+        step("completed", 3),
+    ]
     lookups = [Lookup(at_s, "a", 200, dict(outcome)) for at_s in (4, 71)]
     exchange = Exchange("steady", "/v1/completions", body, 3, reply, 40, [first, second], lookups)
-    return Record(0, 80, True, [exchange], pulses={name: [n / 4 for n in range(320)] for name in "ab"})
+    pulses = {name: [n / 4 for n in range(320)] for name in "ab"}
+    return Record(0, 80, [exchange], pulses=pulses, meters_read=dict.fromkeys(watch.LIMITS, 1))
+
+
+def freeze(record, name, from_s, until_s, cause="a fault"):
+    """Takes away its pulses between those times."""
+    record.pulses[name] = [at_s for at_s in record.pulses[name] if not from_s < at_s < until_s]
+    if cause == "a fault":
+        record.faults.append(Fault("SIGSTOP scheduler", from_s, until_s, [name]))
+    elif cause == "the machine":
+        record.starved[name] = [(from_s, 0), (until_s, until_s - from_s - 0.25)]
 
 
 def broken(record):
@@ -112,17 +135,19 @@ def test_time_spent_connecting_is_shown_and_is_excused_only_if_something_was_sta
     record = honest()
     first, second = record.exchanges[0].attempts
     first.sent_s, first.connecting_s, second.closed_s = 1, 1, 40.5
+    first.chunks[1] = replace(first.chunks[1], at_s=2)
     assert broken(record) == {streams.ends_in_time.__doc__}
-    del record.pulses["a"][1:4]
+    freeze(record, "a", 0, 1)
     assert not broken(record) and judge.findings(record)[streams.ends_in_time.__doc__]
 
 
 def test_a_deadline_that_falls_at_a_frozen_scheduler_is_excused_only_if_no_other_runs():
     record = honest()
-    del record.exchanges[0].attempts[1], record.pulses["a"][8:]
+    del record.exchanges[0].attempts[1]
+    freeze(record, "a", 1.75, 80)
     record.exchanges[0].attempts[0].closed = "silent"
     assert streams.ends_in_time.__doc__ in broken(record)
-    del record.pulses["b"][150:]
+    freeze(record, "b", 37.25, 80)
     assert streams.ends_in_time.__doc__ not in broken(record)
 
 
@@ -147,6 +172,7 @@ def test_a_wiped_disk_may_leave_an_outcome_unknown_but_never_excuses_a_false_one
         record.faults = faults
         for lookup in record.exchanges[0].lookups:
             lookup.body |= changes
+            lookup.body["timeline"] = [step("arrived", 0), step(lookup.body["status"], 3)]
         return broken(record)
 
     wipe, unknown = Fault("wipe scheduler", 30, 33, ["b"]), {"status": "unknown", "final": False}
@@ -189,6 +215,8 @@ def test_a_completion_is_named_if_its_client_heard_that_the_request_failed(close
     record = honest()
     first, second = record.exchanges[0].attempts
     first.closed, second.done, second.error = closed, False, error
+    assert outcomes.is_true.__doc__ in broken(record)
+    second.sent_s, second.closed_s = 39.6, 39.9
     assert (outcomes.is_true.__doc__ in broken(record)) != (closed == "broken" and error is RESUME_TIMED_OUT)
 
 
@@ -235,10 +263,24 @@ async def test_a_deadline_runs_from_when_the_request_left_and_not_a_moment_later
 
 @pytest.mark.live
 def test_a_real_cluster_keeps_its_promises_under_a_fault_every_three_seconds(tmp_path):
-    options = ["--seconds", "20", "--fault-every", "3", "--rate", "6", "--deadline", "15", "--burst", "0"]
+    """It is overloaded first. Its deadlines are long enough that every failover must complete."""
+    options = [
+        "--seconds",
+        "20",
+        "--fault-every",
+        "3",
+        "--rate",
+        "6",
+        "--deadline",
+        str(streams.FAILOVER_S + 10),
+    ]
     command = [sys.executable, "-m", "tools.audit", *options, "--out", tmp_path]
     audit = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert audit.returncode == 0, audit.stdout + audit.stderr
+    exchanges = msgspec.json.decode((tmp_path / "record.json").read_bytes(), type=Record).exchanges
+    assert {200, 429} <= {each.attempts[0].status for each in exchanges if each.manner == "burst"}
+    outcomes_given = filter(None, map(outcomes.final_outcome, exchanges))
+    assert any(each["status"] == "completed" and each["earlier_plans"] for each in outcomes_given)
 
 
 @pytest.mark.parametrize(

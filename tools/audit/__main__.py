@@ -10,7 +10,7 @@ from time import monotonic
 
 import msgspec
 
-from tools.audit.faults import Faults
+from tools.audit.faults import Faults, read_faults
 from tools.audit.judge import report
 from tools.audit.oracle import Oracle
 from tools.audit.probes import PROBES
@@ -19,7 +19,7 @@ from tools.audit.site import Site, running
 from tools.audit.traffic import Traffic
 from tools.audit.watch import leftovers, watch
 
-BURST_PROMPT_TOKENS = 40_000
+BURST_PROMPT_TOKENS = 100_000
 
 
 async def observe(file: Path, options: argparse.Namespace, record: Record) -> None:
@@ -27,11 +27,13 @@ async def observe(file: Path, options: argparse.Namespace, record: Record) -> No
     oracle = Oracle.load(site.listing["fleet"]["tokenizer"])
     traffic = Traffic(site, oracle, record, Random(options.seed), options.deadline)
     async with site.http, asyncio.TaskGroup() as tasks:
-        watcher = tasks.create_task(watch(site, record))
+        watcher = tasks.create_task(watch(site, record, is_local=not options.cluster))
         for probe in PROBES:
             record.probes[str(probe.__doc__)] = await probe(traffic)
         if options.burst:
-            await traffic.burst(options.burst, BURST_PROMPT_TOKENS)
+            record.probes[str(Traffic.burst.__doc__)] = await traffic.burst(
+                options.burst, BURST_PROMPT_TOKENS
+            )
         print(f"The calm part is over. Load runs for {options.seconds:.0f} s from now.", flush=True)
         record.from_s, record.until_s = monotonic(), monotonic() + options.seconds
         if not options.no_faults:
@@ -39,6 +41,8 @@ async def observe(file: Path, options: argparse.Namespace, record: Record) -> No
         await traffic.offer(options.rate)
         record.probes["Nothing is held once the load has ended."] = await leftovers(site, within_s=60)
         watcher.cancel()
+    if options.outside_faults:
+        record.faults += read_faults(options.outside_faults)
 
 
 def parse() -> tuple[argparse.Namespace, list[str]]:
@@ -48,19 +52,26 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
     add(
         "--seconds",
         type=float,
-        default=300,
-        help="of load; the ledger's verdicts take a deadline and 30 s more",
+        default=600,
+        help="of load, of which a leak needs 600 to show; the ledger's verdicts take a deadline and 30 s more",
     )
     add("--rate", type=float, default=12, help="requests a second")
     add("--deadline", type=float, default=40, help="of most requests, in seconds")
-    add("--burst", type=int, default=400, help="long prompts sent at once beforehand, to overload the fleet")
+    add(
+        "--burst",
+        type=int,
+        default=2000,
+        help="the most long prompts to send beforehand, to overload the fleet",
+    )
     add("--fault-every", type=float, default=10, help="seconds")
     add("--seed", type=int, default=1, help="for the traffic and the faults")
     add("--cluster", type=Path, help="the cluster.json of a running cluster with no other load")
+    add("--no-faults", action="store_true", help="the audit makes none itself")
     add(
-        "--no-faults",
-        action="store_true",
-        help="they come from outside; start them when the calm part is over",
+        "--outside-faults",
+        type=Path,
+        help="a file, read at the end, of those that you made once the calm part was over. Each line is like "
+        "`FROM UNTIL SIGKILL scheduler NODE...`, in Unix seconds. No other fault excuses anything",
     )
     add("--out", type=Path, help="a new folder for the record and the logs; by default a temporary one")
     add("--judge", type=Path, help="only judge this record.json again")
@@ -78,7 +89,7 @@ def main() -> int:
         return not report(msgspec.json.decode(options.judge.read_bytes(), type=Record))
     out = options.out or Path(tempfile.mkdtemp(prefix="audit-"))
     out.mkdir(parents=True, exist_ok=True)
-    record = Record(monotonic(), monotonic(), faults_known=not options.no_faults)
+    record = Record(monotonic(), monotonic())
     try:
         with nullcontext(options.cluster) if options.cluster else running(out / "state", for_up) as file:
             asyncio.run(observe(file, options, record))

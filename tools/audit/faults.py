@@ -11,8 +11,9 @@ import signal
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from random import Random
-from time import monotonic
+from time import monotonic, time
 
 from tools.audit.record import Fault, Json, Record
 from tools.audit.site import Site
@@ -107,6 +108,16 @@ class Faults:
     def note(self, what: str, for_s: float, victims: list[str], from_s: float | None = None) -> None:
         self.record.faults.append(Fault(what, from_s or monotonic(), monotonic() + for_s, victims))
         print(f"{monotonic() - self.record.from_s:7.1f} s  {what} for {for_s} s: {victims}", flush=True)
+
+
+def read_faults(file: Path) -> list[Fault]:
+    """Those that came from outside, one a line: `FROM UNTIL KIND ROLE NODE...`, with the times in Unix seconds."""
+    epoch_s, lines = time() - monotonic(), map(str.split, file.read_text().splitlines())
+    return [
+        Fault(" ".join(words[2:4]), float(words[0]) - epoch_s, float(words[1]) - epoch_s, words[4:])
+        for words in lines
+        if words
+    ]
 
 
 def send(nodes: list[Json], number: signal.Signals) -> None:

@@ -45,12 +45,15 @@ class Oracle:
         return "".join(self.words[token] for token in tokens)
 
     def reply(self, prompt: Sequence[int], options: dict[str, Any]) -> Reply:
-        state, text = state_of(prompt), ""
+        return self.continuation(state_of(prompt), len(prompt), options)
+
+    def continuation(self, state: int, prompt_tokens: int, options: dict[str, Any]) -> Reply:
+        state, text = state & MASK, ""
         tokens: list[int] = []
         while True:
             draw = mix(state)
             token = self.alphabet[draw % len(self.alphabet)]
-            state = state + state_of([token], len(prompt) + len(tokens)) & MASK
+            state = state + state_of([token], prompt_tokens + len(tokens)) & MASK
             tokens.append(token)
             text += self.words[token]
             if "sim_output_tokens" in options:

@@ -3,30 +3,50 @@
 from collections.abc import Iterator
 from math import ceil, inf
 
-from tools.audit.record import Exchange, Fault, Record
-from tools.audit.streams import awake
-from tools.audit.traffic import REQUEST_LOG_DUE_S
+from tools.audit.causes import PULSE_GAP_S, faults_during, hindered, starved_s, strikes
+from tools.audit.record import Attempt, Exchange, Fault, Json, Record
+from tools.audit.streams import EXCUSED
 
+REQUEST_LOG_DUE_S = 30  # After the deadline.
 CLOSED_S = 5  # After the deadline, when no resume can add to a reply.
 REPORTED_S = 6  # For a scheduler's records, and its word that there are no more, to reach a healthy store.
 RECOVERY_S = 10  # For a store to elect its leader once the fault has ended.
+ORDERLY_S = 9  # The longest that a scheduler may be stopped in good order, and still vouch for that time.
+# Before the deadline, from when a lost ending may be beyond fetching: always, and if nodes are held up.
+LAST_FETCH_S, LAST_FETCH_IN_TROUBLE_S = 0.6, 1.5
+CLOCKS_AGREE_S = 0.5
+_KILLS = ("SIGKILL", "kill", "wipe")
 
 
 def store_troubled(record: Record, from_s: float, until_s: float) -> bool:
-    """Faults from outside are not known, so then it may always have been."""
-    return not record.faults_known or any(
-        fault.from_s <= until_s and fault.until_s + RECOVERY_S >= from_s
-        for fault in record.faults
-        if any(word in fault.what for word in ("store", "partition", "world"))
-    )
+    return bool(faults_during(record, from_s - RECOVERY_S, until_s, "store", "partition", "world"))
+
+
+def was_orderly(record: Record, stop: Fault) -> bool:
+    """Whether it was asked to stop, and was soon back, with the store there to be told of both."""
+    if "SIGTERM" not in stop.what:
+        return False
+    for name in stop.victims:
+        started_s = next(
+            (at_s for at_s in record.pulses.get(name, ()) if at_s > stop.from_s + PULSE_GAP_S), inf
+        )
+        drained = [
+            made for e in record.exchanges for made in e.attempts if made.scheduler == name and made.status
+        ]
+        stopped_s = max([stop.from_s, *(made.closed_s for made in drained if made.sent_s < stop.from_s)])
+        is_alone = strikes(record, name, stop.from_s, started_s) == [stop]
+        if (
+            started_s - stopped_s > ORDERLY_S
+            or not is_alone
+            or store_troubled(record, stop.from_s, started_s)
+        ):
+            return False
+    return True
 
 
 def may_stay_unknown(record: Record, exchange: Exchange) -> bool:
     """Whether a scheduler stopped at such a time that nobody can vouch for what it did with this request."""
     from_s, closed_s = exchange.attempts[0].sent_s, exchange.deadline_s + CLOSED_S
-    if not record.faults_known:
-        until_s = closed_s + REQUEST_LOG_DUE_S
-        return not all(awake(record, scheduler, from_s, until_s) for scheduler in record.pulses)
     stops = [f for f in record.faults if "scheduler" in f.what and "SIGSTOP" not in f.what]
     if not exchange.asks_for_ids:  # No other scheduler can have served it.
         stops = [f for f in stops if exchange.attempts[0].scheduler in f.victims]
@@ -39,6 +59,7 @@ def may_stay_unknown(record: Record, exchange: Exchange) -> bool:
     return any(
         (back_s(record, stop) if needs_every_scheduler else stop.until_s) >= from_s
         and never_calm(record, closed_s, stop.from_s)
+        and not was_orderly(record, stop)
         for stop in stops
     )
 
@@ -59,16 +80,20 @@ def never_calm(record: Record, from_s: float, until_s: float) -> bool:
 
 
 def troubled(record: Record, from_s: float, until_s: float) -> bool:
-    return store_troubled(record, from_s, until_s) or any(
-        fault.from_s <= until_s and fault.until_s + REPORTED_S >= from_s
-        for fault in record.faults
-        if "scheduler" in fault.what
-    )
+    schedulers = faults_during(record, from_s - REPORTED_S, until_s, "scheduler")
+    return bool(schedulers) or store_troubled(record, from_s, until_s)
+
+
+def has_settled(record: Record, at_s: float) -> bool:
+    """Whether the faults ended so long ago that any outcome which is ever to be final must be so by now."""
+    ended_s = max([record.until_s, *(fault.until_s for fault in record.faults)])
+    return at_s > ended_s + RECOVERY_S + REQUEST_LOG_DUE_S
 
 
 def is_known(record: Record, exchange: Exchange) -> Iterator[str]:
     """Any scheduler has any accepted request's final outcome within 30 s of its deadline, or cause not to know."""
-    completed, may_stay = any(m.completed for m in exchange.attempts), may_stay_unknown(record, exchange)
+    completed = any(made.completed for made in exchange.attempts)
+    may_stay = any(lookup.unknown for lookup in exchange.lookups) and may_stay_unknown(record, exchange)
     for lookup in exchange.lookups:
         asked = f"{lookup.scheduler}, asked {lookup.at_s - exchange.deadline_s:+.0f} s from the deadline,"
         overdue = (
@@ -104,10 +129,21 @@ def never_denies(record: Record, exchange: Exchange) -> Iterator[str]:
             yield f"{lookup.scheduler} said {lookup.body['status']}"
 
 
+def _too_late_to_fetch(record: Record, exchange: Exchange, resume: Attempt) -> bool:
+    left_s, during = exchange.deadline_s - resume.sent_s, (resume.sent_s, resume.closed_s)
+    is_held_up = faults_during(record, resume.sent_s - RECOVERY_S, resume.closed_s) or any(
+        starved_s(record, name, *during) > PULSE_GAP_S / 2 for name in record.pulses
+    )
+    return left_s < (LAST_FETCH_IN_TROUBLE_S if is_held_up else LAST_FETCH_S)
+
+
+def final_outcome(exchange: Exchange) -> Json | None:
+    return next((lookup.body for lookup in exchange.lookups if lookup.final), None)
+
+
 def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
     """The outcome is what the client saw, with all that was delivered counted once, and a plan."""
-    outcome = next((lookup.body for lookup in exchange.lookups if lookup.final), None)
-    if outcome is None:
+    if (outcome := final_outcome(exchange)) is None:
         return
     status, ending, first = outcome["status"], exchange.ending, exchange.attempts[0]
     # If it left early, the scheduler may yet have got to the end.
@@ -121,8 +157,18 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
         # Even then, the error that the client heard must have left the request's outcome open.
         error = ending.error or {}
         left_open = error.get("request_status") == "unknown" and error.get("code") != "deadline_exceeded"
-        possible = {"failed", "completed"} if may_have_missed and left_open else {"failed"}
-    elif exchange.manner == "quitting" and awake(record, first.scheduler, first.sent_s, first.closed_s + 2):
+        possible = {"failed"}
+        if (
+            status == "completed"
+            and may_have_missed
+            and left_open
+            and _too_late_to_fetch(record, exchange, ending)
+        ):
+            possible = {"completed"}
+            yield EXCUSED + "a resume just before the deadline could not fetch the end of a completed reply"
+    elif exchange.manner == "quitting" and not hindered(
+        record, first.scheduler, first.sent_s, first.closed_s + 2
+    ):
         possible = {"cancelled"}
     if status not in possible:
         yield f"it is {status} ({outcome['error']}), not {possible}"
@@ -140,6 +186,65 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
         planned and all(outcome[f] for f in ("prefill_pod", "decode_pod", "reason"))
     ):
         yield "it has no plan"
+    if status == "completed" and outcome["finish_reason"] not in exchange.expected.finish_reasons:
+        yield f"it finished with {outcome['finish_reason']}"
 
 
-CHECKS = (is_known, is_settled, never_denies, is_true)
+def _cache_hit(usage: Json | None) -> int | None:
+    hit: int | None = (usage or {}).get("prompt_tokens_details", {}).get("cached_tokens")
+    return hit
+
+
+def hit_is_real(record: Record, exchange: Exchange) -> Iterator[str]:
+    """An undisturbed request's cache hit is one figure, and no more than other requests had of its prompt."""
+    outcome, made = final_outcome(exchange), exchange.attempts[0]
+    # After a move or a resume, it may have hit what it had itself computed.
+    if not (outcome and made.completed and outcome["plan"] and not outcome["earlier_plans"]):
+        return
+    hits = [_cache_hit(made.usage), _cache_hit(outcome["usage"]), outcome["plan"]["cached_tokens"]]
+    if len(set(hits)) > 1 and len(exchange.attempts) == 1:  # A replay has a plan of its own.
+        yield f"its client, its usage and its plan have hits of {hits}"
+    if exchange.shared_tokens is not None and (hits[0] or 0) > exchange.shared_tokens:
+        yield f"it hit {hits[0]} tokens, and others had at most {exchange.shared_tokens} of them"
+
+
+def _steps(outcome: Json, event: str) -> list[Json]:
+    return [step for step in outcome["timeline"] if step["event"] == event]
+
+
+def timeline_is_true(record: Record, exchange: Exchange) -> Iterator[str]:
+    """A final timeline has the ending, and dates the first token no later than its client had it."""
+    if (outcome := final_outcome(exchange)) is None:
+        return
+    if not _steps(outcome, outcome["status"]):
+        yield f"it is {outcome['status']}, and its timeline does not say when"
+    had_s = min((c.at_s for made in exchange.attempts for c in made.chunks if c.tokens), default=inf)
+    for step in _steps(outcome, "first_token"):
+        dated_s, seen_s = step["at"] - outcome["timeline"][0]["at"], had_s - exchange.attempts[0].sent_s
+        if dated_s > seen_s + CLOCKS_AGREE_S:
+            yield f"its first token is dated {dated_s:.2f} s, and came at {seen_s:.2f} s"
+
+
+def names_its_pods(record: Record, exchange: Exchange) -> Iterator[str]:
+    """A completed request's pods are its last plan's, and its decode pod was not killed before it had finished."""
+    outcome = final_outcome(exchange)
+    if not (outcome and outcome["status"] == "completed" and outcome["plan"]):
+        return
+    placed = [step for step in outcome["timeline"] if "decode_pod" in step]
+    pod = outcome["decode_pod"]
+    for source in (outcome["plan"], *placed[-1:]):
+        if (source["prefill_pod"], source["decode_pod"]) != (outcome["prefill_pod"], pod):
+            yield f"it names {outcome['prefill_pod']} and {pod}, unlike {source}"
+    # The timeline's times on our clock, early by as long as the request took to arrive.
+    shift_s = exchange.attempts[0].sent_s - outcome["timeline"][0]["at"]
+    ending = min(_steps(outcome, "completed"), key=lambda step: step["at"], default=None)
+    if not (placed and ending):
+        return
+    from_s, until_s = placed[-1]["at"] + shift_s + 1, ending["at"] + shift_s - 1
+    for fault in strikes(record, pod, from_s, until_s):
+        is_kill = fault.what.startswith(_KILLS) and fault.from_s > from_s
+        if is_kill and not hindered(record, ending["scheduler"], exchange.attempts[0].sent_s, until_s + 1):
+            yield f"{pod} was killed {until_s + 1 - fault.from_s:.1f} s before it completed"
+
+
+CHECKS = (is_known, is_settled, never_denies, is_true, hit_is_real, timeline_is_true, names_its_pods)

@@ -8,8 +8,10 @@ from itertools import chain
 from time import monotonic
 
 from tools.audit import client, outcomes
+from tools.audit.causes import PULSE_GAP_S
 from tools.audit.record import Bookmark, Exchange, Json
 from tools.audit.site import COMMAND
+from tools.audit.streams import EXCUSED
 from tools.audit.traffic import Traffic
 from tools.audit.watch import leftovers
 
@@ -87,7 +89,7 @@ async def disconnects(traffic: Traffic) -> str | None:
 
 
 async def lost_endings(traffic: Traffic) -> str | None:
-    """The ledger agrees with what a client hears if it loses a reply's end, and resumes near the deadline."""
+    """A client that loses a reply's end can fetch it until just before the deadline, and the ledger agrees."""
 
     async def resume_after(wait_s: float) -> list[str]:
         body = traffic.options("quitting") | {"prompt": [1, 2, 3], "max_tokens": 30}
@@ -103,7 +105,9 @@ async def lost_endings(traffic: Traffic) -> str | None:
         await traffic.look_up(exchange)
         if not (exchange.ending and exchange.lookups[-1].final):
             return [f"a resume after {wait_s} s got no ending, or no final outcome"]
-        return list(outcomes.is_true(traffic.record, exchange))
+        await asyncio.sleep(PULSE_GAP_S)  # For the watcher to say whether the machine held anything up.
+        lines = outcomes.is_true(traffic.record, exchange)
+        return [f"after {wait_s} s: {line}" for line in lines if not line.startswith(EXCUSED)]
 
     complaints = await asyncio.gather(*map(resume_after, (1.0, 1.8, 2.0, 2.5, 3.2)))
     return next(chain(*complaints), None)

@@ -88,6 +88,7 @@ class Exchange:
     attempts: list[Attempt] = field(default_factory=list)
     lookups: list[Lookup] = field(default_factory=list)
     asks_for_ids: bool = True  # With `X-Resumable`.
+    shared_tokens: int | None = None  # The most of its prompt that any other request can have computed.
 
     @property
     def accepted(self) -> bool:
@@ -119,16 +120,18 @@ class Reading:
     role: str
     born: int
     resident_mb: float
+    region: str = ""
 
 
 @dataclass(slots=True)
 class Record:
     from_s: float
     until_s: float
-    faults_known: bool  # False when they come from outside, and only `pulses` shows them.
     exchanges: list[Exchange] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     pulses: dict[str, list[float]] = field(default_factory=dict)  # When each scheduler answered /live.
+    # At each pulse, the time for which that scheduler and the auditor have so far been kept from running.
+    starved: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
     memory: list[Reading] = field(default_factory=list)
     excesses: list[str] = field(default_factory=list)  # Meters that read over a limit.
     meters_read: dict[str, int] = field(default_factory=dict)

@@ -1,6 +1,8 @@
 """The cluster as a stranger knows it: whatever `cluster.json` says now, and HTTP."""
 
+import ctypes
 import json
+import signal
 import ssl
 import subprocess
 import sys
@@ -17,6 +19,7 @@ from tools.audit.record import Json
 
 COMMAND = str(Path(sys.executable).with_name("lanternfall"))
 NETWORK_ERRORS = (aiohttp.ClientError, OSError, TimeoutError)
+_PR_SET_PDEATHSIG = 1
 
 
 async def _before_writing(_: aiohttp.ClientSession, trace: SimpleNamespace, __: object) -> None:
@@ -60,13 +63,19 @@ class Site:
             return None, ""
 
 
+def end_with_parent() -> None:
+    """Run in a child. An auditor that is killed, as by a test's time limit, cannot stop it itself."""
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGTERM)
+
+
 @contextmanager
 def running(state: Path, options: list[str], max_files: int | None = None) -> Iterator[Path]:
     """Runs `lanternfall up`, and gives its cluster.json."""
     file = state / "cluster.json"
     limited = ["sh", "-c", f'ulimit -n {max_files} && exec "$@"', "sh"] if max_files else []
     command = [*limited, COMMAND, "up", "--state", str(state), *options]
-    up = subprocess.Popen(command, stdout=subprocess.DEVNULL)
+    up = subprocess.Popen(command, stdout=subprocess.DEVNULL, preexec_fn=end_with_parent)
     try:
         give_up_s = time.monotonic() + 180
         while not file.exists():
@@ -76,4 +85,7 @@ def running(state: Path, options: list[str], max_files: int | None = None) -> It
         yield file
     finally:
         up.terminate()
-        up.wait(60)
+        try:
+            up.wait(60)
+        finally:
+            up.kill()  # Its nodes die with it.

@@ -3,25 +3,16 @@
 A line that begins with `EXCUSED` is a case that the documents name as a limit. It is shown, but breaks nothing.
 """
 
-from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
-from itertools import pairwise
 
+from tools.audit.causes import PULSE_GAP_S, faults_during, has_a_pod, hindered, strikes
 from tools.audit.client import bookmarks
 from tools.audit.record import Attempt, Exchange, Record
 
 EXCUSED = "(a documented limit) "
-PULSE_GAP_S = 0.6
 MIN_DEADLINE_S = 2  # From here up, an ending is owed as long as any scheduler runs.
-
-
-def awake(record: Record, scheduler: str, from_s: float, until_s: float) -> bool:
-    """Whether it kept answering /live, about four times a second, for all that time."""
-    if any(scheduler in fault.victims and from_s - 0.1 <= fault.from_s <= until_s for fault in record.faults):
-        return False  # A restart can fall between two pulses.
-    pulses = record.pulses.get(scheduler, [])
-    during = pulses[bisect_left(pulses, from_s) : bisect_right(pulses, until_s)]
-    return all(later - earlier < PULSE_GAP_S for earlier, later in pairwise([from_s, *during, until_s]))
+FAILOVER_S = 30  # A deadline that leaves time for any of the audit's faults.
+_STORE_RETURN_S = 25  # After a fault, until every scheduler is sure to reach the store again.
 
 
 def delivered(made: Attempt) -> tuple[slice, list[int], slice, str]:
@@ -54,9 +45,8 @@ def exact(record: Record, exchange: Exchange) -> Iterator[str]:
         if cached is None and may_not_know_its_hit(exchange, made):
             cached = 0
             yield EXCUSED + "a resume did not know the cache hit"
-        if counts != (exchange.prompt_tokens, len(reply.tokens)) or cached not in range(
-            exchange.prompt_tokens + 1
-        ):
+        is_in_range = cached in range(exchange.prompt_tokens + 1)
+        if counts != (exchange.prompt_tokens, len(reply.tokens)) or not is_in_range:
             yield f"usage is {usage}, for {exchange.prompt_tokens} + {len(reply.tokens)} tokens"
 
 
@@ -74,34 +64,62 @@ def ends_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
         return
     first, last = exchange.attempts[0], exchange.ending or exchange.attempts[-1]
     if last.ended and last.closed_s <= exchange.deadline_s:
-        began_s = first.sent_s - first.connecting_s
-        if last.closed_s > began_s + exchange.allowed_s:
-            # If /live was answered all the while, neither the auditor nor the scheduler was stalled.
-            dawdled = first.connecting_s > PULSE_GAP_S and awake(
-                record, first.scheduler, began_s, first.sent_s
-            )
-            yield EXCUSED * (not dawdled) + f"ended late, after {first.connecting_s:.2f} s of connecting"
+        yield from _late_for_connecting(record, exchange, last)
         return
     troubled = any(
-        not awake(record, made.scheduler, made.sent_s, made.closed_s + PULSE_GAP_S)
+        hindered(record, made.scheduler, made.sent_s, made.closed_s + PULSE_GAP_S)
         for made in exchange.attempts
         if made.closed_s > exchange.deadline_s - 1 or made is last
     )
     could_resume = exchange.manner != "plain" and bookmarks(first)
-    if (
-        not could_resume
-        and not last.ended
-        and (troubled or not record.faults_known)
-        and last.closed != "cleanly"
-    ):
+    if not could_resume and not last.ended and troubled and last.closed != "cleanly":
         return  # It saw its scheduler fail, which is all that it can be told.
     how = f"ended {last.closed_s - exchange.deadline_s:.2f} s late" if last.ended else "never ended"
-    any_ran = any(
-        awake(record, name, exchange.deadline_s - PULSE_GAP_S, exchange.deadline_s + PULSE_GAP_S)
+    any_ran = not all(
+        hindered(record, name, exchange.deadline_s - PULSE_GAP_S, exchange.deadline_s + PULSE_GAP_S)
         for name in record.pulses
     )
     is_owed = any_ran and exchange.allowed_s >= MIN_DEADLINE_S
     yield EXCUSED * (troubled and not is_owed) + f"{how}, at {last.scheduler}"
+
+
+def _late_for_connecting(record: Record, exchange: Exchange, last: Attempt) -> Iterator[str]:
+    first = exchange.attempts[0]
+    began_s = first.sent_s - first.connecting_s
+    if last.closed_s > began_s + exchange.allowed_s:
+        stalled = first.connecting_s <= PULSE_GAP_S or hindered(
+            record, first.scheduler, began_s, first.sent_s
+        )
+        yield EXCUSED * stalled + f"ended late, after {first.connecting_s:.2f} s of connecting"
+
+
+def answers_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
+    """3. A request that is not streamed has its answer, whatever that is, before its deadline."""
+    if exchange.manner != "unstreamed":
+        return
+    made = exchange.attempts[0]
+    is_answered = made.closed == "cleanly"
+    if is_answered and made.closed_s <= exchange.deadline_s:
+        yield from _late_for_connecting(record, exchange, made)
+        return
+    # It has only the one scheduler. What befell that counts if it was there when the answer was due, or broke off.
+    due_s = min(made.closed_s, exchange.deadline_s)
+    if not hindered(record, made.scheduler, due_s - 1, made.closed_s + PULSE_GAP_S):
+        late_s = made.closed_s - exchange.deadline_s
+        yield f"answered {late_s:.2f} s late" if is_answered else f"its connection ended {made.closed}"
+    elif is_answered:
+        yield EXCUSED + f"answered late, by {made.scheduler} when it ran again"
+
+
+def holds_on(record: Record, exchange: Exchange) -> Iterator[str]:
+    """A running scheduler breaks a stream's connection only if it can be resumed, and there is no pod in reach."""
+    for made in exchange.attempts:
+        if made.status != 200 or made.closed != "broken" or made.ended:
+            continue
+        if hindered(record, made.scheduler, made.closed_s - 2, made.closed_s + PULSE_GAP_S):
+            continue
+        if not exchange.asks_for_ids or has_a_pod(record, made.scheduler, made.closed_s):
+            yield f"{made.scheduler} broke it off at {made.closed_s - record.from_s:.1f} s"
 
 
 def never_closes_quietly(record: Record, exchange: Exchange) -> Iterator[str]:
@@ -127,8 +145,20 @@ def refuses_at_the_door(record: Record, exchange: Exchange) -> Iterator[str]:
             yield f"accepted, and then ended with {made.error}"
 
 
+def _may_put_off(record: Record, made: Attempt) -> bool:
+    """The audit's tenant is far within its quotas, so only a scheduler that was told to stop may say 503."""
+    code, name = (made.error or {}).get("code"), made.scheduler
+    stops = [fault for fault in strikes(record, name, 0, made.closed_s) if "SIGTERM" in fault.what]
+    if any(fault.until_s >= made.sent_s for fault in stops):
+        return code in ("scheduler_draining", "ledger_unavailable")
+    is_alone = faults_during(
+        record, made.sent_s - _STORE_RETURN_S, made.closed_s, "store", "partition", "world"
+    )
+    return bool(stops and is_alone) and code == "ledger_unavailable"
+
+
 def resumes_anywhere(record: Record, exchange: Exchange) -> Iterator[str]:
-    """Tokens come with ids, any id resumes at any scheduler under the same request id, and never gets 429."""
+    """Tokens come with ids, any id resumes at any scheduler under the same request id, and is not refused."""
     for made in exchange.attempts:
         if made.status and not made.request_id:
             yield "a response has no X-Request-Id"
@@ -136,6 +166,8 @@ def resumes_anywhere(record: Record, exchange: Exchange) -> Iterator[str]:
             continue
         if made.after and made.status not in (None, 200, 503):
             yield f"a resume got {made.status}: {made.error}"
+        if made.after and made.status == 503 and not _may_put_off(record, made):
+            yield f"{made.scheduler} put off a resume for no cause: {made.error}"
         if made.after and made.status == 503 and not made.retry_after:
             yield "a resume got 503 with no Retry-After"
         if made.after and made.status == 200 and made.request_id != exchange.attempts[0].request_id:
@@ -166,22 +198,24 @@ def stays_ended(record: Record, exchange: Exchange) -> Iterator[str]:
 def fails_over(record: Record, exchange: Exchange) -> Iterator[str]:
     """A short reply with half a minute or more to spare completes, whatever fails meanwhile."""
     ran_out = (ending := exchange.ending) and not ending.completed
-    if exchange.allowed_s >= 30 and (ran_out or exchange.attempts[0].status == 504):
-        yield EXCUSED * (not record.faults_known) + "it ran out of time"  # An outside fault may last longer.
+    if exchange.allowed_s >= FAILOVER_S and (ran_out or exchange.attempts[0].status == 504):
+        yield "it ran out of time"
 
 
 def keeps_alive(record: Record, exchange: Exchange) -> Iterator[str]:
     """A scheduler that is running says something on each stream every second."""
     for made in exchange.attempts:
         for from_s, until_s in made.silences:
-            if awake(record, made.scheduler, from_s, until_s):
-                yield f"{made.scheduler} was silent for {until_s - from_s:.2f} s while it answered /live"
+            if not hindered(record, made.scheduler, from_s, until_s):
+                yield f"{made.scheduler} was silent for {until_s - from_s:.2f} s, and nothing hindered it"
 
 
 CHECKS = (
     exact,
     unchanged,
     ends_in_time,
+    answers_in_time,
+    holds_on,
     never_closes_quietly,
     refuses_at_the_door,
     resumes_anywhere,

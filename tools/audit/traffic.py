@@ -5,12 +5,15 @@ Each follows its request to the end, then asks the request log about it.
 
 import asyncio
 import json
-from collections import deque
+from collections import Counter, deque
+from collections.abc import Iterator
+from itertools import takewhile
 from random import Random
 from time import monotonic
 
 from tools.audit import client
-from tools.audit.oracle import Oracle
+from tools.audit.oracle import Oracle, state_of
+from tools.audit.outcomes import REQUEST_LOG_DUE_S, has_settled
 from tools.audit.record import Bookmark, Exchange, Json, Lookup, Record
 from tools.audit.site import Site
 
@@ -19,13 +22,19 @@ MANNERS = {
     "hopping": 3,  # Also hangs up twice on purpose, and resumes from any earlier id.
     "replaying": 2,  # After the end, resumes from its last id, and then from an earlier one.
     "hurried": 1,  # Asks for more than its deadline can hold, and resumes after the error.
-    "plain": 2,  # Never resumes, unless it asked to and is let go for want of pods.
+    "plain": 2,  # Never resumes, unless it asked to and a running scheduler lets it go.
     "quitting": 1,  # Hangs up early in a long reply, for good.
-    "unstreamed": 1,
+    "unstreamed": 1,  # A third of them have little time.
 }
-REQUEST_LOG_DUE_S = 30  # After the deadline.
-REQUEST_LOG_TIMEOUT_S = 180  # Beyond that, for a store that is away.
-_POD_START_S = 10
+REQUEST_LOG_TIMEOUT_S = 180  # Beyond when an outcome is due, for a store that is away.
+BURST_REFUSALS = 50  # Enough to end a burst.
+_PREFIX_STEP_TOKENS = 32
+
+
+def prefixes(tokens: list[int]) -> Iterator[int]:
+    digest = 0
+    for end in range(_PREFIX_STEP_TOKENS, len(tokens) + 1, _PREFIX_STEP_TOKENS):
+        yield (digest := hash((digest, *tokens[end - _PREFIX_STEP_TOKENS : end])))
 
 
 class Traffic:
@@ -33,6 +42,7 @@ class Traffic:
         self.site, self.oracle, self.record, self.rng, self.allowed_s = site, oracle, record, rng, allowed_s
         self.openings = [rng.choices(oracle.alphabet, k=size) for size in (0, 127, 128, 700, 2000, 6000)]
         self.conversations: deque[list[int]] = deque(maxlen=50)
+        self.sent_prefixes: Counter[int] = Counter()  # Of prompts with their replies.
 
     async def offer(self, per_s: float) -> None:
         async with asyncio.TaskGroup() as clients:
@@ -42,24 +52,37 @@ class Traffic:
                 clients.create_task(self.visit())
 
     async def visit(self) -> None:
-        if exchange := await self.draw():
+        if drawn := await self.draw():
+            exchange, prompt = drawn
+            self.sent_prefixes.update(prefixes(prompt + exchange.expected.tokens))
             await self.follow(exchange)
+            steps = sum(1 for _ in takewhile(lambda each: self.sent_prefixes[each] > 1, prefixes(prompt)))
+            exchange.shared_tokens = (steps + 1) * _PREFIX_STEP_TOKENS - 1
             if exchange.accepted:
                 await self.ask_request_log(exchange)
 
-    async def burst(self, requests: int, prompt_tokens: int) -> None:
-        """More cold prefill at once than the fleet can take on."""
-        document = self.rng.choices(self.oracle.alphabet, k=prompt_tokens)
-        exchanges = []
-        for _ in range(requests):
-            prompt = self.rng.choices(self.oracle.alphabet, k=4) + document
-            body = self.options("burst") | {"prompt": prompt, "max_tokens": 20}
-            expected = await asyncio.to_thread(self.oracle.reply, prompt, body)
-            exchanges.append(Exchange("burst", "/v1/completions", body, len(prompt), expected, 90))
+    async def burst(self, most: int, prompt_tokens: int) -> str | None:
+        """Cold prefill, sent faster than the fleet can take it on, is soon refused."""
+        document = self.rng.choices(range(10), k=prompt_tokens)  # Short ids are quick to send.
+        rest, refused = state_of(document, 4), 0
+
+        async def send(opening: list[int]) -> None:
+            nonlocal refused
+            body, size = self.options("burst") | {"max_tokens": 20}, len(opening) + len(document)
+            expected = self.oracle.continuation(state_of(opening) + rest, size, body)
+            exchange = Exchange(
+                "burst", "/v1/completions", body | {"prompt": opening + document}, size, expected, 90
+            )
+            await self.follow(exchange)
+            exchange.body = body  # The record has no room for such prompts.
+            refused += exchange.attempts[0].status == 429
+
         async with asyncio.TaskGroup() as clients:
-            for exchange in exchanges:
-                clients.create_task(self.follow(exchange))
-                await asyncio.sleep(0.01)
+            for _ in range(most):
+                if refused < BURST_REFUSALS:
+                    clients.create_task(send(self.rng.choices(self.oracle.alphabet, k=4)))
+                    await asyncio.sleep(0.01)
+        return None if refused else f"none of {most} was refused, so nothing was shown"
 
     def options(self, manner: str) -> Json:
         rng = self.rng
@@ -73,7 +96,8 @@ class Traffic:
         endings: list[Json] = [{}, {"ignore_eos": True}, {"sim_output_tokens": rng.randint(1, 200)}]
         return options | rng.choice(endings) | {"max_tokens": rng.choice((1, 2, 40, 128, 200, 250))}
 
-    async def draw(self) -> Exchange | None:
+    async def draw(self) -> tuple[Exchange, list[int]] | None:
+        """Gives its prompt's tokens too."""
         rng, oracle = self.rng, self.oracle
         manner = rng.choices(list(MANNERS), list(MANNERS.values()))[0]
         words = rng.choice([*self.openings, *list(self.conversations)[-6:]])
@@ -98,10 +122,12 @@ class Traffic:
         if len(words) < 10_000:
             self.conversations.append(words + expected.tokens)
         allowed_s = rng.uniform(1, 8) if manner == "hurried" else self.allowed_s
+        if manner == "unstreamed" and len(prompt) % 3 == 0:
+            allowed_s = 4
         exchange = Exchange(manner, path, body, len(prompt), expected, round(allowed_s, 3))
         # Half of the clients that never resume do not ask to be able to, like a stock SDK.
         exchange.asks_for_ids = manner not in ("plain", "quitting") or len(prompt) % 2 == 0
-        return exchange
+        return exchange, prompt
 
     async def follow(self, exchange: Exchange) -> None:
         rng, manner = self.rng, exchange.manner
@@ -116,9 +142,9 @@ class Traffic:
                 self.site, exchange, scheduler, after, (hops and rng.randint(1, 9)) or None
             )
             marks += client.bookmarks(made)
-            if manner == "plain" and marks and made.closed == "broken" and self.may_lack_pods(scheduler):
-                # It asked to resume, so a scheduler with no pod may let go of it. It is still owed an ending.
-                manner = exchange.manner = "steady"
+            if manner == "plain" and marks and made.closed == "broken":  # Why it broke is judged later.
+                is_running = await client.first_to_answer(self.site, [scheduler])
+                manner = exchange.manner = "steady" if is_running else "plain"
             if (
                 made.ended
                 or not marks
@@ -139,17 +165,6 @@ class Traffic:
             for after in (marks[-1], rng.choice(marks)):
                 await client.attempt(self.site, exchange, self.pick(set()), after, None)
 
-    def may_lack_pods(self, scheduler: Json) -> bool:
-        """Whether every decode pod of its region has lately been struck, and not merely slowed."""
-        struck = {
-            victim
-            for fault in self.record.faults
-            if "slow" not in fault.what and monotonic() < fault.until_s + _POD_START_S
-            for victim in fault.victims
-        }
-        pods = self.site.nodes("decode")
-        return all(pod["name"] in struck for pod in pods if pod["region"] == scheduler["region"])
-
     async def pick_in_time(self, shunned: set[str], exchange: Exchange) -> Json:
         """With time to spare it goes anywhere, frozen or not."""
         while 0 < exchange.deadline_s - monotonic() < 2 + 2 * client.SILENCE_S:
@@ -164,7 +179,7 @@ class Traffic:
         return self.rng.choice([node for node in schedulers if node["name"] not in shunned] or schedulers)
 
     async def ask_request_log(self, exchange: Exchange) -> None:
-        """Asks at once, then when the verdict is due, and twice in all after it is final."""
+        """Asks at once, then when the verdict is due, until it has twice been final or never can be."""
         await self.look_up(exchange)
         if not exchange.lookups[-1].final:
             await asyncio.sleep(2)
@@ -175,14 +190,13 @@ class Traffic:
             await self.look_up(exchange)
             if sum(lookup.final for lookup in exchange.lookups) >= 2:
                 return
-            if not exchange.lookups[-1].final:
+            if not (last := exchange.lookups[-1]).final:
+                if last.unknown and has_settled(self.record, last.at_s):
+                    return  # The judge says whether it may stay so.
                 await asyncio.sleep(5)
 
     async def look_up(self, exchange: Exchange) -> None:
         scheduler, asked_s = self.pick(set()), monotonic()
         url = f"{scheduler['url']}/v1/requests/{exchange.attempts[0].request_id}"
         status, text = await self.site.fetch(url, headers=self.site.key)
-        body = {
-            key: value for key, value in json.loads(text or "{}").items() if key not in ("plan", "timeline")
-        }
-        exchange.lookups.append(Lookup(asked_s, scheduler["name"], status, body))
+        exchange.lookups.append(Lookup(asked_s, scheduler["name"], status, json.loads(text or "{}")))

@@ -2,37 +2,76 @@
 
 import asyncio
 import gc
+import os
 from collections import defaultdict
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
 from time import monotonic
 
 from tools.audit.record import Json, Reading, Record
 from tools.audit.site import Site
 
 PULSE_S = 0.25
-SCRAPE_S = 5
+TICK_S = 0.05
+SCRAPE_S = 5  # A pod is read every second, since its memory fills and empties quickly.
 LIMITS = {"lanternfall_wire_violations": 0, "vllm:kv_cache_usage_perc": 1}
 WORK = ("vllm:num_requests_running", "vllm:num_requests_waiting", "vllm:kv_cache_usage_perc")
 
 
-async def watch(site: Site, record: Record) -> None:
-    async with asyncio.TaskGroup() as tasks:
-        for scheduler in site.nodes("scheduler"):
-            tasks.create_task(take_pulse(site, scheduler, record.pulses.setdefault(scheduler["name"], [])))
+class Lag:
+    """How late the auditor's own timers have been, in all. It sees nothing meanwhile."""
+
+    def __init__(self) -> None:
+        self._past_s, self._due_s = 0.0, monotonic()
+
+    @property
+    def total_s(self) -> float:
+        return self._past_s + max(monotonic() - self._due_s, 0)
+
+    async def measure(self) -> None:
         while True:
-            gc.collect()
-            gc.freeze()  # Otherwise walking the growing record would stall the clients' clocks.
+            self._past_s, self._due_s = self.total_s, monotonic() + TICK_S
+            await asyncio.sleep(TICK_S)
+
+
+def waits_s(pid: int) -> dict[str, float]:
+    """For how long each of its threads has been ready to run with no core to run on. Only Linux says."""
+    found = {}
+    with suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with suppress(OSError, IndexError):
+                found[thread] = int(Path(f"/proc/{pid}/task/{thread}/schedstat").read_text().split()[1]) / 1e9
+    return found
+
+
+async def watch(site: Site, record: Record, is_local: bool = True) -> None:
+    """The pids of a cluster that is not local may be another machine's."""
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task((lag := Lag()).measure())
+        for scheduler in site.nodes("scheduler"):
+            tasks.create_task(take_pulse(site, scheduler, record, lag, is_local))
+        for second in count():
+            if is_round := second % SCRAPE_S == 0:
+                gc.collect()
+                gc.freeze()  # Otherwise walking the growing record would stall the clients' clocks.
             site.refresh()
-            for node in site.nodes():
+            for node in site.nodes() if is_round else site.nodes("prefill", "decode"):
                 tasks.create_task(read_meters(site, node, record))
-            await asyncio.sleep(SCRAPE_S)
+            await asyncio.sleep(1)
 
 
-async def take_pulse(site: Site, scheduler: Json, pulses: list[float]) -> None:
+async def take_pulse(site: Site, scheduler: Json, record: Record, lag: Lag, is_local: bool) -> None:
+    name, waits = scheduler["name"], dict[str, float]()
+    pulses, starved = record.pulses.setdefault(name, []), record.starved.setdefault(name, [])
     while True:
         status, _ = await site.fetch(scheduler["url"] + "/live", within_s=1)
         if status == 200:
             pulses.append(monotonic())
-        await asyncio.sleep(PULSE_S)
+            for node in site.nodes("scheduler") if is_local else ():
+                waits |= waits_s(node["pid"]) if node["name"] == name else {}
+            starved.append((pulses[-1], sum(waits.values()) + lag.total_s))
+        await asyncio.sleep(PULSE_S if status == 200 else TICK_S)
 
 
 async def scrape(site: Site, node: Json) -> dict[str, float]:
@@ -50,7 +89,9 @@ async def read_meters(site: Site, node: Json, record: Record) -> None:
     meters, name = await scrape(site, node), node["name"]
     if resident_bytes := meters.get("process_resident_memory_bytes"):
         born = round(meters.get("process_start_time_seconds", node["pid"] or 0))
-        record.memory.append(Reading(monotonic(), name, node["role"], born, resident_bytes / 1e6))
+        record.memory.append(
+            Reading(monotonic(), name, node["role"], born, resident_bytes / 1e6, node["region"])
+        )
     for meter in LIMITS.keys() & meters.keys():
         record.meters_read[meter] = record.meters_read.get(meter, 0) + 1
         if meters[meter] > LIMITS[meter]:

@@ -1,0 +1,291 @@
+"""The audit excuses only what has a cause on record. Most tests spoil an honest record, and then give one."""
+
+import asyncio
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from dataclasses import replace
+from random import Random
+
+import psutil
+import pytest
+
+from tests.audit.test_audit import DEADLINE, ORACLE, RESUME_TIMED_OUT, ROOT, broken, freeze, honest, step
+from tools.audit import judge, outcomes, sdks, streams, traffic, watch
+from tools.audit.faults import BLACKOUT, read_faults
+from tools.audit.record import Attempt, Fault, Lookup, Reading
+
+CAUSES = pytest.mark.parametrize("cause", ["a fault", "the machine", None])
+
+
+def alone(manner, **changes):
+    """A record whose request had one connection, which completed unless that is changed."""
+    record = honest()
+    exchange = record.exchanges[0]
+    first, second = exchange.attempts
+    whole = replace(second, scheduler="a", sent_s=0, after=None, chunks=first.chunks + second.chunks)
+    exchange.manner, exchange.attempts = manner, [replace(whole, **changes)]
+    return record, exchange
+
+
+def amend(record, **fields):
+    for lookup in record.exchanges[0].lookups:
+        lookup.body |= fields
+
+
+@CAUSES
+def test_a_scheduler_that_stalls_by_itself_does_not_excuse_its_own_silence(cause):
+    record = honest()
+    record.exchanges[0].attempts[0].silences = [(0.25, 2)]
+    freeze(record, "a", 0.25, 2, cause)
+    assert broken(record) == (
+        set() if cause else {streams.keeps_alive.__doc__, judge.schedulers_keep_running.__doc__}
+    )
+
+
+def test_starvation_excuses_no_more_than_it_lasted():
+    record = honest()
+    freeze(record, "a", 10, 13, None)
+    record.starved["a"] = [(0, 0), (10, 50), (13, 51), (20, 90)]
+    assert broken(record) == {judge.schedulers_keep_running.__doc__}
+
+
+@CAUSES
+def test_nor_a_stream_that_it_broke(cause):
+    record, _ = alone("plain", done=False, closed="broken")
+    freeze(record, "a", 3, 4, cause)
+    assert (streams.ends_in_time.__doc__ in broken(record)) == (not cause)
+
+
+@CAUSES
+def test_nor_a_late_ending_if_all_stall(cause):
+    record = honest()
+    record.exchanges[0].attempts[1].closed_s = 40.2
+    for name in "ab":
+        freeze(record, name, 39.5, 40.25, cause)
+    assert broken(record) == (set() if cause else {streams.ends_in_time.__doc__})
+
+
+def test_a_scheduler_that_crashes_by_itself_is_named_however_soon_it_is_back():
+    record = honest()
+    record.memory = [Reading(at_s, "a", "scheduler", born, 200) for at_s, born in ((10, 0), (15, 12))]
+    assert broken(record) == {judge.schedulers_keep_running.__doc__}
+    record.faults.append(Fault("SIGKILL scheduler", 12, 17, ["a"]))
+    assert not broken(record)
+
+
+async def test_the_auditor_measures_its_own_stalls():
+    measuring = asyncio.create_task((lag := watch.Lag()).measure())
+    await asyncio.sleep(0)
+    time.sleep(0.3)
+    assert lag.total_s >= 0.3 - watch.TICK_S
+    measuring.cancel()
+
+
+def test_faults_from_outside_excuse_only_what_they_struck(tmp_path):
+    record = honest()
+    freeze(record, "a", 10, 13, None)
+    zero_s = time.time() - time.monotonic()
+    for victim in "ba":
+        (tmp_path / "faults").write_text(f"{zero_s + 10} {zero_s + 13} SIGSTOP scheduler {victim}\n\n")
+        record.faults = read_faults(tmp_path / "faults")
+        assert bool(broken(record)) == (victim == "b")
+
+
+@pytest.mark.parametrize(
+    "changes", [{"closed_s": 40.1}, {"status": None, "done": False, "closed": "silent", "closed_s": 41}]
+)
+def test_a_request_that_is_not_streamed_is_answered_by_its_deadline(changes):
+    assert not broken(alone("unstreamed")[0])
+    record, _ = alone("unstreamed", **changes)
+    freeze(record, "a", 5, 9)
+    assert streams.answers_in_time.__doc__ in broken(record)
+    freeze(record, "a", 39, 42)
+    assert streams.answers_in_time.__doc__ not in broken(record)
+
+
+EVERY_POD = ["near", "far"]
+LETTING_GO = {
+    "no fault": ([], True),
+    "only its own region's pods are down": ([Fault("kill decode", 0, 5, ["near"])], True),
+    "the pods only lost their caches": ([Fault("evict", 1, 1, EVERY_POD)], True),
+    "it is cut off, but has a pod": ([Fault("partition", 0, 15, [])], True),
+    "the pods came back long ago": ([Fault("kill decode", -20, -15, EVERY_POD)], True),
+    "every pod is down": ([Fault("kill decode", 0, 5, EVERY_POD)], False),
+    "it is cut off from the rest": (
+        [Fault("kill decode", 0, 5, ["near"]), Fault("partition", 0, 15, [])],
+        False,
+    ),
+}
+
+
+@pytest.mark.parametrize(("faults", "is_named"), LETTING_GO.values(), ids=LETTING_GO)
+def test_a_running_scheduler_lets_a_stream_go_only_if_it_has_no_pod(faults, is_named):
+    record = honest()
+    record.exchanges[0].attempts[0].closed, record.faults = "broken", faults
+    nodes = ("a", "scheduler", "home"), ("near", "decode", "home"), ("far", "decode", "away")
+    record.memory = [
+        Reading(at_s, name, role, 0, 200, region) for at_s in (-10, 20) for name, role, region in nodes
+    ]
+    assert broken(record) == ({streams.holds_on.__doc__} if is_named else set())
+    record.exchanges[0].asks_for_ids = False
+    assert streams.holds_on.__doc__ in broken(record)
+
+
+@pytest.mark.parametrize("code", ["scheduler_busy", "scheduler_draining"])
+def test_only_a_scheduler_that_was_told_to_stop_may_put_off_a_resume(code):
+    record = honest()
+    attempts = record.exchanges[0].attempts
+    attempts.insert(1, Attempt("a", 2, attempts[1].after, 503, 2, "x", "1", error={"code": code}, closed_s=2))
+    assert broken(record) == {streams.resumes_anywhere.__doc__}
+    record.faults.append(Fault("SIGTERM scheduler", 1, 21, ["a"]))
+    assert bool(broken(record)) == (code == "scheduler_busy")
+
+
+@pytest.mark.parametrize(
+    ("left_s", "in_calm", "in_trouble"), [(2, True, True), (1, True, False), (0.4, False, False)]
+)
+def test_the_end_of_a_completed_reply_may_be_out_of_reach_only_at_the_last(left_s, in_calm, in_trouble):
+    record = honest()
+    resume = record.exchanges[0].attempts[1]
+    resume.done, resume.error, resume.sent_s, resume.closed_s = False, RESUME_TIMED_OUT, 40 - left_s, 39.9
+    assert (outcomes.is_true.__doc__ in broken(record)) == in_calm
+    record.faults.append(Fault("partition", 30, 45, []))
+    assert (outcomes.is_true.__doc__ in broken(record)) == in_trouble
+
+
+FALSE_OUTCOMES = {
+    "another finish reason": (outcomes.is_true, {"finish_reason": "stop"}),
+    "another hit than its client heard": (
+        outcomes.hit_is_real,
+        {"plan": {"prefill_pod": "p", "decode_pod": "d", "cached_tokens": 2}},
+    ),
+    "other pods than its plan's": (outcomes.names_its_pods, {"decode_pod": "earlier"}),
+    "no ending": (outcomes.timeline_is_true, {"timeline": [step("arrived", 0)]}),
+    "a first token later than its client had it": (
+        outcomes.timeline_is_true,
+        {"timeline": [step("arrived", 0), step("first_token", 2.5), step("completed", 3)]},
+    ),
+}
+
+
+@pytest.mark.parametrize(("check", "fields"), FALSE_OUTCOMES.values(), ids=FALSE_OUTCOMES)
+def test_a_false_plan_or_timeline_is_named(check, fields):
+    record, _ = alone("steady")
+    amend(record, **fields)
+    assert broken(record) == {check.__doc__}
+
+
+def test_a_pod_that_was_dead_cannot_have_finished_the_reply():
+    record, _ = alone("steady", closed_s=9)
+    amend(record, timeline=[*record.exchanges[0].lookups[0].body["timeline"][:-1], step("completed", 9)])
+    for victim in ("other", "d"):
+        record.faults = [Fault("SIGKILL decode", 4, 9, [victim])]
+        assert broken(record) == ({outcomes.names_its_pods.__doc__} if victim == "d" else set())
+
+
+def test_a_hit_on_what_no_other_request_had_is_named():
+    record, exchange = alone("steady")
+    exchange.attempts[0].usage["prompt_tokens_details"]["cached_tokens"] = 2
+    exchange.lookups[0].body["plan"]["cached_tokens"] = exchange.shared_tokens = 2
+    assert not broken(record)
+    exchange.shared_tokens = 1
+    assert broken(record) == {outcomes.hit_is_real.__doc__}
+
+
+def test_a_memory_gauge_that_was_never_read_shows_nothing():
+    record = honest()
+    del record.meters_read["vllm:kv_cache_usage_perc"]
+    assert broken(record) == {judge.within_limits.__doc__}
+
+
+def test_a_run_too_short_to_show_a_leak_says_so():
+    (line,) = judge.memory_is_flat(honest())
+    assert "not checked" in line
+
+
+def test_the_lack_of_a_store_excuses_no_refusal():
+    record = honest()
+    refusal = Attempt("a", 0, None, 503, request_id="x", retry_after="1", closed="cleanly", closed_s=0.1)
+    record.exchanges *= 9
+    record.exchanges.append(replace(record.exchanges[0], attempts=[refusal], lookups=[]))
+    record.faults.append(Fault(BLACKOUT, -1, 59, []))
+    assert broken(record) == {judge.serves_without_a_store.__doc__}
+    record.faults.append(Fault("kill decode", -1, 4, ["d"]))
+    assert not broken(record)
+
+
+STOPS = {
+    "in good order": ("SIGTERM scheduler", 14, [], False),
+    "for too long": ("SIGTERM scheduler", 25, [], True),
+    "with the store away": ("SIGTERM scheduler", 14, [Fault("kill store", 9, 20, [])], True),
+    "by a kill": ("SIGKILL scheduler", 14, [], True),
+}
+
+
+@pytest.mark.parametrize(("what", "back_s", "others", "excuses"), STOPS.values(), ids=STOPS)
+def test_a_short_orderly_stop_leaves_no_outcome_unknown(what, back_s, others, excuses):
+    record, _ = alone("quitting", done=False, closed="left")
+    freeze(record, "b", 10, back_s, None)
+    record.faults = [Fault(what, 10, 30, ["b"]), *others]
+    amend(record, status="unknown", final=False)
+    assert broken(record) == (set() if excuses else {outcomes.is_known.__doc__})
+
+
+def test_an_sdk_call_that_ends_late_is_excused_only_if_it_cannot_leave_a_frozen_scheduler():
+    def is_named(manner, fault):
+        record, exchange = alone(manner, closed_s=42)
+        record.faults.append(Fault(fault, 35, 42, ["a"]))
+        (line,) = sdks.ends_in_time(record, exchange)
+        return not line.startswith(streams.EXCUSED)
+
+    assert is_named("stock, envoy", "SIGKILL scheduler") and is_named("shipped, envoy", "SIGSTOP scheduler")
+    assert not is_named("stock, envoy", "SIGSTOP scheduler")
+
+
+def test_the_shipped_client_must_complete_a_call_that_is_not_streamed():
+    record, exchange = alone("shipped, direct", status=None, done=False, error=DEADLINE)
+    assert list(sdks.shipped_client_completes(record, exchange))
+
+
+async def test_an_unknown_outcome_is_asked_for_until_the_faults_are_long_over_and_no_longer(monkeypatch):
+    async def sleep(for_s):
+        now_s[0] += max(for_s, 0)
+
+    async def look_up(exchange):
+        exchange.lookups.append(Lookup(now_s[0], "a", 200, {"status": "unknown"}))
+
+    (record, exchange), now_s = alone("quitting", done=False, closed="left"), [3]
+    record.until_s, record.faults, exchange.lookups = 20, [Fault("partition", 15, 60, [])], []
+    clients = traffic.Traffic(None, ORACLE, record, Random(0), 40)
+    with monkeypatch.context() as patch:
+        patch.setattr(traffic, "monotonic", lambda: now_s[0])
+        patch.setattr(asyncio, "sleep", sleep)
+        patch.setattr(clients, "look_up", look_up)
+        await clients.ask_request_log(exchange)
+    assert 100 < now_s[0] <= 105
+    assert any("had no final outcome" in line for line in outcomes.is_known(record, exchange))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells a process that its parent has died")
+def test_an_auditor_that_is_killed_leaves_no_cluster_running(tmp_path):
+    (up := tmp_path / "up").write_text('#!/bin/sh\n: > "$3/cluster.json"\nexec sleep 60\n')
+    up.chmod(0o755)
+    script = f"""
+from pathlib import Path
+from tools.audit import site
+site.COMMAND = {str(up)!r}
+with site.running(Path({str(tmp_path)!r}), []):
+    input("running\\n")
+"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-u", "-c", script], cwd=ROOT, **pipes) as auditor:
+        auditor.stdout.readline()
+        (cluster,) = psutil.Process(auditor.pid).children()
+        auditor.kill()
+    give_up_s = time.monotonic() + 30
+    with suppress(psutil.NoSuchProcess):
+        while cluster.status() != psutil.STATUS_ZOMBIE:
+            assert time.monotonic() < give_up_s
+            time.sleep(0.01)
