@@ -9,15 +9,18 @@ the date did the same across time zones.
 scheduler would print it.
 
 **Fix.** It is signed over the prompt's tokens, salt and adapter. If the template reads the clock, a resume also tries
-the day after and the day before. That does not cover a template that prints the time of day. To try every zone would let
-one bad id cost a hundred renderings. The best lead is to put the zone in the event id, and to learn a real engine's.
+each time zone in which it would print something else. A real engine prints its own clock, at the moment that it renders,
+and does not say what that read. If that was in another second or minute than the request's arrival, and the template
+prints those, no zone matches. The best lead is to find the printed time in the engine's prompt, and put it in the event id.
 
 **Test.** `tests/api/test_resume.py::test_a_stream_is_resumed_after_its_tenant_has_moved_to_another_cache_domain`, and
 `tests/api/test_model_template.py::test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date`. The
 review's `new_cache_domain_breaks_resumes` now exits with 0.
-`test_a_prompt_with_the_time_of_day_is_the_same_for_a_resume_in_another_zone` is expected to fail.
+For the time of day, `tests/api/test_model_template.py::test_a_prompt_with_the_time_of_day_is_the_same_for_a_resume_in_another_zone`.
+`tests/api/test_model_template.py::test_a_prompt_that_an_engine_made_by_its_own_clock_is_the_same_for_a_resume` is expected to fail.
 
-**Cost.** One more SHA-256 of each prompt. Event ids of 0.2.0 are refused.
+**Cost.** One more SHA-256 of each prompt. Event ids of 0.2.0 are refused. A bad event id costs its tenant up to three
+renderings if the template prints the date, and 40 if it prints the time.
 
-**Known issue.** If a model's chat template prints the time of day, a resume at a scheduler in another time zone gets
-`400`, so run all schedulers and engines in one zone.
+**Known issue.** If a real model's chat template prints minutes or seconds, and the engine's clock had moved on from the
+request's arrival, a resume gets `400`, so take the time of day out of the template.

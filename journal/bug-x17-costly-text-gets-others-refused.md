@@ -1,6 +1,6 @@
 # X17: One tenant's costly text got another refused
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** Beside one tenant's `/tokenize` calls, up to 85% of another's requests were refused. Long integers
 stalled every stream for 0.5 s.
@@ -23,14 +23,10 @@ after. The cores had almost no idle time in the failing runs that were watched, 
 last run, but that does not prove that the machine was the cause. Most refusals were for want of a pod, just after the
 kill. Three were for want of CPU time.
 
-What is left would explain those three, though nothing shows that it caused them. A tenant stands out only above a
-fifth of a core, however little the scheduler itself gets. Below that it goes by streams, so it refuses a light tenant
-with one stream, and serves the one that takes 90% of its time.
-`tests/api/test_costly_input.py::test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_the_scheduler_gets`
-shows this with given figures of use, and its last case is expected to fail. No fix was tried. The best lead is to
-measure a tenant's use against the time that the event loop really had.
+A tenant used to stand out only above a fifth of a core, however little the scheduler itself got. Below that it went by
+streams, and refused a light tenant with one stream beside one that took 90% of its time. That would explain those three.
+The bar is now a fifth of what the event loop has had in the last second:
+`tests/api/test_costly_input.py::test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_the_scheduler_gets`,
+`tests/api/test_saturation.py::test_it_knows_how_much_of_a_core_the_loop_has_had`.
 
 **Cost.** Two readings of the thread's clock for each request.
-
-**Known issue.** An overloaded scheduler that gets so little CPU that no tenant uses a fifth of a core refuses the tenants
-with most streams (`429`), even if another's costly requests are the cause, so give each scheduler a core of its own.

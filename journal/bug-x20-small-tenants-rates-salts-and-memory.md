@@ -10,8 +10,9 @@ second, or added up the third. The tokenizers cache every word: one that they ha
 
 **Fix.** Beside a flood, a request is offered for longer, and stays ordinary work when late: 99.5% are accepted, from
 97.9%. Some of those are late, and the first second of a flood is as before. Callers with no key get 5% of any node's
-time. All that a stream keeps is charged, and the containers are sized from the quotas; the kernel's socket buffers are
-not counted, and at 50,000 connections they would not fit. Review found that at other nodes a probe's or operator's first
+time. All that a stream keeps is charged, and the containers are sized from the quotas and the kernel's socket buffers.
+One upload had let those grow to 4 MB. They are now fixed at 128 KiB each way, and a connection that is dropped with
+an unread answer is reset, so that the kernel forgets it. Review found that at other nodes a probe's or operator's first
 request waited behind strangers if it took two reads, as any long one does with TLS. Its first eight reads no longer wait. Salts are not fixed. Neither library can turn its cache off, filling it with 300,000 words does not stop it
 learning, and an instance for each salt takes 10 MB and half a second. `tokenizers` 1.0.1 ignores
 `cache_capacity: 0` and refuses `dropout`. The lead is its pull request 2420, which would honour the first. A
@@ -20,12 +21,12 @@ tenant whose work is only deferred still counts as active, which cost another 0.
 **Test.** `tests/scheduler/test_admission.py::test_a_small_tenant_is_served_while_a_large_one_floods_the_fleet`, which
 now asks for 99%;
 `tests/api/test_strangers.py::test_strangers_keep_to_their_share_of_the_cpu_and_delay_no_probe_or_operator`;
-`tests/deploy/test_exposure.py`. `tests/api/test_cache_domains.py::test_two_salts_share_no_engine` is expected to fail,
-as is `tests/deploy/test_exposure.py::test_a_scheduler_fits_its_container_with_the_kernels_buffers_full_too`.
+`tests/deploy/test_exposure.py`; `tests/api/test_kernel_buffers.py`.
+`tests/api/test_cache_domains.py::test_two_salts_share_no_engine` is expected to fail.
 The review has no script. On 320 seeds that the flood's test does not use, the small tenant had 99.6% and the flood
 10.09%. With the small one served in full, the pod has room for 11%, so that test's floor of 10% can have little slack.
 
-**Cost.** The flood has 10.05% of its requests accepted, from 10.2%. A scheduler's memory limit is 10 GiB, and a gate's
-or controller's 1 GiB.
+**Cost.** The flood has 10.05% of its requests accepted, from 10.2%. A scheduler's memory limit is 27 GiB, of which 17 are for
+50,000 stalled connections' buffers, and a gate's or controller's is 1 GiB. One connection carries about 100 KB for each round trip.
 
-**Known issue.** Within one cache domain, timing can tell which words another `cache_salt` has sent, so give users who must not learn that a domain each; and tens of thousands of stalled connections can fill a scheduler's container with the kernel's buffers, so limit connections in front of it.
+**Known issue.** Within one cache domain, timing can tell which words another `cache_salt` has sent, so give users who must not learn that a domain each.

@@ -8,6 +8,7 @@ import pytest
 
 from lanternfall.api.errors import ApiError
 from lanternfall.api.openai import read_options
+from lanternfall.api.server import LoopSaturation
 from lanternfall.api.tenants import CpuBudget
 from lanternfall.runtime.process import return_free_memory
 from tests.api.rig import TOKENIZER, completion, eventually
@@ -77,10 +78,7 @@ async def test_a_saturated_scheduler_refuses_whoever_uses_its_time_and_not_whoev
     assert await tokenize(site, "bob") == 429
 
 
-STARVED = pytest.mark.xfail(strict=True, reason="Below a fifth of a core, no tenant's use counts as heavy")
-
-
-@pytest.mark.parametrize("cores", [1.0, pytest.param(0.2, marks=STARVED)])
+@pytest.mark.parametrize("cores", [1.0, 0.2])
 async def test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_the_scheduler_gets(
     rig, monkeypatch, cores
 ):
@@ -88,6 +86,7 @@ async def test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_t
     await site.open(completion())
     del site.api_server._check_cpu_time
     monkeypatch.setattr(site.api_server._saturation, "is_saturated", lambda cpu_s: True)
+    monkeypatch.setattr(LoopSaturation, "recent_use", lambda loop: cores, raising=False)
     quotas = site.api_server.quotas.of_tenant
     uses = {quotas["bob"].cpu: 0.9 * cores, quotas["ada"].cpu: 0.01 * cores}
     monkeypatch.setattr(CpuBudget, "recent_use", lambda cpu, now_s: uses.get(cpu, 0.0))

@@ -22,6 +22,7 @@ from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.config.fleet import InputError
 from lanternfall.native.events import SseEncoder
 from lanternfall.protocol.node import ClusterConfig
+from lanternfall.protocol.request import RenderedPrompt
 from tests.api.rig import FLEET, TENANTS, TOKENIZER
 
 EACH = "{%% for m in messages %%}%s{%% endfor %%}"
@@ -149,9 +150,6 @@ def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(f
     assert prompt(headers={b"last-event-id": event_id}, messages=[hi], stream=True) == [4, 2, 1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ApiError, reason="an event id does not say in which time zone its prompt was made"
-)
 def test_a_prompt_with_the_time_of_day_is_the_same_for_a_resume_in_another_zone(fleet, tmp_path, monkeypatch):
     (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%H') | int + 1) }}")
     id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
@@ -161,6 +159,29 @@ def test_a_prompt_with_the_time_of_day_is_the_same_for_a_resume_in_another_zone(
     first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, chat=True)
     headers = {b"last-event-id": opening_id(id_signer, first)}
     monkeypatch.setattr("lanternfall.api.chat_template.datetime", FurtherEast)
+    resume = preprocessor.parse(HttpRequest(time.monotonic(), headers=headers, body=body), account, chat=True)
+    assert resume.request.tokens == first.request.tokens
+
+
+def test_a_resume_tries_only_the_zones_in_which_the_template_prints_something_else():
+    def count(printed):
+        return len(ModelTemplate(TOKENIZER.encoder, printed, {}).times_elsewhere_s(1e9))
+
+    assert count("hi") == 0
+    assert 1 <= count("{{ strftime_now('%d %b') }} {{ strftime_now(\"%Y\") }}") <= 2
+    assert count("{{ strftime_now('%H:%M') }}") >= 35 <= count("{{ strftime_now(format) }}")
+
+
+@pytest.mark.xfail(strict=True, raises=ApiError, reason="an engine does not say what time it printed")
+def test_a_prompt_that_an_engine_made_by_its_own_clock_is_the_same_for_a_resume(fleet, tmp_path):
+    (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%S') | int + 1) }}")
+    id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
+    preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer, lambda: 60_000_000.5)
+    account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
+    body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
+    later = RenderedPrompt(array("I", [1, 1]).tobytes())
+    first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, True, rendered=later)
+    headers = {b"last-event-id": opening_id(id_signer, first)}
     resume = preprocessor.parse(HttpRequest(time.monotonic(), headers=headers, body=body), account, chat=True)
     assert resume.request.tokens == first.request.tokens
 

@@ -6,16 +6,17 @@ import re
 import shutil
 import socket
 import subprocess
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import replace
 from pathlib import Path
 
 import httpx2
+import openai
 import pytest
 
-from lanternfall.api import output
-from tests.api.rig import completion, eventually, expected
-from tests.api.test_quotas import head, is_served, status
+from lanternfall.api import errors, output
+from tests.api.rig import FLEET, completion, eventually, expected
+from tests.api.test_quotas import finish, head, is_served, status
 from tests.api.test_quotas import send as send
 
 CONFIGURATION = (Path(__file__).parents[2] / "deploy/nginx/front.conf").read_text()
@@ -37,14 +38,30 @@ async def test_only_a_request_in_http_1_0_is_refused_for_having_waited_long(site
     assert len(site.api_server.streams.open) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="Its status is not known until it is whole")
-async def test_a_long_reply_that_is_not_streamed_gives_such_a_proxy_its_status_line(rig, send, monkeypatch):
+@pytest.fixture
+async def long_reply(rig, send, monkeypatch):
+    """One that is not streamed, and all that its proxy has had after a while."""
     monkeypatch.setattr(output, "MAX_PROXIED_WAIT_S", 0.1)
     site = await rig.start(stepping=True)
-    await send(site, post(completion(stream=False), b"1.0"))
-    await eventually(lambda: site.core.jobs)
-    await asyncio.sleep(1)
-    assert any(connection.responses for connection in site.api_server.listener.connections)
+    reader, _ = await send(site, post(completion(stream=False), b"1.0"))
+    async with asyncio.timeout(10):
+        assert (await reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 200")
+        assert await reader.readexactly(2) == b"  "
+    return site, reader
+
+
+async def test_a_long_reply_that_is_not_streamed_gives_such_a_proxy_its_status_line(long_reply):
+    site, reader = long_reply
+    finish(site)
+    assert json.loads(await reader.read())["choices"][0]["token_ids"] == expected([1, 2, 3], 20)
+
+
+async def test_if_that_reply_then_fails_its_connection_is_reset(long_reply):
+    site, reader = long_reply
+    (stream,) = site.api_server.streams.open.values()
+    stream.fail(errors.DEADLINE)
+    with pytest.raises(ConnectionResetError):
+        await reader.read()
 
 
 def test_the_shipped_configuration_never_takes_a_scheduler_for_dead():
@@ -92,6 +109,41 @@ async def test_behind_it_silent_requests_that_time_out_fail_nobody_else(rig, tmp
         assert await is_served(nginx, "bob")
         large = completion(padding="x" * 2_000_000)
         assert (await nginx.run(large, x_padding="x" * 20_000)).tokens == expected([1, 2, 3], 20)
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")  # The SDK's, of this route.
+@pytest.mark.parametrize("is_killed", [False, True], ids=["whole", "broken"])
+async def test_the_python_sdk_tells_a_broken_stream_from_a_whole_one_behind_such_a_proxy(
+    rig, send, is_killed
+):
+    async def pass_on_and_close(request):
+        agent = f"User-Agent: {request.headers['User-Agent']}\r\n"
+        reader, _ = await send(site, post(json.loads(request.content), b"1.0", agent))
+        await reader.readuntil(b"\r\n\r\n")
+
+        async def body():
+            site.core.emit(7)
+            with suppress(ConnectionResetError):
+                while piece := await reader.read(2**16):
+                    yield piece
+
+        return httpx2.Response(200, headers={"Content-Type": "text/event-stream"}, content=body())
+
+    site, tokens = await rig.start(stepping=True), []
+    proxies = httpx2.AsyncClient(transport=httpx2.MockTransport(pass_on_and_close))
+    client = openai.AsyncOpenAI(base_url="http://proxy/v1", api_key="ada", http_client=proxies)
+    ask = {
+        "model": FLEET.model,
+        "prompt": "",
+        "stream": True,
+        "extra_body": completion(),
+    }
+    with pytest.raises(UnicodeDecodeError) if is_killed else nullcontext():
+        async for chunk in await client.completions.create(**ask):
+            tokens += chunk.choices[0].token_ids
+            if len(tokens) == 7:
+                rig.kill(site) if is_killed else finish(site)
+    assert tokens == expected([1, 2, 3], 20)[: 7 if is_killed else 20]
 
 
 @pytest.mark.xfail(

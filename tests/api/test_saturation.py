@@ -27,6 +27,14 @@ SWEEPS = {
 }
 
 
+@pytest.mark.parametrize("sweep_s", [0.05, 0.5, 5.0])
+def test_it_knows_how_much_of_a_core_the_loop_has_had(sweep_s):
+    saturation = LoopSaturation(0.0, 0.0)
+    for number in range(1, 200):
+        saturation.sweep(number * sweep_s, number * sweep_s / 10)
+    assert saturation.recent_use() == pytest.approx(0.1, rel=0.01)
+
+
 @pytest.mark.parametrize(("sweeps", "is_saturated"), SWEEPS.values(), ids=SWEEPS)
 def test_when_the_event_loop_counts_as_saturated(sweeps, is_saturated):
     now_s = cpu_s = 0.0

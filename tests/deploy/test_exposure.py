@@ -3,7 +3,7 @@
 import pytest
 
 from lanternfall.api import tenants
-from lanternfall.api.http import CONGESTED_BYTES, MAX_HEAD_BYTES
+from lanternfall.api.http import CONGESTED_BYTES, KERNEL_BUFFER_BYTES, MAX_HEAD_BYTES
 from lanternfall.cluster.admin import MAX_IDLE_CONNECTIONS
 from lanternfall.runtime.tls import MAX_HANDSHAKES
 from tests.deploy.manifests import manifest, rendered
@@ -14,6 +14,7 @@ HANDSHAKE_BYTES, CONNECTION_BYTES = 220 * KIB, 64 * KIB  # The second is with TL
 SCHEDULER_BYTES, TENANT_BYTES, OTHER_NODE_BYTES = 900 * MIB, 100 * MIB, 250 * MIB
 THROWAWAY_TOKENIZERS_BYTES, UNSHIPPED_RECORDS_BYTES = 400 * MIB, 200 * MIB  # These two are estimates.
 TENANTS = 5
+SOCKET_BYTES = 2 * KERNEL_BUFFER_BYTES + 64 * KIB  # The kernel lets one more packet in.
 
 STRANGER_BYTES = CONNECTION_BYTES + CONGESTED_BYTES + 3 * MAX_HEAD_BYTES
 HANDSHAKES_BYTES = 2 * MAX_HANDSHAKES * HANDSHAKE_BYTES  # At both ports.
@@ -39,19 +40,17 @@ def test_a_scheduler_fits_its_container_with_every_quota_full():
     assert full_scheduler_bytes() <= limit_bytes("StatefulSet", "scheduler")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="what the kernel keeps for a stalled connection is charged to no quota"
-)
 def test_a_scheduler_fits_its_container_with_the_kernels_buffers_full_too():
-    buffers_bytes = tenants.MAX_CONNECTIONS * (256 + 128) * KIB  # Unsent, and Linux's default for unread.
-    assert full_scheduler_bytes() + buffers_bytes <= limit_bytes("StatefulSet", "scheduler")
+    connections = tenants.MAX_CONNECTIONS + tenants.MAX_UNAUTHENTICATED_CONNECTIONS * 9 // 8
+    assert full_scheduler_bytes() + connections * SOCKET_BYTES <= limit_bytes("StatefulSet", "scheduler")
 
 
 @pytest.mark.parametrize(
     "node", [("StatefulSet", "gate"), ("StatefulSet", "controller"), ("PodTemplate", "pod")]
 )
 def test_every_other_node_fits_its_container_beside_callers_with_no_key(node):
-    assert limit_bytes(*node) >= OTHER_NODE_BYTES + MAX_IDLE_CONNECTIONS * STRANGER_BYTES + HANDSHAKES_BYTES
+    strangers_bytes = MAX_IDLE_CONNECTIONS * (STRANGER_BYTES + SOCKET_BYTES) + HANDSHAKES_BYTES
+    assert limit_bytes(*node) >= OTHER_NODE_BYTES + strangers_bytes
 
 
 def test_only_the_schedulers_api_is_open_to_all():

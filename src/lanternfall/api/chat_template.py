@@ -9,7 +9,7 @@ import json
 import re
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import datetime, timedelta
 from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any, ClassVar, NoReturn, Protocol
@@ -28,6 +28,9 @@ from lanternfall.config.fleet import Fleet, InputError
 DEFAULT_TEMPLATE = Path(__file__).with_name("chat_template.jinja")
 _MARKER = re.compile("\0([0-9]+)\0")
 _REMEMBERED_LAYOUTS = 256
+_CLOCK_CALL = re.compile(r"""strftime_now\s*\((?:\s*(['"])([^'"\\]*)\1\s*\))?""")
+_ZONES_H = (*range(-12, 15), -9.5, -3.5, -2.5, 3.5, 4.5, 5.5, 5.75, 6.5, 8.75, 9.5, 10.5, 12.75, 13.75)
+_EPOCH = datetime(1970, 1, 1)
 _NO_TEMPLATE = "{{ raise_exception('the model has none, and the fleet file names none') }}"
 
 # These are arguments of Hugging Face's `apply_chat_template`, or come from other fields of the request.
@@ -99,7 +102,8 @@ def _tool_as_dict(tool: Tool) -> dict[str, Any]:
 
 
 class ChatEncoder(Protocol):
-    reads_clock: bool
+    def times_elsewhere_s(self, now_s: float) -> list[float]:
+        """The times to tell it, so that it prints what it would in each time zone where that differs."""
 
     def encode_chat(
         self,
@@ -151,12 +155,20 @@ class ModelTemplate:
     """
 
     def __init__(self, encoder: Encoder, source: str, special_tokens: dict[str, str]) -> None:
-        self.reads_clock = "strftime_now" in source
         """Raises `TemplateError` if the source does not compile."""
+        formats = [pattern or "%c" for _, pattern in _CLOCK_CALL.findall(source)]
+        self._clock_format = " ".join(formats) or "%c" * ("strftime_now" in source)
         self._encoder, self._template, self._special_tokens = encoder, _compile(source), special_tokens
         self._knows_developer = "'developer'" in source or '"developer"' in source
         self._takes_text = {role: self._shows(role, _PROBE) for role in _PROBED_ROLES}
         self._takes_parts = {role: self._shows(role, _parts([_PROBE])) for role in _PROBED_ROLES}
+
+    def times_elsewhere_s(self, now_s: float) -> list[float]:
+        here, utc = datetime.fromtimestamp(now_s), _EPOCH + timedelta(seconds=now_s)
+        clocks = (utc + timedelta(hours=hours) for hours in _ZONES_H)
+        by_print = {clock.strftime(self._clock_format): clock for clock in clocks}
+        by_print.pop(here.strftime(self._clock_format), None)
+        return [now_s + (clock - here).total_seconds() for clock in by_print.values()]
 
     def encode_chat(
         self,
@@ -292,14 +304,15 @@ class ChatTemplate:
     first system message, and calls follow their message's text, both as JSON.
     """
 
-    reads_clock = False
-
     def __init__(self, encoder: Encoder) -> None:
         self._encoder = encoder
         template = Template(read_template(DEFAULT_TEMPLATE), trim_blocks=True, lstrip_blocks=True)
         remembered = lru_cache(_REMEMBERED_LAYOUTS)
         # Not a method, whose cache would be a reference cycle, and keep the encoder after its tenant has gone.
         self._layout = remembered(partial(_lay_out, template, remembered(encoder.encode)))
+
+    def times_elsewhere_s(self, now_s: float) -> list[float]:
+        return []
 
     def encode_chat(
         self,

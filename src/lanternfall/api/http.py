@@ -39,7 +39,7 @@ MAX_PIPELINED = 16
 _FREE_HEAD_BYTES = 4096
 _HEADER_OVERHEAD_BYTES = 128  # Of the Python objects around a header's name and value.
 CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
-_KERNEL_UNSENT_BYTES = 256 * 1024  # Enough for a burst of events, which would otherwise be merged.
+KERNEL_BUFFER_BYTES = 128 * 1024  # Each way. Enough for a burst of events, which would otherwise be merged.
 _TCP_ESTABLISHED = 1
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
 MAX_WAIT_FOR_CPU_S = 5.0
@@ -51,7 +51,12 @@ _CHUNKS_ON_CREDIT = 64  # For a quota that is out of CPU time, since a connectio
 # What a system call and its copy cost, roughly. They happen outside the code that is timed.
 _CALL_S, _COPY_S_PER_BYTE = 20e-6, 0.5e-9
 
+# A comment, torn inside a character. A proxy that can only close passes a break on as a clean end. OpenAI's Python
+# SDK takes it for one, unless it cannot decode the last line. Other clients get none: some decode each read alone.
+_TEAR, _MEND = b":\xc2", b"\xb7\n"
+
 _STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
+_JSON_AT_ONCE = b"Content-Type: application/json\r\nX-Accel-Buffering: no\r\n"
 _MALFORMED = ApiError(400, "malformed_http", "This is not a well-formed HTTP/1.1 request.")
 TOO_SLOW = ApiError(408, "request_timeout", f"The request did not arrive within {REQUEST_S:.0f} s.")
 _BODY_TOO_LARGE = ApiError(413, "body_too_large", f"The body is over {MAX_BODY_BYTES} bytes.")
@@ -104,6 +109,11 @@ class Routed:
     last_call: LastCall | None = None
 
 
+def _is_from_stock_sdk(request: HttpRequest) -> bool:
+    is_python = b"OpenAI/Python" in request.headers.get(b"user-agent", b"")
+    return is_python and request.headers.keys().isdisjoint((b"x-resumable", b"x-resumable-whole"))
+
+
 def _no_room_for(routed: Routed) -> ApiError:
     """A resume is not new work, so it never gets 429. Its client tries other schedulers while it has time."""
     if not (last_call := routed.last_call):
@@ -119,12 +129,21 @@ def _unsent_bytes(transport: asyncio.Transport) -> int:
     return int.from_bytes(queued, sys.byteorder)
 
 
-def limit_unsent(transport: asyncio.Transport) -> None:
-    """The kernel would take megabytes for a caller that does not read. They count against a container's memory."""
+def limit_buffers(transport: asyncio.Transport) -> None:
+    """The kernel would let each grow to megabytes, which count against a container's memory."""
     transport.set_write_buffer_limits(CONGESTED_BYTES)
     if not transport.is_closing():
-        option = socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _KERNEL_UNSENT_BYTES
-        transport.get_extra_info("socket").setsockopt(*option)
+        set_option = transport.get_extra_info("socket").setsockopt
+        set_option(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_BUFFER_BYTES)
+        for option in socket.SO_SNDBUF, socket.SO_RCVBUF:  # Linux doubles what it is told.
+            set_option(socket.SOL_SOCKET, option, KERNEL_BUFFER_BYTES // 2)
+
+
+def drop(transport: asyncio.Transport) -> None:
+    """After a mere close the kernel would go on holding what is unread, for a connection that nobody counts."""
+    if _unsent_bytes(transport):
+        reset_on_close(transport)
+    transport.abort()
 
 
 def reset_on_close(transport: asyncio.BaseTransport, resets: bool = True) -> None:
@@ -181,7 +200,7 @@ class Listener:
         if len(self.unauthenticated) >= self.quotas.max_unauthenticated_connections:
             oldest = next(iter(self.unauthenticated))
             del self.unauthenticated[oldest]
-            oldest.transport.abort()
+            drop(oldest.transport)
         self.unauthenticated[connection] = None
 
 
@@ -208,6 +227,7 @@ class HttpConnection(asyncio.Protocol):
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
         self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
         self._is_new = True
+        self._tears = self._is_torn = self._is_padded = False
         self._came_s = inf  # When the kernel got the bytes that are being read, if they begin a request.
         self._unparsed_bytes = self._gathered_bytes = self._headers = self._body_bytes = self._chunks = 0
         self._unread: tuple[PoolUsage, int] | None = None  # A whole answer that the kernel had no room for.
@@ -278,9 +298,28 @@ class HttpConnection(asyncio.Protocol):
         if not (request_id or self.reserve_unread(len(body))):
             self.refuse(OVER_QUOTA)
             return
+        if self._is_padded:
+            self._end_padded(status, body)
+            return
         headers += b"Content-Type: %b\r\nContent-Length: %d\r\n" % (content_type, len(body))
         self._write(self._head(status, request_id, headers) + (b"" if self._head_only else body))
         self._finish()
+
+    def pad(self, request_id: str, headers: bytes) -> None:
+        """Keeps a proxy that speaks HTTP/1.0 waiting for a JSON reply, with a `200` and then spaces."""
+        head = b"" if self._is_padded else self._head(200, request_id, headers + _JSON_AT_ONCE)
+        if head:
+            reset_on_close(self.transport)
+        self._is_padded = True
+        self._write(head + b" ")
+
+    def _end_padded(self, status: int, body: bytes) -> None:
+        """It is too late for another status, so an error is a broken reply, which is not JSON either."""
+        if status == 200:
+            self.end_events(body)
+        else:
+            self._write(b"HTTP %d %b" % (status, body))
+            self.transport.abort()
 
     def refuse(self, error: ApiError, request_id: str = "") -> None:
         if (routed := self._serving) and routed.on_refused and not self.responder:
@@ -296,16 +335,20 @@ class HttpConnection(asyncio.Protocol):
         head = self._head(200, request_id, headers + b"Transfer-Encoding: chunked\r\n" * self.chunked)
         if not self.chunked:
             reset_on_close(self.transport)
-        if data:
+        if data or self._tears:
             self.send(data, head)
         else:
             self._write(head)
 
     def send(self, data: bytes, head: bytes = b"") -> None:
+        if self._tears:
+            data, self._is_torn = _MEND * self._is_torn + data + _TEAR, True
         self._write(b"%b%x\r\n%b\r\n" % (head, len(data), data) if self.chunked else head + data)
 
     def end_events(self, data: bytes) -> None:
-        self._write(b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data) if self.chunked else data)
+        self._write(
+            b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data) if self.chunked else _MEND * self._is_torn + data
+        )
         if not (self.chunked or self.transport.get_write_buffer_size()):
             reset_on_close(self.transport, False)  # The kernel has the ending, which a reset would discard.
         self._finish()
@@ -314,7 +357,7 @@ class HttpConnection(asyncio.Protocol):
         if self.is_owed:
             self.expires_s = min(time.monotonic() + CLOSING_S, self.owed_until_s)
         elif self.closing or self.congested:
-            self.transport.abort()
+            drop(self.transport)
         elif self._waiting:  # It has waited too long for CPU time.
             request, routed = self._waiting[0]
             _refuse_instead(request, routed, _no_room_for(routed))
@@ -397,6 +440,7 @@ class HttpConnection(asyncio.Protocol):
             self._charge_heads()
         self.busy, self._is_new, cpu_s = True, False, time.thread_time()
         self._keep_alive, self.chunked = request.keep_alive, request.chunked
+        self._tears = not request.chunked and _is_from_stock_sdk(request)
         self._head_only = request.method == b"HEAD"
         self._serving, self.head_held_bytes = routed, request.head_held_bytes
         try:
@@ -502,7 +546,7 @@ class HttpConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        limit_unsent(self.transport)
+        limit_buffers(self.transport)
         self._listener.connections.add(self)
         self._listener.add_unauthenticated(self)
 

@@ -68,6 +68,12 @@ _MAX_INQUIRIES = 4096
 _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
 
 
+def _keeps_proxy_waiting(stream: ResponseStream, now_s: float) -> bool:
+    connection, parsed = stream.connection, stream.parsed
+    is_silent = stream.accepted and not (parsed.has_events or connection.chunked or connection.congested)
+    return is_silent and now_s - parsed.request.arrived_s > MAX_PROXIED_WAIT_S
+
+
 class StreamLimits:
     """Limits each tenant to its `max_streams`, and to its part of the memory that open streams' prompts take.
 
@@ -370,6 +376,9 @@ class OutputProcessor:
                 stream.send_keep_alive()
             elif stream.connection.is_unheard and stream.connection.check_path():
                 stream.on_flow()
+            elif _keeps_proxy_waiting(stream, now_s):
+                stream.sse_encoder.written_s = now_s
+                stream.pad()
 
     def _check_paths(self, now_s: float) -> None:
         """Stops writing, and so billing, to connections that have died in silence. Each takes a system call."""

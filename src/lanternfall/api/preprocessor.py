@@ -6,6 +6,7 @@ import zlib
 from array import array
 from base64 import b64decode
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from hashlib import blake2s, sha256
 from typing import Annotated, Any, TypeVar
@@ -51,7 +52,6 @@ DEFAULT_DEADLINE_MS = 600_000
 MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000
 _MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
 _USUAL_EXTRA_BYTES = 1024
-_DAY_S = 24 * 3600
 _VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
 
 
@@ -165,7 +165,7 @@ class Preprocessor:
         chat: bool,
         read_elsewhere: Collection[str] = (),
         rendered: RenderedPrompt | None = None,
-        days_off: int = 0,
+        printed_s: float | None = None,
     ) -> ParsedRequest:
         options = read_options(
             http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
@@ -174,7 +174,7 @@ class Preprocessor:
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         # A template may print the date, and a resume after midnight must still get the same prompt.
         resumed = self.resumed_id(http, account)
-        first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000 + days_off * _DAY_S
+        first_arrived_s = printed_s or (resumed.arrived_ms if resumed else arrived_ms) / 1000
         tokens = (
             rendered.tokens
             if rendered
@@ -207,11 +207,15 @@ class Preprocessor:
             try:
                 resume_token = self._id_signer.read_resume_token(account.name, fingerprint, event_id)
             except ApiError:
-                reads_clock = chat and _of_domain(self._templates, account.cache_domain).reads_clock
-                if rendered or not reads_clock or days_off < 0:
-                    raise
-                # Whoever first made the prompt may be in a time zone where it was tomorrow, or yesterday.
-                return self.parse(http, account, chat, read_elsewhere, days_off=-1 if days_off else 1)
+                if chat and not (
+                    rendered or printed_s
+                ):  # The prompt may have been made in another time zone.
+                    for at_s in _of_domain(self._templates, account.cache_domain).times_elsewhere_s(
+                        first_arrived_s
+                    ):
+                        with suppress(ApiError):
+                            return self.parse(http, account, chat, read_elsewhere, printed_s=at_s)
+                raise
             if not options.stream and (resume_token.position or resume_token.end):
                 raise invalid("stream", "must be true to resume a reply that was streamed")
             signed_id, is_resumable = resume_token.signed_id, True

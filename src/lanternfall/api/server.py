@@ -13,7 +13,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import replace
 from enum import Enum, auto
 from functools import partial
-from math import inf
+from math import exp, inf
 from pathlib import Path
 from ssl import SSLContext
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -124,6 +124,11 @@ class LoopSaturation:
     def __init__(self, now_s: float, cpu_s: float) -> None:
         self._swept_s, self._cpu_s = now_s, cpu_s
         self._late_sweeps, self._saturated_s = 0.0, -inf
+        self._recent_use = 1.0
+
+    def recent_use(self) -> float:
+        """The share of a core that the loop has had in about the last second."""
+        return self._recent_use
 
     def is_saturated(self, cpu_s: float) -> bool:
         """A flood of requests is read in one long turn, so the sweeps that it is holding up count too."""
@@ -133,6 +138,8 @@ class LoopSaturation:
 
     def sweep(self, now_s: float, cpu_s: float) -> None:
         used_s = cpu_s - self._cpu_s
+        if (elapsed_s := now_s - self._swept_s) > 0:
+            self._recent_use += (used_s / elapsed_s - self._recent_use) * (1 - exp(-elapsed_s))
         is_late = now_s - self._swept_s > _LATE_SWEEP_S and used_s > _MIN_BUSY_CPU_S
         self._late_sweeps = self._late_sweeps + max(used_s / _LATE_SWEEP_S, 1) if is_late else 0
         self._swept_s, self._cpu_s = now_s, cpu_s
@@ -145,7 +152,7 @@ _SPARE_DESCRIPTORS = 1536
 _CONNECT_S, _FLUSH_LOG_S = 1.5, 2.0
 
 _LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop, here and at its peers.
-_HEAVY_CPU_USE = 0.2
+_HEAVY_SHARE = 0.2  # Of the CPU time that the event loop gets.
 _LAST_CALL_S = 0.4  # Before the deadline, for the ending to arrive in.
 _REUSE_METRICS_S = 1.0
 _OTHER_APIS = (b"/v1/responses", b"/v1/messages")
@@ -467,9 +474,8 @@ class ApiServer:
             return
         now_s, accounts = time.monotonic(), self._keyring.accounts.values()
         loads = {each: each.quota.cpu.recent_use(now_s) for each in accounts}
-        if (
-            max(loads.values()) < _HEAVY_CPU_USE
-        ):  # The time goes on what nobody is charged for, stream by stream.
+        if max(loads.values()) < _HEAVY_SHARE * self._saturation.recent_use():
+            # The time goes on what nobody is charged for, stream by stream.
             loads = {each: each.open_streams for each in accounts}
         if 2 * loads[account] >= max(loads.values()):
             raise replace(errors.SATURATED)

@@ -327,6 +327,9 @@ class ResponseStream:
         if not (self.parsed.is_resumable or self._preamble.startswith(END_OF_COMMENT)):
             self._preamble, self.sse_encoder.write = END_OF_COMMENT + self._preamble, None
 
+    def pad(self) -> None:
+        self.connection.pad(self.parsed.signed_id.id, self._plan_header())
+
     def fail(self, error: ApiError, event: Event = "failed") -> None:
         self._owner.withdraw(self)
         self._close(event, error.code)

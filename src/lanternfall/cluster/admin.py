@@ -25,7 +25,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
-from lanternfall.api.http import MAX_HEAD_BYTES, limit_unsent
+from lanternfall.api.http import MAX_HEAD_BYTES, drop, limit_buffers
 from lanternfall.api.tenants import PROBES_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE, CpuBudget
 from lanternfall.cluster.layout import Setup
 from lanternfall.config.fleet import InputError
@@ -52,7 +52,7 @@ class _Connection(web.RequestHandler):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._transport = cast(asyncio.Transport, transport)  # aiohttp forgets it at a close.
-        limit_unsent(self._transport)
+        limit_buffers(self._transport)
         self._strangers.add(self)
 
     def connection_lost(self, exc: BaseException | None) -> None:
@@ -93,7 +93,7 @@ class _Connection(web.RequestHandler):
             cpu.wait(self.read_on)
 
     def drop(self) -> None:
-        self._transport.abort()
+        drop(self._transport)
 
     def read_on(self) -> None:
         if not (self._reading_paused or self._buffer_paused or self._transport.is_closing()):
