@@ -225,7 +225,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A1: Failover destroyed the streams of pods that were only starved](bug-a1-starved-pods-lose-their-streams.md)
 - [A2: A scheduler that was cut off from the other nodes held its streams until their deadlines](bug-a2-cut-off-scheduler-strands-streams.md)
 - [A3: The client resumed at a scheduler that had said that it had no pod](bug-a3-resume-at-scheduler-without-pods.md)
-- [A4: Two gates owned one link after the store was wiped](bug-a4-two-gates-after-a-wipe.md) (**partly fixed**)
+- [A4: Two gates owned one link after the store was wiped](bug-a4-two-gates-after-a-wipe.md)
 - [A5: A store node's copying put a link over its share](bug-a5-store-catch-up-exceeds-a-share.md) (**partly fixed**)
 - [A6: The last working decode pod stayed ejected](bug-a6-last-decode-pod-stays-ejected.md)
 - [A7: Requests hung on connections that their engine had forgotten](bug-a7-vanished-engine-hung-its-streams.md)

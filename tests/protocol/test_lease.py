@@ -124,22 +124,22 @@ def test_a_former_owner_does_not_trust_its_own_claim_in_a_store_that_was_rolled_
     assert_one_owner_at_most(cluster, [owner, former])
 
 
-SOON = pytest.mark.xfail(strict=True, reason="a gap of under a term passes for an unbroken watch")
-
-
 @pytest.mark.parametrize(
     ("was_owner", "later_s"),
-    [(True, 0), (False, TERM_S), pytest.param(False, 0, marks=SOON)],
+    [(True, 0), (False, TERM_S), (False, 0)],
     ids=["the former owner", "a standby", "a standby, briefly"],
 )
 def test_a_node_that_missed_a_takeover_does_not_trust_a_backup_from_just_before_it(was_owner, later_s):
     cluster, hosts = contest()
     (former,) = owners(hosts)
-    rival, standby = (host for host in hosts if host is not former)
     cluster.clock.run_until(1 + TERM_S)
     former.pause()
-    cluster.clock.run_until(1 + 1.8 * TERM_S)
+    cluster.clock.run_until(1.3 + TERM_S)
     backup, missed = dict(cluster.store.entries), []
+    while cluster.store.entries == backup:
+        cluster.clock.run_until(cluster.clock.now_s + 0.001)
+    rival = cluster.hosts[cluster.store.entries["key"].value.split()[0].decode()]
+    (standby,) = (host for host in hosts if host not in (former, rival))
     read, standby.store.read = standby.store.read, lambda key, then: missed.append((key, then))
     while not rival.node.lease.held:
         cluster.clock.run_until(cluster.clock.now_s + 0.05)
@@ -151,11 +151,12 @@ def test_a_node_that_missed_a_takeover_does_not_trust_a_backup_from_just_before_
         former.wake()
     else:
         standby.store.read = read
-        read(*missed[0])
+        for question in missed:
+            read(*question)
     assert_one_owner_at_most(cluster, hosts)
 
 
-@pytest.mark.parametrize("later_s", [TERM_S, pytest.param(0, marks=SOON)])
+@pytest.mark.parametrize("later_s", [TERM_S, 0])
 def test_a_node_that_missed_the_taking_of_a_missing_lease_does_not_trust_a_second_wipe(later_s):
     cluster, hosts = contest()
     (former,) = owners(hosts)
@@ -173,3 +174,21 @@ def test_a_node_that_missed_the_taking_of_a_missing_lease_does_not_trust_a_secon
     cluster.store.entries.clear()
     standby.wake()
     assert_one_owner_at_most(cluster, hosts)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_terms_never_overlap_whenever_the_store_is_wiped_or_put_back_to_any_point_of_its_past(seed):
+    (cluster, hosts), rng, past, owned = contest(seed), Random(seed), [{}], 0
+    for step in range(20, 6000):
+        cluster.clock.run_until(step / 20)
+        assert len(owners(hosts)) <= 1
+        owned += len(owners(hosts))
+        past.append(dict(cluster.store.entries))
+        if rng.random() < 0.03:
+            host = rng.choice(hosts)
+            host.pause() if host.running else host.wake()
+        if rng.random() < 0.02:
+            del past[max(1, len(past) - rng.choice((5, 20, 60, 200, len(past)))) :]
+            cluster.store.entries.clear()
+            cluster.store.entries.update(past[-1])
+    assert owned > 100

@@ -231,6 +231,7 @@ class Controller(Node):
             LEASE_S,
             wanted=lambda: io.now_s() > self._stuck_at_s + _STAND_BACK_S,
             is_founding=config.is_founding,
+            patience=4,  # It renews every second, and a busy machine may hold it up for two.
         )
         self._leader: Leader | None = None
         self._taking_over = False

@@ -49,7 +49,7 @@ class CreditPacer:
 
 
 TERM_S = 12.0  # As long as a gate's lease, so that it outlasts an election in the store.
-_STAGGER_S = 1.0  # So that a dynamic node has usually won one quota lease before it would try the next.
+_STAGGER_S = 1.0  # So that a dynamic node has usually claimed one quota lease before it would try the next.
 
 
 class QuotaLease:
@@ -74,8 +74,8 @@ class QuotaLease:
         return any(lease.held for lease in self._leases)
 
     def _wants(self, index: int) -> bool:
-        """A dynamic node that has won two lets the later one lapse."""
-        return next((n for n, lease in enumerate(self._leases) if lease.held), index) == index
+        """A dynamic node that has claimed two lets the later one lapse."""
+        return next((n for n, lease in enumerate(self._leases) if lease.claimed), index) == index
 
 
 FRAMING_BYTES = 64  # A length prefix and a TLS record, for each message.

@@ -162,14 +162,12 @@ _FOUNDING_S = 10.0
 class Lease:
     """One owner at a time, decided by compare-and-set and by nobody's clock but one's own.
 
-    The owner rewrites the key often, and counts its term from when it *sent* each write. A rival takes over only
-    after it has watched one revision stand for longer than a term, counted from when it *saw* that revision,
-    which is later. So the terms cannot overlap, however stale a read or long a pause.
+    A node writes its claim, and rewrites it often. Each write is good for a term, counted from when it was *sent*.
+    The first stops every earlier owner from renewing, so the node is the owner once it has kept up its claim for
+    longer than a term, counted from when that write was *confirmed*. If it misses a term, it starts again.
 
-    A store that has lost its disks has no key, though the owner's term still runs, and then it takes any write. So
-    a missing key is waited out like any other, and nobody but a current owner writes without having just read.
-    One that was rolled back may show a claim of our own that we have since lost, which is waited out too. It may
-    even show just what we last saw, so whoever has not heard from the store for a term starts watching afresh.
+    Nothing that is read shortens that wait, since a store that was wiped or rolled back may hide an owner. Reads
+    only keep a node from disturbing a rival that is still writing.
     """
 
     def __init__(
@@ -180,20 +178,21 @@ class Lease:
         handover_s: float = 0.0,
         wanted: Callable[[], bool] = lambda: True,
         is_founding: bool = False,
+        patience: int = 2,
     ) -> None:
         """A new owner waits `handover_s` beyond the old term, for whatever the old owner granted to lapse.
 
-        While it is not `wanted`, the lease is watched, but neither taken nor renewed.
+        While it is not `wanted`, the lease is watched, but neither claimed nor renewed.
         While a cluster `is_founding`, a missing key has never had an owner.
+        A rival's claim is overwritten once `patience` of its renewals in a row have not come.
         """
-        self._io, self._key, self._term_s, self._wanted = io, key, term_s, wanted
-        self._takeover_s = term_s * CLOCK_RATE_MARGIN + handover_s
+        self._io, self._key, self._term_s, self._wanted, self._patience = io, key, term_s, wanted, patience
+        self._poll_s, self._takeover_s = term_s / _POLLS_PER_TERM, term_s * CLOCK_RATE_MARGIN + handover_s
         self._claim = f"{io.me.name} {io.me.incarnation}".encode()
         self._seen: StoreEntry | None = None
-        self._seen_at_s = self._heard_at_s = 0.0
+        self._unchanged_polls = 0  # Not a time, since nobody can renew while the store is away.
         self._founding_until_s = io.now_s() + _FOUNDING_S if is_founding else float("-inf")
-        self._held_until_s = float("-inf")
-        self._ours_from = float("inf")  # A claim of ours with a lower revision is from the past.
+        self._claimed_until_s = self._held_until_s = self._owner_from_s = float("-inf")
         self.term = 0  # A fencing number: higher for each later owner.
 
     @property
@@ -201,47 +200,47 @@ class Lease:
         """Whether this node is the owner now. Ask again before each action, since the answer goes stale."""
         return self._io.now_s() < self._held_until_s
 
+    @property
+    def claimed(self) -> bool:
+        """Whether this node is the owner, or is waiting to be, as far as it knows."""
+        return self._io.now_s() < self._claimed_until_s
+
     def start(self) -> None:
         self._io.store.read(self._key, self._on_read)
 
     def _on_read(self, entry: StoreEntry | None) -> None:
-        now_s = self._io.now_s()
         if entry is not None:
-            # Revisions go back if the store loses every disk. That is a change like any other: wait it out.
-            was_away = now_s > self._heard_at_s + self._term_s
-            if entry != self._seen or was_away:
-                self._seen, self._seen_at_s = entry, now_s
-            self._heard_at_s = now_s
-            if entry.value != self._claim or was_away:
-                self._ours_from = float("inf")
+            self._unchanged_polls = self._unchanged_polls + 1 if entry == self._seen else 0
+            self._seen = entry
+            if entry.value != self._claim:
+                self._claimed_until_s = float("-inf")
             if entry.revision:
                 self._founding_until_s = float("-inf")
-        if entry is not None and (
-            entry.revision >= self._ours_from
-            or now_s - self._seen_at_s > self._takeover_s
-            or now_s < self._founding_until_s
-        ):
-            self._write(entry.revision)
-        else:
-            self._io.call_at(now_s + self._term_s / _POLLS_PER_TERM, self.start)
+            is_a_rivals = entry.revision and not entry.value.startswith(f"{self._io.me.name} ".encode())
+            if not is_a_rivals or self._unchanged_polls >= self._patience:
+                self._write(entry.revision)
+                return
+        self._io.call_at(self._io.now_s() + self._poll_s, self.start)
 
     def _write(self, revision: int) -> None:
         sent_at_s = self._io.now_s()
+        next_s = sent_at_s + self._poll_s
         if not self._wanted():
-            self._io.call_at(sent_at_s + self._term_s / _POLLS_PER_TERM, self.start)
+            self._io.call_at(next_s, self.start)
             return
 
         def on_written(new_revision: int | None) -> None:
-            next_s = sent_at_s + self._term_s / _POLLS_PER_TERM
             if not new_revision:
                 self._io.call_at(next_s, self.start)
                 return
-            self._founding_until_s, self._ours_from = float("-inf"), new_revision
-            if not self.held:
-                self.term = new_revision
-            self._seen, self._seen_at_s = StoreEntry(self._claim, new_revision), self._io.now_s()
-            self._heard_at_s, self._held_until_s = sent_at_s, sent_at_s + self._term_s
-            self._io.call_at(next_s, lambda: self._write(new_revision) if self.held else self.start())
+            if not self.claimed and sent_at_s >= self._founding_until_s:
+                self._owner_from_s = self._io.now_s() + self._takeover_s
+            self._founding_until_s, self._claimed_until_s = float("-inf"), sent_at_s + self._term_s
+            is_owner = sent_at_s >= self._owner_from_s
+            if is_owner:
+                self.term = self.term if self.held else new_revision
+                self._held_until_s = self._claimed_until_s
+            renew_at_s = next_s if is_owner else min(next_s, self._owner_from_s + 1e-6)
+            self._io.call_at(renew_at_s, lambda: self._write(new_revision) if self.claimed else self.start())
 
-        self._ours_from = revision
         self._io.store.swap(self._key, self._claim, revision, on_written)
