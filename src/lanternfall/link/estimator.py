@@ -110,8 +110,11 @@ class CapacityEstimator:
         return self.bytes_per_s(now_s) < _NARROW_BYTES_PER_S
 
     def overdue(self, now_s: float) -> bool:
+        """A parcel from before a fall may be due only in an hour, but a long silence may mean that it is lost."""
         first = next(iter(self._flying.values()), None)
-        return first is not None and self._lateness_s(first, now_s) > _OVERDUE_S
+        if first is None:
+            return False
+        return self._lateness_s(first, now_s) > _OVERDUE_S or now_s - self._start_s(first) > _CUT_S
 
     def is_flying(self, key: Hashable) -> bool:
         return key in self._flying
