@@ -16,7 +16,7 @@ def test_every_object_fits_the_strict_schema(version):
 
 
 def test_the_regions_together_run_exactly_the_nodes_that_the_links_shares_allow_for():
-    fleet, names = load_fleet(str(DEPLOY / "kubernetes/us-east/fleet.toml")), set()
+    fleet, names = load_fleet(str(DEPLOY / "kubernetes/base/fleet.toml")), set()
     for region in REGIONS:
         for kind in ("scheduler", "gate", "controller"):
             spec = manifest(region, "StatefulSet", kind)["spec"]
@@ -44,3 +44,14 @@ def test_every_service_and_budget_selects_something():
         if each["kind"] in ("Service", "PodDisruptionBudget"):
             selector = each["spec"]["selector"].get("matchLabels", each["spec"]["selector"])
             assert any(selector.items() <= t["metadata"]["labels"].items() for t in templates), each
+
+
+@pytest.mark.parametrize("region", REGIONS)
+def test_each_store_node_is_told_the_links_shares_and_is_not_restarted_by_a_change_of_the_fleet(region):
+    pod = manifest(region, "StatefulSet", "store")["spec"]["template"]["spec"]
+    (container,) = pod["containers"]
+    folders = {mount["name"]: mount["mountPath"] for mount in container["volumeMounts"]}
+    assert f"--fleet={folders.get('fleet')}/fleet.toml" in container["args"]
+    assert {"name": "fleet", "configMap": {"name": "fleet"}} in pod["volumes"]
+    published = manifest("us-east", "ConfigMap", "fleet")["data"]
+    assert manifest(region, "ConfigMap", "fleet")["data"] == published

@@ -1,19 +1,25 @@
 """A store node sends a peer that is catching up one window in each round trip."""
 
+import asyncio
+import time
 from dataclasses import replace
 from itertools import count
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
+from lanternfall.api.request_log.archive import Archive
+from lanternfall.api.request_log.records import Record, pack
+from lanternfall.api.request_log.writer import Writer
 from lanternfall.cli import serve
 from lanternfall.cluster.layout import Setup, lay_out
 from lanternfall.cluster.store import rejoin, server
 from lanternfall.config.fleet import LinkQuotas
+from lanternfall.protocol.node import Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.runtime.cores import Cores
-from tests.link.rig import two_regions
+from tests.link.rig import Rig, two_regions
 
 RTT_S = 0.04
 
@@ -53,3 +59,19 @@ def test_a_store_node_that_was_started_alone_keeps_to_a_narrow_links_share(tmp_p
     fleet = two_regions(20, 0.15, 1000 * RTT_S)
     alone = replace(site_in(fleet, tmp_path), catch_up_bytes=server.StoreSite.catch_up_bytes)
     assert bytes_per_s(alone) <= fleet.links[0].reserved_bytes_per_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="writes to the store pass no pacer")
+async def test_a_schedulers_backlog_of_records_goes_to_the_store_within_the_stores_quota(tmp_path):
+    fleet = two_regions(20, 0.15, 1000 * RTT_S)
+    node = Rig(fleet).cluster.add("scheduler", "scheduler", "a", Node).node
+    archive = AsyncMock(Archive, is_connected=True, connection=Mock())
+    writer = Writer(node, archive, Mock(), tmp_path, Mock())
+    for n in range(1000):
+        writer.wal.append(pack(Record(f"request {n}", 1, "failed", n, reason=20_000 * "x")))
+    started_s = time.monotonic()
+    await asyncio.wait([shipping := asyncio.create_task(writer._ship_closed())], timeout=1)
+    shipping.cancel()
+    sent_bytes = sum(len(call.args[1]) for call in archive.append.call_args_list)
+    quota = LinkQuotas(fleet, fleet.links[0]).sender_quota("store")
+    assert sent_bytes <= quota.bytes_per_s * (1 + time.monotonic() - started_s)

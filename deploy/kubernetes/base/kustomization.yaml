@@ -14,3 +14,6 @@ patches:
 configMapGenerator:
   - name: places
     files: [places.toml]
+  - name: fleet
+    options: { disableNameSuffixHash: true } # Or a new tenant would restart every region's store.
+    files: [fleet.toml]

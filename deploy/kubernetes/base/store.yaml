@@ -27,6 +27,7 @@ spec:
             - store
             - --name=store-$(REGION)
             - --store=$(STORES)
+            - --fleet=/etc/lanternfall/fleet/fleet.toml
             - --monitor-port=8222
             - --secret-file=/etc/lanternfall/secret/secret
             - --state=/var/lib/lanternfall
@@ -52,8 +53,10 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: state, mountPath: /var/lib/lanternfall }
+            - { name: fleet, mountPath: /etc/lanternfall/fleet, readOnly: true }
             - { name: secret, mountPath: /etc/lanternfall/secret, readOnly: true }
       volumes:
+        - { name: fleet, configMap: { name: fleet } }
         - name: secret
           secret: { secretName: lanternfall, items: [{ key: SECRET, path: secret }] }
   volumeClaimTemplates:

@@ -12,5 +12,3 @@ configMapGenerator:
     literals: # OTEL_EXPORTER_OTLP_ENDPOINT goes here too.
       - REGION=us-east
       - STORES=store.us-east.example:4222,store.us-west.example:4222,store.eu-west.example:4222
-  - name: fleet
-    files: [fleet.toml]
