@@ -74,8 +74,15 @@ def test_half_of_that_room_is_given_up_after_a_long_calm_and_kept_again_after_a_
     assert set(rig.pods) == pods and len(pods) < 0.85 * at_first and rig.launches.total() == launches
     assert surge(rig, 1.2) > 0.99
     rig.run(600)
-    assert surge(rig, 1.45) < 0.95
+    surge(rig, 1.45)
     rig.run(2000)
+    assert surge(rig, 1.45) > 0.98
+
+
+@pytest.mark.xfail(strict=True, reason="after a long calm, room is kept for only half of `surge_share`")
+def test_the_first_large_surge_after_a_long_calm_is_served():
+    rig = Rig(sizing=Sizing())
+    rig.run(3300)
     assert surge(rig, 1.45) > 0.98
 
 
