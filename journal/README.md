@@ -300,8 +300,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store node does not notice a checksum that is spoiled as it is written](bug-new-a-checksum-spoiled-as-it-is-written.md) (**open**)
 - [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
 - [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)
+- [The first large surge after a long calm is not held](bug-new-a-large-surge-after-a-calm.md) (**open**)
 - [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
 - [A lost correction left a false cache hit in the usage](bug-new-a-lost-correction-leaves-a-false-hit.md)
+- [One lost probe could keep a mended link closed to KV cache for 40 minutes](bug-new-a-lost-probe-keeps-a-link-closed.md)
 - [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md)
 - [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)

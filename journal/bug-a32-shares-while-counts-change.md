@@ -7,22 +7,22 @@ of one name each spend its quota.
 
 **Cause.** Each node works its quota out from the fleet that it started with, and trusts its name.
 
-**Fix.** Members state their counts, and a gate leases nothing while its region's differ. That leaves only the fixed
-parts, which fit if each is at most half of the share: usually it is 15%. A node exits when the store lists a newer one
-of its name. A frozen pod's engine keeps to the declared memory since A10, as all that a reply may grow to is reserved
-unless the engine keeps the limit itself. Two things remain. On a link that is barely wide enough, old and new fixed
-quotas can add up to more than the share; the lead is for running nodes to take the lesser of their own and the
-published quota. And a twin that is cut off from the store does not hear that it must go. Peers could drop its
-connections, but its bytes would have crossed the link by then; the lead is for a handshake to name the newest start
-that the listener hears.
+**Fix.** Members state their counts. While a region's differ, its gate leases nothing, and each node keeps to a quota
+that leaves room for the most senders of each kind that anyone states. A node exits when the store lists a newer one of
+its name, or when any peer that hears the newer one says so in a handshake. A frozen pod's engine keeps to the declared
+memory since A10, as all that a reply may grow to is reserved unless the engine keeps the limit itself.
 
-**Test.** `tests/link/test_changing_counts.py`, whose second test is expected to fail, and
-`tests/runtime/test_membership.py::test_of_two_running_nodes_of_one_name_the_older_stops`. There is no script.
-`tests/runtime/test_rpc.py::test_a_node_whose_name_was_taken_stops_spending_its_quota_though_it_has_no_store` is
-expected to fail. For the memory,
+What remains is a node that has had no word of the other, from the store or from a peer. It cannot tell that from an
+ordinary partition, through which it must go on sending, so no fix is possible short of making every node's quota a
+lease, and serving would then stop with the store.
+
+**Test.** `tests/link/test_changing_counts.py`, where the case of nodes that have not met is expected to fail;
+`tests/runtime/test_membership.py::test_of_two_running_nodes_of_one_name_the_older_stops`; and the last three tests of
+`tests/runtime/test_rpc.py`. There is no script. For the memory,
 `tests/engine/vllm/test_attempts_kept_apart.py::test_an_engine_keeps_to_the_declared_memory_while_its_pod_reads_and_stops_nothing`.
 
-**Cost.** No KV cache leaves a region while it restarts with other counts. `Member` has one more field.
+**Cost.** No KV cache leaves a region while it restarts with other counts, and on a link that is barely wide enough nor
+do the longest prompts. `Member` and the greeting each have one more field.
 
-**Known issue.** A link's share can still be exceeded by a second node of one name that cannot reach the store, or on a
-very narrow link if you change counts in another order than operations.md gives.
+**Known issue.** Two nodes of one name, or with different counts on a very narrow link, can exceed a link's share until
+the store or a peer tells them of each other, so change counts in the order that operations.md gives.

@@ -140,6 +140,14 @@ def test_a_member_with_another_model_is_not_listed():
     assert list(member_list.members) == ["me", "of an older release"]
 
 
+async def test_a_node_with_no_store_stops_when_a_peer_says_that_its_name_was_taken():
+    older = Records().follower(ME)
+    older._catch_up = AsyncMock(side_effect=StoreAway)
+    older._member_list.my_successor = "10.0.0.2:7000"
+    with pytest.raises(InputError, match="name"):
+        await asyncio.wait_for(older.follow(), 10)
+
+
 async def test_of_two_running_nodes_of_one_name_the_older_stops():
     records, twin = Records(), replace(ME, incarnation=ME.incarnation + 1)
     older = records.follower(ME)

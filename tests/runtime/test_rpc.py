@@ -4,11 +4,9 @@ import asyncio
 import functools
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from random import Random
 
 import msgspec
-import pytest
 import uvloop
 from msgspec.structs import replace
 
@@ -241,7 +239,6 @@ async def test_timers_fire_in_order_and_never_early():
     assert all(now_s >= at_s for at_s, now_s in fired)
 
 
-@pytest.mark.xfail(strict=True, reason="only the store tells a node that a newer one has its name")
 @on_uvloop
 async def test_a_node_whose_name_was_taken_stops_spending_its_quota_though_it_has_no_store():
     far = await start(member("far", "eu-west"))
@@ -250,9 +247,37 @@ async def test_a_node_whose_name_was_taken_stops_spending_its_quota_though_it_ha
     newer.io.send("far", Drain(1, 1))
     await until(lambda: far.heard)
     for message in drains(20):  # Each could bring it word.
+        newer.io.send("far", message)
         older.io.send("far", message)
         await asyncio.sleep(0.01)
     older.io.send("far", Drain(2, 1))
-    with suppress(TimeoutError):
-        await until(lambda: ("twin", Drain(2, 1)) in far.heard)
+    await until(lambda: older.io.member_list.my_successor or ("twin", Drain(2, 1)) in far.heard)
+    newer.io.send("far", Drain(3, 1))
+    await until(lambda: ("twin", Drain(3, 1)) in far.heard)
     assert ("twin", Drain(2, 1)) not in far.heard
+    assert older.io.member_list.my_successor == newer.io.me.address and not newer.io.member_list.my_successor
+
+
+@on_uvloop
+async def test_an_older_twin_that_was_connected_already_is_told_too():
+    far = await start(member("far", "eu-west"))
+    older = await start(member("twin"), far.io.me)
+    newer = await start(replace(member("twin"), incarnation=2), far.io.me)
+    older.io.send("far", Drain(1, 1))
+    await until(lambda: far.heard)
+
+    def is_told():
+        for twin in (newer, older):
+            twin.io.send("far", Drain(1, 1))
+        return older.io.member_list.my_successor
+
+    await until(is_told)
+
+
+@on_uvloop
+async def test_a_node_that_restarts_with_its_clock_set_back_is_not_taken_for_an_older_twin():
+    far = await start(member("far", "eu-west"), replace(member("ann"), incarnation=2))
+    ann = await start(member("ann"), far.io.me)
+    ann.io.send("far", Drain(1, 1))
+    await until(lambda: far.heard)
+    assert not ann.io.member_list.my_successor

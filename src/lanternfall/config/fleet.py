@@ -5,6 +5,7 @@ to ask another for them, so they still hold while the store or a link gate is aw
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Annotated, NamedTuple
@@ -372,15 +373,19 @@ class LinkQuotas:
     its part.
     """
 
-    def __init__(self, fleet: Fleet, link: Link) -> None:
+    def __init__(self, fleet: Fleet, link: Link, stated_counts: Iterable[tuple[int, ...]] = ()) -> None:
+        """Room is made for the most senders of each kind that any of `stated_counts` has, or the fleet file."""
         self._senders = senders_in(fleet, link.source)
+        for counts in stated_counts:
+            for kind, count in zip(self._senders, counts, strict=False):
+                self._senders[kind] = max(self._senders[kind], count)
         share = link.reserved_bytes_per_s
         minimum = _MIN_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
         self.min_reserved_bytes_per_s = minimum / _MAX_FIXED_FRACTION
         wanted = max(minimum + share * _MIN_SPARE_FRACTION, share * _USUAL_FIXED_FRACTION)
         self.fixed_bytes_per_s = min(wanted, share * _MAX_FIXED_FRACTION)
         self.leased_bytes_per_s = share - self.fixed_bytes_per_s
-        self._squeeze = min(1.0, self.fixed_bytes_per_s / minimum)  # Below 1 only where loading would refuse.
+        self._squeeze = min(1.0, self.fixed_bytes_per_s / minimum)  # Below 1 only while counts change.
         weights = sum(_KINDS[kind].weight for kind, senders in self._senders.items() if senders)
         self._spare_per_weight = max(0.0, self.fixed_bytes_per_s - minimum) / weights
 

@@ -5,7 +5,7 @@ share, so the limit holds without the senders ever talking to each other.
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
@@ -100,16 +100,22 @@ class Pacer:
         quota_lease: QuotaLease | None = None,
     ) -> None:
         """A dynamic node has a `quota_lease`, and sends nothing while that is not held."""
-        quotas = LinkQuotas(fleet, fleet.link_between[io.me.region, to_region])
-        sender_quota = quotas.sender_quota("guest" if quota_lease else io.me.role)
-        self.burst_bytes = sender_quota.burst_bytes
-        self.bytes_per_s = (sender_quota.bytes_per_s - 2 * sender_quota.burst_bytes) / CLOCK_RATE_MARGIN
+        self._quotas = partial(LinkQuotas, fleet, fleet.link_between[io.me.region, to_region])
+        self._role = "guest" if quota_lease else io.me.role
+        self.make_room_for(())
         self.dropped = 0
         self._io, self._transmit, self._quota_lease = io, transmit, quota_lease
         self._credit_bytes = 0.0
         self._credited_at_s = io.now_s()
         self._queue: deque[tuple[int, tuple[Any, ...]]] = deque()
         self._queued_bytes = 0
+
+    def make_room_for(self, stated_counts: Iterable[tuple[int, ...]]) -> None:
+        """While a region's nodes count its senders differently, each keeps to a quota that fits them all."""
+        quotas = [self._quotas(counts).sender_quota(self._role) for counts in ((), stated_counts)]
+        quota = min(quotas, key=lambda each: each.bytes_per_s)
+        self.burst_bytes = quota.burst_bytes
+        self.bytes_per_s = (quota.bytes_per_s - 2 * quota.burst_bytes) / CLOCK_RATE_MARGIN
 
     def send(self, size_bytes: int, *args: Any) -> None:
         """Calls `transmit(*args)` now, later and in order, or never if there is no room to wait."""
@@ -142,9 +148,16 @@ class Pacer:
         self._io.call_at(self._credited_at_s + max(wait_s, _MIN_WAIT_S), self._release)
 
     def _release(self) -> None:
-        while self._queue and self._take(self._queue[0][0]):
-            size_bytes, args = self._queue.popleft()
+        while self._queue:
+            size_bytes, args = self._queue[0]
+            fits = size_bytes <= self.burst_bytes  # The quota may have shrunk since it was queued.
+            if fits and not self._take(size_bytes):
+                break
+            self._queue.popleft()
             self._queued_bytes -= size_bytes
-            self._transmit(*args)
+            if fits:
+                self._transmit(*args)
+            else:
+                self.dropped += 1
         if self._queue:
             self._wait()

@@ -103,6 +103,7 @@ class _Hello(Struct):
     to: str
     nonce: bytes
     oldest_version: int = 1
+    your_successor: str = ""  # The address of a newer node with the caller's name, which the listener hears.
 
 
 class Handshake:
@@ -116,8 +117,15 @@ class Handshake:
     on to a third node. It does not protect the bytes that follow from someone on the path: TLS does.
     """
 
-    def __init__(self, key: bytes, me: Member, calling: str | None = None) -> None:
-        self._key, self._me, self._calling = key, me, calling
+    def __init__(
+        self,
+        key: bytes,
+        me: Member,
+        calling: str | None = None,
+        successor_of: Callable[[Member], str] = lambda _: "",
+    ) -> None:
+        self._key, self._me, self._calling, self._successor_of = key, me, calling, successor_of
+        self.my_successor = ""  # As the peer says. Believe it only once the peer is proven.
         self._mine = self._theirs = b""
         self._claimed: Member | None = None
         self.peer: Member | None = None  # Set once it is proven.
@@ -137,7 +145,9 @@ class Handshake:
         return frame(self._proof(of_caller=True)) if calling else b""
 
     def _greet(self, to: str) -> bytes:
-        self._mine = msgspec.msgpack.encode(_Hello(VERSION, self._me, to, os.urandom(16), OLDEST_VERSION))
+        successor = self._successor_of(self._claimed) if self._claimed else ""
+        hello = _Hello(VERSION, self._me, to, os.urandom(16), OLDEST_VERSION, successor)
+        self._mine = msgspec.msgpack.encode(hello)
         return frame(self._mine)
 
     def _check(self, body: bytes) -> Member:
@@ -151,6 +161,7 @@ class Handshake:
             raise ProtocolError("another node has that address now")
         if not models_agree(hello.sender.model_digest, self._me.model_digest):
             raise ProtocolError("the peer has another model, tokenizer or chat template")
+        self.my_successor = hello.your_successor
         return hello.sender
 
     def _proof(self, *, of_caller: bool) -> bytes:
@@ -180,7 +191,7 @@ class Channel(asyncio.Protocol):
         on_frame: Callable[[str, memoryview], None],
         on_lost: Callable[["Channel", Exception | None], None],
     ) -> None:
-        self._handshake, self._on_proven = handshake, on_proven
+        self.handshake, self._on_proven = handshake, on_proven
         self._on_frame, self._on_lost = on_frame, on_lost
         self._reader = FrameReader(MAX_GREETING_BYTES)
         self._why_dropped: Exception | None = None
@@ -195,7 +206,7 @@ class Channel(asyncio.Protocol):
         if self._why_dropped:
             self.transport.abort()
         else:
-            self.transport.write(self._handshake.opening())
+            self.transport.write(self.handshake.opening())
 
     def data_received(self, data: bytes) -> None:
         self.heard_at_s = monotonic()
@@ -222,8 +233,8 @@ class Channel(asyncio.Protocol):
 
     def _shake(self, body: bytes) -> Member | None:
         assert self.transport
-        self.transport.write(self._handshake.receive(body))
-        self.peer = self._handshake.peer
+        self.transport.write(self.handshake.receive(body))
+        self.peer = self.handshake.peer
         if self.peer:
             self._deadline.cancel()
             self._reader.max_frame_bytes = MAX_FRAME_BYTES

@@ -62,6 +62,7 @@ class MemberList:
         self._me, self._heard_at_s, self._regions = me, heard_at_s, regions
         self.members = {member.name: member for member in known if self._belongs(member)} | {me.name: me}
         self.changes = 0
+        self.my_successor = ""  # The address of a newer node that has taken this one's name.
         # By name: what the store lists instead, and since when.
         self._suspects: dict[str, tuple[Member | None, float]] = {}
         self._in_touch_since_s = self._grace_until_s = 0.0
@@ -72,6 +73,13 @@ class MemberList:
 
     def hears(self, member: Member, now_s: float) -> bool:
         return now_s - self._heard_at_s(member) < _HEARD_S
+
+    def successor_of(self, member: Member) -> str:
+        """The address of a newer node of that name, if it is running. A dead one's clock may have been ahead."""
+        known = self.members.get(member.name, member)
+        return (
+            known.address if known.incarnation > member.incarnation and self.hears(known, monotonic()) else ""
+        )
 
     def met(self, member: Member) -> None:
         """The member has completed a handshake with us."""
@@ -191,7 +199,6 @@ class Membership:
         # lasts.
         self._read_on = 0
         self._joined_revision = self._first_joined_revision = 0
-        self._successor: Member | None = None  # A node of this name that has joined since.
         self.in_touch = False  # Joined, and the last poll was answered.
 
     async def follow(self) -> None:
@@ -199,8 +206,7 @@ class Membership:
         while True:
             try:
                 await self._catch_up()
-                if successor := self._successor:  # Both would spend this name's quota on each link.
-                    raise InputError(f"a newer node, at {successor.address}, has taken this one's name")
+                self._give_way()
                 if not self._joined_revision:
                     self.in_touch = False
                     self._joined_revision = await self._write(self._me, "joined")
@@ -213,9 +219,14 @@ class Membership:
                 self._member_list.settle(monotonic())
             except StoreAway:
                 self.in_touch = False
+                self._give_way()
             self._on_change()
             settled = self.in_touch and monotonic() > eager_until_s
             await rest((_POLL_S if settled else _EAGER_POLL_S) * (0.5 + random()))
+
+    def _give_way(self) -> None:
+        if address := self._member_list.my_successor:  # Both would spend this name's quota on each link.
+            raise InputError(f"a newer node, at {address}, has taken this one's name")
 
     async def beat(self) -> None:
         while True:
@@ -336,7 +347,7 @@ class Membership:
                 member.incarnation > self._me.incarnation and revision > self._first_joined_revision > 0
             )
             if member.name == self._me.name and is_newer:
-                self._successor = member
+                self._member_list.my_successor = member.address or "an unknown address"
             self._member_list.joined(member, monotonic())
             return
         self._listed.pop(member.name, None)

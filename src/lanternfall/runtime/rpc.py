@@ -122,6 +122,7 @@ class Caller:
     tls: ssl.SSLContext | None
     on_open: Callable[["Outbox", list[bytes]], None]  # Takes back what was posted while it was dialling.
     on_down: Callable[[str], None]
+    on_replaced: Callable[[str], None]  # Takes the address of a newer node of the same name.
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -204,6 +205,8 @@ class Outbox:
                 sock.close()
 
     def _on_proven(self, channel: Channel, peer: Member) -> None:
+        if successor := channel.handshake.my_successor:
+            self._caller.on_replaced(successor)
         self.peer, self._transport, self._wait_s = peer, channel.transport, 0.0
         held, self.frames, self.queued_bytes = self.frames, [], 0
         self._caller.on_open(self, held)
@@ -270,7 +273,9 @@ class SocketIO:
         kinds: Any = Union[tuple(all_kinds())]  # noqa: UP007
         self._decode: Callable[[memoryview], Message] = msgspec.msgpack.Decoder(kinds).decode
         key = key_for("peers", config.secret).encode()
-        self._caller = Caller(me, key, tls.dialling if tls else None, self._on_open, self._on_down)
+        self._caller = Caller(
+            me, key, tls.dialling if tls else None, self._on_open, self._on_down, self._on_replaced
+        )
         self._outboxes: dict[str, Outbox] = {}
         self._bulk_outboxes: dict[str, Outbox] = {}  # Apart, so that tokens never wait behind KV cache.
         remote_regions = self._fleet.region_named.keys() - {me.region}
@@ -282,6 +287,8 @@ class SocketIO:
         self._unflushed: list[Outbox] = []
         self._unauthenticated: dict[Channel, None] = {}
         self._callers: dict[str, set[Channel]] = {}
+        self._stated_counts: set[tuple[int, ...]] = set()
+        self._divide_links()
         self._changes_told = 0
         self._closed = False
 
@@ -363,7 +370,16 @@ class SocketIO:
             # If it wakes it must shake hands again, and so be known again.
             for channel in self._callers[name]:
                 channel.drop(ConnectionAbortedError())
+        self._divide_links()
         self._tell(self._node.on_members, dict(members))
+
+    def _divide_links(self) -> None:
+        members = self.member_list.members.values()
+        counts = {member.sender_counts for member in members if member.region == self.me.region}
+        if counts != self._stated_counts:
+            self._stated_counts = counts
+            for pacer in self.pacers.values():
+                pacer.make_room_for(counts)
 
     def _bulk_outbox(self, name: str) -> Outbox | None:
         outboxes = self._bulk_outboxes
@@ -414,7 +430,7 @@ class SocketIO:
             oldest = next(iter(self._unauthenticated))
             del self._unauthenticated[oldest]
             oldest.drop(TimeoutError())
-        handshake = Handshake(self._caller.key, self.me)
+        handshake = Handshake(self._caller.key, self.me, successor_of=self.member_list.successor_of)
         channel = Channel(handshake, self._on_caller_proven, self._on_frame, self._on_caller_lost)
         self._unauthenticated[channel] = None
         return channel
@@ -423,7 +439,10 @@ class SocketIO:
         self._unauthenticated.pop(channel, None)
         if peer.region not in self._fleet.region_named:
             raise ProtocolError(f"this fleet has no region {peer.region}")
-        self._callers.setdefault(peer.name, set()).add(channel)
+        for other in self._callers.setdefault(peer.name, set()):
+            if other.peer and other.peer.incarnation < peer.incarnation:
+                other.drop(ConnectionAbortedError())  # If it still runs it dials again, and is told.
+        self._callers[peer.name].add(channel)
         self._on_met(peer)
 
     def _on_caller_lost(self, channel: Channel, why: Exception | None) -> None:
@@ -466,6 +485,10 @@ class SocketIO:
     def _on_met(self, peer: Member) -> None:
         self.member_list.met(peer)
         self.notify_members()
+
+    def _on_replaced(self, successor: str) -> None:
+        """Nothing more is sent. The node exits at its next poll of the membership."""
+        self.member_list.my_successor, self._closed = successor, True
 
     def _on_down(self, name: str) -> None:
         self._tell(self._node.on_peer_down, name)
