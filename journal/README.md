@@ -215,8 +215,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [X14: `up` let in a key that its fleet file no longer listed](bug-x14-up-revives-a-key.md)
 - [X15: The cluster's first API key could not be revoked](bug-x15-the-first-key-cannot-be-revoked.md)
 - [X16: One long word kept a tokenizer large](bug-x16-a-long-word-stays-in-its-tokenizer.md)
-- [X17: One tenant's costly text got another refused](bug-x17-costly-text-gets-others-refused.md) (**partly fixed**)
-- [X18: Deferred work made nginx refuse everybody](bug-x18-deferred-work-makes-nginx-refuse-all.md) (**partly fixed**)
+- [X17: One tenant's costly text got another refused](bug-x17-costly-text-gets-others-refused.md)
+- [X18: Deferred work made nginx refuse everybody](bug-x18-deferred-work-makes-nginx-refuse-all.md)
 - [X19: Forged block hashes crashed a pod's prefix cache](bug-x19-forged-hashes-spoil-the-prefix-cache.md)
 - [X20: A small tenant's refusals, open routes, salts and memory limits](bug-x20-small-tenants-rates-salts-and-memory.md) (**partly fixed**)
 
@@ -225,7 +225,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A1: Failover destroyed the streams of pods that were only starved](bug-a1-starved-pods-lose-their-streams.md)
 - [A2: A scheduler that was cut off from the other nodes held its streams until their deadlines](bug-a2-cut-off-scheduler-strands-streams.md)
 - [A3: The client resumed at a scheduler that had said that it had no pod](bug-a3-resume-at-scheduler-without-pods.md)
-- [A4: Two gates owned one link after the store was wiped](bug-a4-two-gates-after-a-wipe.md) (**partly fixed**)
+- [A4: Two gates owned one link after the store was wiped](bug-a4-two-gates-after-a-wipe.md)
 - [A5: A store node's copying put a link over its share](bug-a5-store-catch-up-exceeds-a-share.md) (**partly fixed**)
 - [A6: The last working decode pod stayed ejected](bug-a6-last-decode-pod-stays-ejected.md)
 - [A7: Requests hung on connections that their engine had forgotten](bug-a7-vanished-engine-hung-its-streams.md)
@@ -292,7 +292,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ### Beyond a fix
 
-- [H1: Behind two nginx a broken stream ends cleanly](bug-h1-two-proxies-end-a-stream-cleanly.md) (**open**)
+- [H1: Behind two nginx a broken stream ends cleanly](bug-h1-two-proxies-end-a-stream-cleanly.md) (**partly fixed**)
 - [H2: With one store node dead, restarting another stops all writes](bug-h2-dead-node-and-a-restart.md) (**open**)
 
 ### Found while fixing the others
@@ -300,8 +300,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store node does not notice a checksum that is spoiled as it is written](bug-new-a-checksum-spoiled-as-it-is-written.md) (**open**)
 - [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
 - [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)
+- [The first large surge after a long calm is not held](bug-new-a-large-surge-after-a-calm.md) (**open**)
 - [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
+- [A lost correction left a false cache hit in the usage](bug-new-a-lost-correction-leaves-a-false-hit.md)
+- [One lost probe could keep a mended link closed to KV cache for 40 minutes](bug-new-a-lost-probe-keeps-a-link-closed.md)
 - [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md)
+- [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
 - [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
