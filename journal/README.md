@@ -298,6 +298,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 ### Found while fixing the others
 
 - [A store node does not notice a checksum that is spoiled as it is written](bug-new-a-checksum-spoiled-as-it-is-written.md) (**open**)
+- [A pod kept a dead socket for KV events, and the cache of an engine that was gone](bug-new-a-dead-kv-event-socket-is-kept.md)
 - [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
 - [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)
 - [The first large surge after a long calm is not held](bug-new-a-large-surge-after-a-calm.md) (**open**)

@@ -89,7 +89,9 @@ def replay_of(
     position = min(attach.position, count)
     while count - position > _REPLAY_TOKENS:
         piece = tokens[position * TOKEN_BYTES : (position + _REPLAY_TOKENS) * TOKEN_BYTES]
-        yield Replay(attach.attempt, position, piece, GOES_ON, True, replica_holder, hit_tokens, is_last=False)
+        yield Replay(
+            attach.attempt, position, piece, GOES_ON, True, replica_holder, hit_tokens, is_last=False
+        )
         position += _REPLAY_TOKENS
     yield Replay(
         attach.attempt, position, tokens[position * TOKEN_BYTES :], end, running, replica_holder, hit_tokens

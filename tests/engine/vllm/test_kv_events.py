@@ -140,6 +140,35 @@ async def test_after_a_loss_for_good_nothing_older_is_believed(rig, skipped):
     await rig.shows(0, 4)
 
 
+async def test_a_socket_that_dies_without_a_word_is_replaced(rig, monkeypatch):
+    """As when a machine on the way has forgotten the connection."""
+    monkeypatch.setattr(kv_cache, "_PING_S", 0.05, raising=False)
+    path, relays = rig.endpoints.events.removeprefix("ipc://"), list[asyncio.Task[Any]]()
+    writers = list[asyncio.StreamWriter]()
+
+    async def copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        while data := await reader.read(2**16):
+            writer.write(data)
+
+    async def relay(from_pod: asyncio.StreamReader, to_pod: asyncio.StreamWriter) -> None:
+        from_engine, to_engine = await asyncio.open_unix_connection(path)
+        writers.extend([to_pod, to_engine])
+        relays.extend(map(asyncio.create_task, [copy(from_pod, to_engine), copy(from_engine, to_pod)]))
+
+    server = await asyncio.start_unix_server(relay, path + "2")
+    rig.endpoints = rig.endpoints._replace(events=f"ipc://{path}2", replay=None)
+    try:
+        await rig.subscribe()
+        for task in relays:
+            task.cancel()
+        before = len(relays)
+        await eventually(lambda: len(relays) > before)
+    finally:
+        rig.tasks += relays
+        for each in (server, *writers):
+            each.close()
+
+
 async def test_blocks_after_a_prefix_from_before_the_events_are_still_followed(rig):
     await rig.subscribe()
     rig.index.note_prompt(ROOT, packed(0))

@@ -98,6 +98,15 @@ async def test_the_first_answer_of_an_engine_that_a_proxy_swapped_in_is_not_used
     assert outcome(await waiting) != reply_to(GREEDY | {"weights": 1})
 
 
+async def test_what_was_learned_of_an_engine_is_forgotten_when_a_proxy_swaps_another_in(rig):
+    del rig.engines[1]
+    site, (pod,) = await rig.start(), rig.pods
+    await site.run(completion(2, prompt=list(range(300))))
+    assert pod.engine.occupancy().cached
+    rig.set_all(started_s=2e9)
+    await eventually(lambda: not pod.engine.occupancy().cached)
+
+
 ADAPTED = GREEDY | {"model": "adapter"}
 OTHER_ADAPTERS = {"at another path": {"adapter_source": "maker/other"}, "at the same path": {}}
 

@@ -51,9 +51,8 @@ async def test_another_pod_is_asked_if_one_does_not_answer(rig):
     site = await rig.start()
     del rig.nodes[rig.pods[0].io.me.name]
     first = site.core.cluster_state.pods[rig.pods[0].io.me.name]
-    site.api_server._rendering._choose_pod = lambda asked, choose=site.api_server._rendering._choose_pod: (
-        choose(asked) if asked else first.name
-    )
+    choose = site.api_server._rendering._choose_pod
+    site.api_server._rendering._choose_pod = lambda pods, asked: choose(pods, asked) if asked else first.name
     assert (await site.run(CHAT | {"max_tokens": 5})).ending == "length"
 
 

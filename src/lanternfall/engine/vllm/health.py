@@ -172,6 +172,8 @@ class EngineHealth:
             if not (started := _STARTED.findall(page)):
                 await client.check()
             elif started != self._started:
+                if self._started:
+                    self._on_restart()
                 self._started = started
                 self._forget_lease()
             stamp = started, sorted(_LOADS.findall(page)), client.model_source, client.adapters

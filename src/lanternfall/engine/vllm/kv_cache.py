@@ -27,6 +27,10 @@ from lanternfall.protocol.request import BLOCK_BYTES, BLOCK_TOKENS, HASH_BYTES, 
 log = logging.getLogger(__name__)
 
 SILENCE_S = 2.0
+_PING_S, _PINGS_MISSED = (
+    2.0,
+    5,
+)  # A subscriber sends nothing else, so it would never find a dead connection out.
 _REPLAY_S = 1.0  # For each batch of a replay. vLLM looks for requests ten times a second.
 
 BlockHash = int | bytes
@@ -146,6 +150,7 @@ class EventSubscriber:
 def _connected(kind: int, address: str) -> zmq.asyncio.Socket:
     socket = zmq.asyncio.Context.instance().socket(kind)
     socket.linger, socket.ipv6 = 0, "[" in address
+    socket.heartbeat_ivl, socket.heartbeat_timeout = int(1000 * _PING_S), int(1000 * _PING_S * _PINGS_MISSED)
     socket.connect(address)
     return socket
 

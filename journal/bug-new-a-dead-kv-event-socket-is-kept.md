@@ -1,0 +1,17 @@
+# A pod kept a dead socket for KV events, and the cache of an engine that was gone
+
+**Status:** fixed
+
+**How it showed.** With a relay that stops forwarding, the pod never connected again. Without a replay port it then
+believed in evicted blocks for good. And after a proxy swapped in a fresh engine, the pod still announced the old one's
+cache, and kept what it had learned of its flags.
+
+**Cause.** A subscriber sends nothing, so it cannot find out that its connection is dead. And only a failed health check
+counted as a restart.
+
+**Fix.** The socket pings, and connects again after 10 s with no answer. A new start time is a restart too.
+
+**Test.** `tests/engine/vllm/test_kv_events.py::test_a_socket_that_dies_without_a_word_is_replaced`, and
+`tests/engine/vllm/test_one_model.py::test_what_was_learned_of_an_engine_is_forgotten_when_a_proxy_swaps_another_in`.
+
+**Cost.** None known.
