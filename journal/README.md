@@ -300,6 +300,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store node does not notice a checksum that is spoiled as it is written](bug-new-a-checksum-spoiled-as-it-is-written.md) (**open**)
 - [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
 - [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)
+- [A node reported that the store had refused its secret, which was right](bug-new-a-false-report-of-a-refused-secret.md)
 - [The first large surge after a long calm is not held](bug-new-a-large-surge-after-a-calm.md) (**open**)
 - [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
 - [A lost correction left a false cache hit in the usage](bug-new-a-lost-correction-leaves-a-false-hit.md)
@@ -308,12 +309,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
 - [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
+- [A small body became a huge prompt](bug-new-deep-json-grows-in-a-template.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
 - [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
 - [Numbers such as 1e308 froze a scheduler](bug-new-large-exponents-freeze-a-scheduler.md)
 - [A region whose pods stall for seconds at a time accepts requests that it cannot finish](bug-new-long-stalls-are-noticed-late.md) (**open**)
 - [A call whose `200` was lost became two requests](bug-new-lost-status-line.md) (**partly fixed**)
+- [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)
 - [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md) (**partly fixed**)
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
+- [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**open**)
 - [After all of its nodes restart under load, the store can take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md) (**open**)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)

@@ -1,5 +1,6 @@
 """Input that costs far more than its size suggests is refused, or is paid for by whoever sent it."""
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -61,6 +62,34 @@ async def test_long_work_is_charged_in_full(site, monkeypatch):
     cpu.set_share(1e-3, 1)
     assert await tokenize(site, "bob") == 200
     assert cpu._credit_s < -0.3
+
+
+DEEP = json.loads("[" * 200 + "0," * 2000 + "0" + "]" * 200)
+PLACES = {
+    "tools": lambda value: {"tools": [{"function": {"name": "f", "parameters": {"a": value}}}]},
+    "chat_template_kwargs": lambda value: {"chat_template_kwargs": {"tools_in_user_message": value}},
+    "arguments": lambda value: calling({"a": value}),
+    "arguments as text": lambda value: calling(json.dumps({"a": value})),
+}
+
+
+def calling(arguments):
+    call = {"id": "1", "function": {"name": "f", "arguments": arguments}}
+    return {"messages": [{"role": "assistant", "tool_calls": [call]}]}
+
+
+@pytest.mark.parametrize("place", PLACES.values(), ids=PLACES)
+@pytest.mark.parametrize("has_real_engines", [False, True])
+def test_json_that_a_template_would_indent_to_many_times_its_size_is_refused(place, has_real_engines):
+    def read(value):
+        return read_options(json.dumps(place(value)).encode(), has_real_engines=has_real_engines)
+
+    schema = {"enum": list(range(1000))}
+    for _ in range(10):
+        schema = {"type": "object", "properties": {"inner": schema}}
+    assert read(schema) and read([{"type": "object", "properties": {"a": {"type": "string"}}}] * 5000)
+    with pytest.raises(ApiError, match="deeply"):
+        read(DEEP)
 
 
 async def test_a_saturated_scheduler_refuses_whoever_uses_its_time_and_not_whoever_has_streams(

@@ -31,6 +31,26 @@ async def test_a_connection_ends_at_whichever_turn_it_is_cancelled(answer):
             writer.close()
 
 
+@pytest.mark.parametrize("refusals", [1, 2])
+async def test_a_server_that_reloads_its_settings_is_not_said_to_refuse_the_secret(refusals, caplog):
+    """NATS then checks every caller, and refuses one that has not yet sent its password."""
+
+    async def greet(reader, writer):
+        callers.append(writer)
+        writer.write(b'INFO {"max_payload": 1000}\r\n')
+        await reader.readline()
+        writer.write(b"PONG\r\n" if len(callers) > refusals else b"-ERR 'Authorization Violation'\r\n")
+
+    callers = []
+    async with await asyncio.start_server(greet, "127.0.0.1", 0) as server:
+        connection = StoreConnection([f"127.0.0.1:{server.sockets[0].getsockname()[1]}"], b"", 1)
+        async with connection.kept():
+            await until(lambda: connection.is_up)
+        for writer in callers:
+            writer.close()
+    assert ("refused this node's secret" in caplog.text) == (refusals > 1)
+
+
 class FakeServer:
     """Answers pings whether or not it has a leader, as a server that is cut off from its peers does."""
 

@@ -21,7 +21,15 @@ from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from lanternfall.api.errors import invalid
-from lanternfall.api.openai import ChatMessage, RequestOptions, TextPart, Tool, ToolCall, convert, read_json
+from lanternfall.api.openai import (
+    ChatMessage,
+    RequestOptions,
+    TextPart,
+    Tool,
+    ToolCall,
+    arguments_of,
+    convert,
+)
 from lanternfall.api.tokenizer import Encoder, ModelFiles, load_tokenizer, read_template
 from lanternfall.config.fleet import Fleet, InputError
 
@@ -76,14 +84,7 @@ def template_inputs(options: RequestOptions) -> TemplateInputs:
 
 
 def call_as_dict(call: ToolCall) -> dict[str, Any]:
-    """Templates want the arguments as an object. As in vLLM, any that are not one become an empty one."""
-    arguments = call.function.arguments
-    if isinstance(arguments, str):
-        try:
-            arguments = msgspec.convert(read_json(arguments.encode()), dict[str, Any])
-        except (ValueError, RecursionError):
-            arguments = None
-    function = {"arguments": arguments or {}, "name": call.function.name}
+    function = {"arguments": arguments_of(call), "name": call.function.name}
     return {"id": call.id, "function": function, "type": call.type}
 
 

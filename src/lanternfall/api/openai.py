@@ -16,6 +16,7 @@ is cut down to the keys that were checked, and a field that is passed on may nam
 import re
 from collections.abc import Collection, Iterator
 from hashlib import blake2s
+from itertools import chain
 from math import isinf
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -36,6 +37,9 @@ MAX_BRACKETS = 150_000
 MAX_DIGITS = 1_000_000  # The same for long integers. A full window of token ids has fewer.
 # msgspec takes 10 µs over a number such as 1e308, here and in a pod, so one of those counts as many.
 MAX_FRACTIONS, _EXTREME_FRACTIONS = 65_536, 64
+# Templates print JSON indented, so 12 KB of deep arrays made 16 MB. The depths of a body's values may add up to its
+# size in bytes, and this much more.
+_FREE_LEVELS = 50_000
 
 Limit = Annotated[int, Meta(ge=1)]
 Share = Annotated[float, Meta(ge=0, le=1)]
@@ -266,6 +270,8 @@ def read_options(
         if not has_real_engines:
             raise invalid(name, "would change the reply, and needs real engines", "unsupported_parameter")
     options = convert(given, RequestOptions)
+    if options.chat_field or options.messages:
+        _refuse_deep_json(options, len(body) + _FREE_LEVELS)
     if has_real_engines:
         unknown = given.keys() - KNOWN_FIELDS
         _refuse_places(given, unknown)
@@ -286,6 +292,33 @@ def read_options(
     if options.stream_options.include_obfuscation:
         raise invalid("stream_options.include_obfuscation", "is not supported", "unsupported_parameter")
     return options
+
+
+def _refuse_deep_json(options: RequestOptions, levels_left: int) -> None:
+    calls = [call for message in options.messages or () for call in message.tool_calls or ()]
+    printed = {"tools": options.tools, "chat_template_kwargs": [options.chat_template_kwargs]}
+    for name, values in (printed | {"messages": list(map(arguments_of, calls))}).items():
+        depth = 0
+        while values := [
+            each.values() if isinstance(each, dict) else each
+            for each in values
+            if isinstance(each, (dict, list))
+        ]:
+            depth += 1
+            if (levels_left := levels_left - depth * sum(map(len, values))) < 0:
+                raise invalid(name, "has too many values that are nested too deeply")
+            values = list(chain.from_iterable(values))
+
+
+def arguments_of(call: ToolCall) -> dict[str, Any]:
+    """Templates want them as an object. As in vLLM, any that are not one become an empty one."""
+    arguments = call.function.arguments
+    if isinstance(arguments, str):
+        try:
+            arguments = msgspec.convert(read_json(arguments.encode()), dict[str, Any])
+        except (ValueError, RecursionError):
+            arguments = None
+    return arguments or {}
 
 
 _WITH_SCHEMAS = ("tools", "response_format", "structured_outputs")

@@ -193,6 +193,8 @@ class Machine:
         on_serving: Callable[[ClusterManifest], None],
     ) -> None:
         def run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
+            if setup.tls:
+                setup.tls.forget_files()
             if spec.name == DASHBOARD_NODE:
                 run_dashboard(setup, pipe)
             else:

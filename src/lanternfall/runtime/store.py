@@ -64,6 +64,7 @@ class StoreConnection:
     ) -> None:
         self._probe_s = probe_s if len(addresses) > 1 else math.inf
         self._address = ""
+        self._refused_by: set[str] = set()
         self.replicas = replicas  # For every stream made through it.
         self._addresses, self._password = addresses, key_for("store-client", secret)
         self._tls = tls.dialling if tls else None
@@ -235,6 +236,7 @@ class StoreConnection:
                     ping_interval=2,  # A frozen or cut-off server gives no other sign.
                     max_outstanding_pings=2,
                 )
+            self._refused_by.discard(address)
             if only_if and not await only_if(client):
                 return False
             if self._client:
@@ -244,7 +246,9 @@ class StoreConnection:
             log.info("connected to the store", extra={"address": address})
         except (OSError, NatsError) as error:
             if "authorization" in str(error).lower():
-                log.error("the store refused this node's secret", extra={"address": address})
+                if address in self._refused_by:  # A server that reloads refuses whoever is just connecting.
+                    log.error("the store refused this node's secret", extra={"address": address})
+                self._refused_by.add(address)
         finally:
             await _close(unwanted)
         return self._client is client

@@ -71,6 +71,11 @@ class Tls:
         """HTTP clients prove themselves with a key, not a certificate."""
         return self._context(ssl.PROTOCOL_TLS_SERVER)
 
+    def forget_files(self) -> None:
+        """For a process that has just been forked, and must not keep the certificates that its parent read."""
+        for name in "dialling", "for_peers", "for_http":
+            vars(self).pop(name, None)
+
     def _context(self, protocol: int) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
         context.options |= ssl.OP_NO_RENEGOTIATION
