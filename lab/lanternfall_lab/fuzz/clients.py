@@ -138,6 +138,8 @@ class StrictClients:
         ]
         if client.accepted:
             api_servers = [api_server for api_server in api_servers if api_server.has_pods] or api_servers
+        elif client.ask.scheduler:
+            api_servers = [each for each in api_servers if each.host.me.name == client.ask.scheduler]
         api_servers = [
             api_server for api_server in api_servers if api_server.host.me.region == client.ask.region
         ] or api_servers

@@ -161,6 +161,7 @@ class WideFaultSchedule(FaultSchedule):
     def __init__(self, stage: Stage, rng: Random, seconds: float) -> None:
         super().__init__(stage, rng, seconds)
         self._home = self._fleet.regions[0].name
+        self.spared = f"{self._home}-scheduler-0"
         self._damaged: set[str] = set()  # Nodes and regions.
         for _ in range(rng.choice((0, 0, 1, 3))):
             stage.clock.call_at(self._ends_s - rng.uniform(0, seconds), self._loose, self._damage)
@@ -201,8 +202,7 @@ class WideFaultSchedule(FaultSchedule):
         stage, rng = self._stage, self._rng
         if rng.random() < 0.35:
             return self._cut(inf)
-        spared = f"{self._home}-scheduler-0"
-        names = [name for name, host in stage.cluster.hosts.items() if host.alive and name != spared]
+        names = [name for name, host in stage.cluster.hosts.items() if host.alive and name != self.spared]
         stores = stage.cluster.store.regions
         victim = rng.choice([*names, *stores, *list(self._fleet.region_named)[1:]])
         self._damaged.add(victim)

@@ -19,13 +19,21 @@ from lanternfall_lab.fuzz.fleets import draw_fleet, draw_wide_fleet
 from lanternfall_lab.fuzz.hostile import HostileStage
 from lanternfall_lab.fuzz.leftovers import leftovers
 from lanternfall_lab.fuzz.stage import Stage
-from lanternfall_lab.fuzz.traffic import Ask, draw_traffic, draw_wide_traffic
+from lanternfall_lab.fuzz.traffic import (
+    DEFERRABLE_S,
+    GENEROUS_DEADLINE_S,
+    Ask,
+    draw_traffic,
+    draw_wide_traffic,
+    words,
+)
 from lanternfall_lab.policies import cores_for
 from lanternfall_lab.sim.host import Host
 
 _READY_S = 1.5
 _STALLS_EVERY = 3  # Seeds.
 _DRAINS_WITHIN_S = 60.0  # Longer than any hold's expiry.
+_SERVES_WITHIN_S = 30.0
 _HUNG_CPU_S = 60.0
 
 
@@ -86,6 +94,9 @@ def _settle(stage: Stage, fault_schedule: FaultSchedule) -> list[str]:
     while stage.clients.open:
         stage.run_for(0.25)
         fault_schedule.heal()
+    stuck = (
+        _refusals_that_last(stage, fault_schedule) if isinstance(fault_schedule, WideFaultSchedule) else []
+    )
     for host, pod in stage.world.pods():  # One that is slow for good may be minutes from the end of a step.
         host.run(pod.hardware.set_slowdown, (1.0,))
     ends_s, wait_s = stage.clock.now_s + _DRAINS_WITHIN_S, 0.25
@@ -94,11 +105,36 @@ def _settle(stage: Stage, fault_schedule: FaultSchedule) -> list[str]:
         stage.run_for(wait_s := 1.5 * wait_s)
     held += _replay_buffer(stage)
     over = stage.world.limit_violations
-    return stage.clients.breaches + held + [f"over: a memory or link limit, {over} times"] * bool(over)
+    return (
+        stage.clients.breaches + stuck + held + [f"over: a memory or link limit, {over} times"] * bool(over)
+    )
+
+
+def _refusals_that_last(stage: Stage, fault_schedule: WideFaultSchedule) -> list[str]:
+    """To refuse everything would keep every other promise. So an idle fleet must serve again, deferred work too."""
+    fleet, ends_s = stage.cluster.config.fleet, stage.clock.now_s + _SERVES_WITHIN_S
+    for flex, deadline_s in ((False, GENEROUS_DEADLINE_S), (True, DEFERRABLE_S)):
+        ask = Ask(0, "", fleet.tenants[0].name, words(Random(0), 10), 2, flex=flex, deadline_s=deadline_s)
+        ask.scheduler, client = fault_schedule.spared, None
+        while not (client and client.outcome == ask.finish_reason):
+            if stage.clock.now_s > ends_s:
+                return [
+                    f"stuck: {ask.scheduler} has served nothing with {flex=} for {_SERVES_WITHIN_S:.0f} s"
+                ]
+            if not client or client.outcome:
+                client = stage.clients.send(ask)
+            stage.run_for(0.25)
+            fault_schedule.heal()
+    return []
+
+
+def _is_working(host: Host) -> bool:
+    """One that is frozen for good, or that never reached the store and so never started, has no timers."""
+    return host.running and bool(host.node.members)
 
 
 def _held(stage: Stage) -> list[str]:
-    hosts = [host for host in stage.cluster.hosts.values() if host.running]
+    hosts = [host for host in stage.cluster.hosts.values() if _is_working(host)]
     return [f"leaked: {host.me.name} holds {held}" for host in hosts if (held := leftovers(host.node))]
 
 
@@ -137,7 +173,7 @@ def _kept(stage: Stage) -> dict[tuple[str, str], float]:
     return {
         (host.me.name, request): until_s
         for host, pod in stage.world.pods()
-        if host.running
+        if _is_working(host)
         for request, (until_s, _, _) in pod.streams.replay_buffer.replies.items()
     }
 

@@ -12,10 +12,10 @@ from lanternfall.protocol.request import BLOCK_TOKENS
 from lanternfall_lab.fuzz.fleets import min_tokens_of_memory
 
 GENEROUS_DEADLINE_S = 300.0  # Far beyond the fault schedule, and all the work that a seed can draw.
+DEFERRABLE_S = 1000.0
 
 _NO_TOKENS: Tokens = np.zeros(0, np.uint32)
 _LONG_REPLY_TOKENS = 560  # Spills over a page of the token log.
-_DEFERRABLE_S = 1000.0
 
 
 @dataclass(eq=False)
@@ -35,6 +35,7 @@ class Ask:
     unread_s: float = (
         0.0  # It has lain at its scheduler for this long already, which `deadline_s` leaves out.
     )
+    scheduler: str = ""  # If set, the only one that it is sent to until it is accepted.
     reply: list[int] = field(init=False)
     finish_reason: str = field(init=False)
 
@@ -77,8 +78,8 @@ def draw_wide_traffic(rng: Random, fleet: Fleet, seconds: float) -> list[Ask]:
     for ask in asks:
         if ask.flex and rng.random() < deferred_share:
             # Most are well into their deferral, since it takes many CPU-seconds to sit through a whole one.
-            ask.unread_s = rng.choice((0, 0.5, 0.7, 0.74, 0.74)) * _DEFERRABLE_S
-            ask.deadline_s = _DEFERRABLE_S - ask.unread_s
+            ask.unread_s = rng.choice((0, 0.5, 0.7, 0.74, 0.74)) * DEFERRABLE_S
+            ask.deadline_s = DEFERRABLE_S - ask.unread_s
         elif rng.random() < 0.25:
             ask.deadline_s = rng.choice((2, 15, 30, 40, 60))
     for at in rng.sample(range(len(asks)), rng.choice((0, 0, 0, 1, 3))):
