@@ -318,6 +318,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)
 - [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md) (**partly fixed**)
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
+- [Slow servers kept all work from one that was well](bug-new-slow-servers-hide-one-that-is-well.md)
 - [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**open**)
 - [After all of its nodes restart under load, the store can take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md) (**open**)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)

@@ -163,7 +163,7 @@ class WideFaultSchedule(FaultSchedule):
         self._home = self._fleet.regions[0].name
         self.spared = f"{self._home}-scheduler-0"
         self._damaged: set[str] = set()  # Nodes and regions.
-        for _ in range(rng.choice((0, 0, 1, 3))):
+        for _ in range(rng.choice((0, 0, 0, 1, 3, 8))):
             stage.clock.call_at(self._ends_s - rng.uniform(0, seconds), self._loose, self._damage)
 
     def _is_whole(self, pod: Host) -> bool:
@@ -213,6 +213,6 @@ class WideFaultSchedule(FaultSchedule):
             return self._apply(Partition(regions=(victim,), for_s=inf, one_way=rng.random() < 0.4))
         events: list[Kill | Pause | Slow] = [Kill(for_s=inf), Pause(for_s=inf)]
         if victim in names and stage.cluster.hosts[victim].me.role in POD_ROLES:
-            events.append(Slow(factor=1000, for_s=inf))
+            events.append(Slow(factor=rng.choice((4, 20, 1000)), for_s=inf))
         stage.faults.strike(victim, event := rng.choice(events))
         return f"{event} {victim}"

@@ -107,6 +107,7 @@ def _reason(options: list[Option], local: RegionState) -> str:
 
 _USUAL_DECODE_LANE_S = 0.1
 _ALTERNATE_CACHED_SHARE = 0.2
+_SLOW = 2.0
 # A large pool grows by several servers at once, or the one new server's fabric would be swamped.
 _POOL_SERVERS_PER_NEW_SERVER = 40
 
@@ -138,6 +139,8 @@ class JointPlanner(Planner):
                 untried = region.light_pods
                 if region in tried_in:  # Only then, since the list grows with the fleet.
                     untried = [pod for pod in untried if pod.name not in routing.avoid]
+                if untried and all(pod.load.slowdown > _SLOW for pod in untried):  # So they look idle.
+                    untried = [pod for pod in region.pods if pod.load.slowdown <= _SLOW] or untried
                 pods += self._some(untried or region.pods)
             across = routing.may_pay_egress or self.pricing.links_are_cheap
             options = self._options(routing, overlap, pods, across=across)

@@ -6,6 +6,7 @@ from typer.testing import CliRunner
 from lanternfall.cli.main import app
 from lanternfall.pod import decode
 from lanternfall.pod.jobs import Jobs
+from lanternfall.scheduler.flex import FlexQueue
 from lanternfall_lab.fuzz import run
 from lanternfall_lab.fuzz.run import FIRST_WIDE_SEED, run_seed
 
@@ -92,6 +93,11 @@ def test_a_reply_whose_expiry_is_renewed_once_is_caught(monkeypatch):
 def test_a_cache_hit_that_is_never_corrected_is_caught(monkeypatch):
     monkeypatch.setattr(Jobs, "_check_hit", lambda self, job: None)
     assert any(breach.startswith("untrue") for seed in seeds(100) for breach in run_seed(seed).breaches)
+
+
+def test_deferred_work_that_never_starts_is_caught(monkeypatch):
+    monkeypatch.setattr(FlexQueue, "_take_turns", lambda self, count, now_s: [])
+    assert any(breach.startswith("stuck") for seed in seeds(5) for breach in run_seed(seed).breaches)
 
 
 def test_a_hang_is_caught(monkeypatch):

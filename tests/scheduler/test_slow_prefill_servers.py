@@ -1,0 +1,18 @@
+"""A server that is too slow for any plan is also idle, and so looks like the best place for every prefill."""
+
+import pytest
+
+from tests.scheduler.rig import Rig
+
+
+@pytest.mark.parametrize(("servers", "slow"), [(2, [1]), (5, [1, 2])])
+def test_slow_servers_do_not_keep_work_from_one_that_is_well(servers, slow):
+    rig = Rig(decode=servers, engine="server", lanes=1, decode_d_ms=25.0)
+    for number in slow:
+        pod = rig.pod(f"r0-pod-{number}")
+        pod.hardware.set_slowdown(1000)
+        pod.prefills.slowdown, pod.prefills.measure_slowdown = 1000, lambda: None
+    rig.run_for(1)
+    client = rig.ask(500)
+    rig.run_for(0.5)
+    assert client.tokens
