@@ -27,6 +27,6 @@ The review has no script. On 320 seeds that the flood's test does not use, the s
 10.09%. With the small one served in full, the pod has room for 11%, so that test's floor of 10% can have little slack.
 
 **Cost.** The flood has 10.05% of its requests accepted, from 10.2%. A scheduler's memory limit is 27 GiB, of which 17 are for
-50,000 stalled connections' buffers, and a gate's or controller's is 1 GiB. One connection carries about 100 KB for each round trip.
+50,000 stalled connections' buffers, and a gate's or controller's is 1.25 GiB. One connection carries about 100 KB for each round trip.
 
 **Known issue.** Within one cache domain, timing can tell which words another `cache_salt` has sent, so give users who must not learn that a domain each.

@@ -10,7 +10,7 @@ from tests.deploy.manifests import manifest, rendered
 
 KIB, MIB = 2**10, 2**20
 # These were measured, and rounded up.
-HANDSHAKE_BYTES, CONNECTION_BYTES = 220 * KIB, 64 * KIB  # The second is with TLS, and an open stream.
+HANDSHAKE_BYTES, CONNECTION_BYTES = 320 * KIB, 64 * KIB  # The second is with TLS, and an open stream.
 SCHEDULER_BYTES, TENANT_BYTES, OTHER_NODE_BYTES = 900 * MIB, 100 * MIB, 250 * MIB
 THROWAWAY_TOKENIZERS_BYTES, UNSHIPPED_RECORDS_BYTES = 400 * MIB, 200 * MIB  # These two are estimates.
 TENANTS = 5

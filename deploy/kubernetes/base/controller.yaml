@@ -32,7 +32,7 @@ spec:
             - --kubernetes=/etc/lanternfall/places/places.toml
           resources:
             requests: { cpu: 250m, memory: 256Mi }
-            limits: { memory: 1Gi }
+            limits: { memory: 1280Mi }
           volumeMounts:
             - { name: places, mountPath: /etc/lanternfall/places, readOnly: true }
             - { name: access, mountPath: /etc/lanternfall/access, readOnly: true }

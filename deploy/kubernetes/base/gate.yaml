@@ -34,7 +34,7 @@ spec:
             - --log-to-stdout
           resources:
             requests: { cpu: 250m, memory: 256Mi }
-            limits: { memory: 1Gi }
+            limits: { memory: 1280Mi }
       volumes:
         - { name: state, emptyDir: {} }
 ---

@@ -21,7 +21,7 @@ from lanternfall.config.fleet import InputError
 from lanternfall.runtime.inlet import RECORD_BYTES, HandshakeQueue, Inlet, TlsInlet
 
 _HANDSHAKE_S = 10.0
-MAX_HANDSHAKES = 512  # A caller can make OpenSSL hold 200 KB for each.
+MAX_HANDSHAKES = 512  # A caller can make OpenSSL hold 310 KB for each.
 _BACKLOG = 4096
 # A turn accepts more the longer the last one took. With no bound, a flood of connections would take the whole loop.
 _MIN_ACCEPTS_PER_TURN, _ACCEPTS_PER_S = 32, 2000
