@@ -161,8 +161,9 @@ class WideFaultSchedule(FaultSchedule):
     def __init__(self, stage: Stage, rng: Random, seconds: float) -> None:
         super().__init__(stage, rng, seconds)
         self._home = self._fleet.regions[0].name
+        self.spared = f"{self._home}-scheduler-0"
         self._damaged: set[str] = set()  # Nodes and regions.
-        for _ in range(rng.choice((0, 0, 1, 3))):
+        for _ in range(rng.choice((0, 0, 0, 1, 3, 8))):
             stage.clock.call_at(self._ends_s - rng.uniform(0, seconds), self._loose, self._damage)
 
     def _is_whole(self, pod: Host) -> bool:
@@ -201,8 +202,7 @@ class WideFaultSchedule(FaultSchedule):
         stage, rng = self._stage, self._rng
         if rng.random() < 0.35:
             return self._cut(inf)
-        spared = f"{self._home}-scheduler-0"
-        names = [name for name, host in stage.cluster.hosts.items() if host.alive and name != spared]
+        names = [name for name, host in stage.cluster.hosts.items() if host.alive and name != self.spared]
         stores = stage.cluster.store.regions
         victim = rng.choice([*names, *stores, *list(self._fleet.region_named)[1:]])
         self._damaged.add(victim)
@@ -213,6 +213,6 @@ class WideFaultSchedule(FaultSchedule):
             return self._apply(Partition(regions=(victim,), for_s=inf, one_way=rng.random() < 0.4))
         events: list[Kill | Pause | Slow] = [Kill(for_s=inf), Pause(for_s=inf)]
         if victim in names and stage.cluster.hosts[victim].me.role in POD_ROLES:
-            events.append(Slow(factor=1000, for_s=inf))
+            events.append(Slow(factor=rng.choice((4, 20, 1000)), for_s=inf))
         stage.faults.strike(victim, event := rng.choice(events))
         return f"{event} {victim}"

@@ -21,7 +21,7 @@ from lanternfall.config.fleet import InputError
 from lanternfall.runtime.inlet import RECORD_BYTES, HandshakeQueue, Inlet, TlsInlet
 
 _HANDSHAKE_S = 10.0
-MAX_HANDSHAKES = 512  # A caller can make OpenSSL hold 200 KB for each.
+MAX_HANDSHAKES = 512  # A caller can make OpenSSL hold 310 KB for each.
 _BACKLOG = 4096
 # A turn accepts more the longer the last one took. With no bound, a flood of connections would take the whole loop.
 _MIN_ACCEPTS_PER_TURN, _ACCEPTS_PER_S = 32, 2000
@@ -70,6 +70,11 @@ class Tls:
     def for_http(self) -> ssl.SSLContext:
         """HTTP clients prove themselves with a key, not a certificate."""
         return self._context(ssl.PROTOCOL_TLS_SERVER)
+
+    def forget_files(self) -> None:
+        """For a process that has just been forked, and must not keep the certificates that its parent read."""
+        for name in "dialling", "for_peers", "for_http":
+            vars(self).pop(name, None)
 
     def _context(self, protocol: int) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
