@@ -1,24 +1,25 @@
-# New: After all of its nodes restart under load, the store can take over 25 s to return
+# New: After all of its nodes restarted under load, the store could take over 25 s to return
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** Three nodes in three regions were killed together, on four idle cores. With no load, every node took writes to every stream within
-21 s, in 6 restarts of two or three. Under the audit's load that took 20, 20, 20, 25 and 40 s, though the first node to open took them within 14 s.
-With three such clusters on those cores, it took over 25 s in 8 restarts of 16. A busy fleet's last scheduler once waited 51 s.
+**How it showed.** Three nodes in three regions were killed together under the audit's load. The last took writes to every stream after 20 to 40 s, and a
+busy fleet's last scheduler once waited 51 s. Once a node never came back.
 
-**Cause.** Under load the logs differ, so two or all three nodes are each left out of some Raft group. Each must then restart its server to be let in,
-they do so one after another, and each restart costs the groups that needed it an election of 4 to 9 s. A node that is deaf to a table also needs a
-direct read to check its gaps. Those are denied until a peer has caught up, and allowing them again breaks a route for a second.
+**Cause.** Under load the logs differ, so two or all three nodes are each deaf to some Raft group, and must restart their servers to be let in.
 
-**Fix.** A node that was catching up took a deaf replica's answer for the leader's, and asked again until it was lucky. That is fixed, but it did not
-shorten the slow cases. The best leads are to have the nodes restart together, or to lift their deafness by a reload. The second needs NATS to stop
-sending a malformed subscription when a route's permissions widen.
+- Each such restart cost an election of 4 to 9 s: the node left without voting for its successor, and came back with the later terms in which it had
+  stood unheard.
+- A deaf server answers "no leader" first, so its node checked its tables' gaps by direct reads, which were denied until a peer had caught up.
+- The reload that allowed them again broke one route, and never told the other.
+- After ten seconds, a server that is deaf to the list of streams refuses every call, even to a stream that it leads. All could wait for that for ever.
 
-**Test.** `tests/cluster/store/test_turns.py::test_a_node_hears_the_leader_though_a_deaf_replica_always_answers_first` passes.
-`tests/cluster/store/test_last_copies.py::test_nodes_that_restart_together_lose_no_time_to_a_broken_route` is expected to fail. It shows only the broken
-route, since the time depends on chance.
+**Fix.** A restricted server ends as a lame duck, two that need each other take turns, and the terms of its deaf groups are put back. It asks about
+gaps from NATS's own account, where every answer is delivered. A reload changes only what a node's own clients may do. A server that obstructs a stream
+hands it over, and starts again. Who may vote, and when, is as it was.
 
-**Cost.** None known.
+**Test.** `tests/cluster/store/test_restricted_servers.py`, and in `tests/cluster/store/test_last_copies.py`,
+`test_nodes_that_restart_together_lose_no_time_to_a_broken_route` and
+`test_a_node_that_leads_a_stream_but_is_deaf_to_the_list_of_streams_does_not_stop_the_store`. The review has no script.
 
-**Known issue.** After all store nodes restart at once under load, some schedulers can wait 50 s, and not 25, before the store takes their writes; requests
-are served meanwhile, and nothing is lost.
+**Cost.** A node that was let in before it had caught up serves direct reads only to its own clients, until its next start. NATS's elections are random, so
+the time has no hard bound.

@@ -61,10 +61,11 @@ class StoreConnection:
         replicas: int,
         tls: Tls | None = None,
         probe_s: float = math.inf,
+        user: str = "node",
     ) -> None:
         self._probe_s = probe_s if len(addresses) > 1 else math.inf
-        self._address = ""
         self._refused_by: set[str] = set()
+        self._address, self._user = "", user
         self.replicas = replicas  # For every stream made through it.
         self._addresses, self._password = addresses, key_for("store-client", secret)
         self._tls = tls.dialling if tls else None
@@ -228,7 +229,7 @@ class StoreConnection:
                 await client.connect(
                     f"nats://{address}",
                     name=self.name,
-                    user="node",
+                    user=self._user,
                     password=self._password,
                     tls=self._tls,
                     error_cb=on_error,

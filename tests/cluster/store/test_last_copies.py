@@ -10,6 +10,7 @@ import sys
 import urllib.error
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
+from itertools import product
 from pathlib import Path
 
 import psutil
@@ -17,7 +18,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.manifest import read_manifest
-from lanternfall.cluster.store.disk import blocks_in
+from lanternfall.cluster.store.disk import blocks_in, groups_of
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
@@ -105,6 +106,14 @@ class Store:
     def erase(self, node: int) -> None:
         for path in self.disks[node].iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def settings_of(disk: Path) -> dict:
+    return json.loads((disk / "nats.conf").read_bytes())
+
+
+def allows_direct_reads(disk: Path) -> bool:
+    return "DIRECT" not in json.dumps(settings_of(disk)["authorization"])
 
 
 @pytest.fixture
@@ -227,9 +236,10 @@ async def test_a_node_that_must_vote_before_it_has_caught_up_answers_no_read_fro
     await store.freeze(0)
     (store.disks[1] / "vouched").touch()
     eventually(lambda: greeting(store.cluster, 1) == b"INFO")
-    assert "DIRECT" in (store.disks[1] / "nats.conf").read_text()
+    assert "DIRECT" in json.dumps(settings_of(store.disks[1])["cluster"])
+    assert not allows_direct_reads(store.disks[1])
     store.signal(signal.SIGCONT, 0, 2)
-    eventually(lambda: "DIRECT" not in (store.disks[1] / "nats.conf").read_text())
+    eventually(lambda: allows_direct_reads(store.disks[1]))
     async with store.at(1) as connection:
         assert (await patiently(Table(connection, "vault").get_newer, "key", 0)).value == b"<old>"
 
@@ -352,9 +362,6 @@ async def test_a_table_that_was_made_with_one_copy_gets_three(store):
     assert info["config"]["num_replicas"] == 3
 
 
-@pytest.mark.xfail(
-    strict=True, reason="NATS sends a malformed subscription when direct reads are allowed again"
-)
 def test_nodes_that_restart_together_lose_no_time_to_a_broken_route(store):
     def has_broken() -> bool:
         logs = (store.cluster.state / "logs").glob("store-*.nats.log")
@@ -362,10 +369,41 @@ def test_nodes_that_restart_together_lose_no_time_to_a_broken_route(store):
 
     store.restart(0, 1, 2)
     store.until_all_hold([])
-    eventually(lambda: not any("DIRECT" in (disk / "nats.conf").read_text() for disk in store.disks), 120)
+    eventually(lambda: all(map(allows_direct_reads, store.disks)), 120)
     with suppress(AssertionError):
         eventually(has_broken, within_s=10)
     assert not has_broken()
+
+
+async def test_a_node_that_leads_a_stream_but_is_deaf_to_the_list_of_streams_does_not_stop_the_store(
+    store, tmp_path
+):
+    """After ten seconds such a server refuses every call, and so the commit for which all are waiting."""
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    (group,) = groups_of(store.disks[0], {"log"})
+    parts = list(product((1, 2), (f"jetstream/$SYS/_js_/{group}", "jetstream/$G/streams/log")))
+    await store.freeze(1, 2)
+    for node, part in parts:
+        shutil.copytree(store.disks[node] / part, tmp_path / str(node) / part)
+    store.signal(signal.SIGCONT, 1, 2)
+    await store.append(range(1, 2))
+    store.until_all_hold(range(2))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        for node, part in parts:
+            shutil.rmtree(store.disks[node] / part)
+            shutil.copytree(tmp_path / str(node) / part, store.disks[node] / part)
+    logs = [store.cluster.state / "logs" / f"{name}.log" for name in store.names]
+    eventually(lambda: all("joining these" in logs[node].read_text() for node in (0, 2)))
+    other = psutil.Process(named(store.cluster, store.names[2]).pid)
+    for process in (frozen := [other, *other.children()]):
+        with suppress(psutil.NoSuchProcess):
+            process.suspend()
+    await asyncio.sleep(11)
+    for process in frozen:
+        with suppress(psutil.NoSuchProcess):
+            process.resume()
+    store.until_all_hold(range(2))
 
 
 @pytest.mark.parametrize("plan", ["one-disk", "rotting-file"])

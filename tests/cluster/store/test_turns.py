@@ -28,6 +28,7 @@ from lanternfall.cluster.store.peers import (
     keeps_out,
     may_learn_first,
     must_start_again,
+    restarts_before,
 )
 from lanternfall.cluster.store.queries import until_level
 from lanternfall.cluster.store.rejoin import Admission
@@ -169,6 +170,16 @@ def test_a_running_node_makes_way_only_for_a_later_term_that_is_kept_out():
     assert not keeps_out({"a": LogPosition(True, 2, 1)}, waiting)
     assert not keeps_out({"a": WHOLE}, replace(waiting, joined={"a"}))
     assert not keeps_out({"a": WHOLE}, replace(waiting, has_compared=False))
+
+
+def test_restricted_servers_take_turns_to_restart_only_if_they_need_each_other():
+    def node(rank: int, joined: str) -> PeerStatus:
+        return PeerStatus(DiskStatus.OLD, rank, dict.fromkeys("abc", WHOLE), joined=set(joined))
+
+    assert restarts_before(node(0, "ab"), node(1, "bc"))
+    assert not restarts_before(node(1, "bc"), node(0, "ab"))
+    assert not restarts_before(node(0, "a"), node(1, "bc"))
+    assert not restarts_before(node(0, "abc"), node(1, "bc"))
 
 
 async def test_a_node_hears_the_leader_though_a_deaf_replica_always_answers_first():

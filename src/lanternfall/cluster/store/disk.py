@@ -18,8 +18,8 @@ import re
 import shutil
 import struct
 import time
-from collections.abc import Iterator, Mapping
-from contextlib import suppress
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -33,6 +33,7 @@ META_GROUP = "_meta_"  # The Raft group that lists the streams. Each stream has 
 
 _SEAL, _VOUCHER, _DATA = "sealed", "vouched", "jetstream"
 _GROUPS, _STREAMS = "$SYS/_js_", "$G/streams"
+_TERM = "tav.idx"  # In a group's folder: the latest term that it knows of, and its vote in that term.
 _LEARNING = b"learning"  # In place of a seal.
 
 _RECORD = struct.Struct("<IQqH")  # Its length, its sequence number, its date, and the length of its subject.
@@ -197,6 +198,18 @@ def drop_indexes(disk: Path) -> None:
     """With an index NATS skips its checksums, and takes the messages that a file has lost for deleted."""
     for folder in (*streams_in(disk), *groups_in(disk)):
         (folder / "msgs/index.db").unlink(missing_ok=True)
+
+
+@contextmanager
+def terms_kept(disk: Path, deaf_to: Collection[str]) -> Iterator[None]:
+    """A deaf server stands for election unheard, in ever later terms. Once heard, it would depose the leader."""
+    terms = {
+        path: read_if_present(path) for group in deaf_to for path in [disk / _DATA / _GROUPS / group / _TERM]
+    }
+    yield
+    for path, term in terms.items():
+        if term and read_if_present(path) not in (None, term):
+            write_atomically(path, term, durably=True)
 
 
 def has_data(disk: Path) -> bool:

@@ -107,6 +107,11 @@ def groups_to_join(me: PeerStatus, peers: Sequence[PeerStatus]) -> set[str]:
     }
 
 
+def restarts_before(peer: PeerStatus, me: PeerStatus) -> bool:
+    """Of two restricted servers that need each other's votes, whether the peer's is the first to be replaced."""
+    return peer.rank < me.rank and bool(peer.joined & me.joined) and peer.joined < known_groups(peer, me)
+
+
 def holds_all(theirs: dict[str, LogPosition], mine: dict[str, LogPosition]) -> bool:
     """Whether each of their replicas looks whole, and has a log no earlier than mine."""
     return bool(theirs) and all(

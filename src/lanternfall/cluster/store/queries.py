@@ -18,6 +18,9 @@ from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import NO_MESSAGE, PURGE_NOTHING, TIMEOUT_S, StoreAway, StoreConnection
 
 _RETRY_S = 0.2
+_FOR_CLIENTS = {
+    "Nats-Request-Info": '{"acc": "$G"}'
+}  # Whose streams a call from NATS's own account is about.
 
 
 async def list_streams(connection: StoreConnection) -> set[str]:
@@ -46,15 +49,31 @@ async def others_have_any(connection: StoreConnection, stream: str, gap: range) 
     query = msgspec.json.encode({"seq": gap.start, "next_by_subj": ">"})
     while True:
         with suppress(StoreAway, NatsError, OSError):
-            reply = await connection.ask(f"$JS.API.STREAM.MSG.GET.{stream}", query)
-            if "message" in reply or reply["error"].get("err_code") == NO_MESSAGE:
-                return "message" in reply and reply["message"]["seq"] in gap
-            # Only a replica that has caught up with a leader answers this, so a deaf one does not.
-            direct = await connection.client.request(f"$JS.API.DIRECT.GET.{stream}", query, TIMEOUT_S)
-            headers = direct.headers or {}
-            if "Nats-Sequence" in headers or headers.get("Status") == "404":
-                return int(headers.get("Nats-Sequence", 0)) in gap
+            client, answers = connection.client, asyncio.Queue[Msg]()
+            inbox = await client.subscribe(client.new_inbox(), cb=answers.put)
+            try:
+                await client.publish(f"$JS.API.STREAM.MSG.GET.{stream}", query, inbox.subject, _FOR_CLIENTS)
+                async with asyncio.timeout(TIMEOUT_S):
+                    if (seq := _seq_in(await answers.get())) is None:
+                        # Only a replica that has caught up with a leader answers this, so a deaf one does not.
+                        await client.publish(f"$JS.API.DIRECT.GET.{stream}", query, inbox.subject)
+                    while seq is None:
+                        seq = _seq_in(await answers.get())
+                return seq in gap
+            finally:
+                await inbox.unsubscribe()
         await rest(_RETRY_S)
+
+
+def _seq_in(answer: Msg) -> int | None:
+    """Of the message that a read has found, or 0 if there is none. `None` if the answer says neither."""
+    if headers := answer.headers:
+        is_an_answer = "Nats-Sequence" in headers or headers.get("Status") == "404"
+        return int(headers.get("Nats-Sequence", 0)) if is_an_answer else None
+    reply = msgspec.json.decode(answer.data)
+    if "message" in reply:
+        return int(reply["message"]["seq"])
+    return 0 if reply["error"].get("err_code") == NO_MESSAGE else None
 
 
 async def until_level(

@@ -21,7 +21,7 @@ import os
 import signal
 import sys
 from collections.abc import Coroutine, Sequence
-from contextlib import AsyncExitStack, closing, suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -44,6 +44,7 @@ from lanternfall.cluster.store.peers import (
     may_learn_first,
     must_start_again,
     need_a_damaged_vote,
+    restarts_before,
 )
 from lanternfall.cluster.store.queries import commit_to_all, list_streams, others_have_any, until_level
 from lanternfall.cluster.store.replicas import Reader, Replicas, streams_lacking
@@ -68,6 +69,7 @@ _POLL_S = 0.2
 MAX_CALLERS = 64
 _COMPARING_S = 15.0  # To fetch a peer's replicas across a slow link.
 _STRANDED_S, _LENDING_S, _DECIDING_S = 3.0, 30.0, 2.0
+_TURN_S, _REDIAL_S = 5.0, 1.5  # NATS dials a peer that has restarted within about a second.
 _IS_DAMAGED = "this disk is damaged; it will be replaced by a copy of the others"
 _ROUTES_ABOVE = 2000  # As NATS's usual 6222 is above its 4222.
 
@@ -204,31 +206,52 @@ class Admission:
                     return
                 await rest(_POLL_S)
 
-        async def commit_and_compare(connection: StoreConnection) -> None:
+        async def commit_and_compare(server: RestrictedServer | None) -> None:
+            connection = server.connection() if server else site.connection_to(site.peers)
             async with connection.kept():
                 streams = await commit_to_all(connection, me.wait_for)
                 while not await self._compare(await self._ask_peers()):
                     await rest(_POLL_S)
-                # In a table, comparing cannot tell a key that was lost from one whose successor has expired.
-                tables = [each for each in replicas.values() if each.name in streams and each.limits.is_table]
-                gaps = [(table.name, gap) for table in tables for gap in table.gaps]
+            # In a table, comparing cannot tell a key that was lost from one whose successor has expired.
+            tables = [each for each in replicas.values() if each.name in streams and each.limits.is_table]
+            gaps = [(table.name, gap) for table in tables for gap in table.gaps]
+            connection = server.system_connection() if server else connection
+            async with connection.kept():
                 self._has_lost = self._has_lost or any(
                     await asyncio.gather(*(others_have_any(connection, *gap) for gap in gaps))
                 )
-                # A peer that has its snapshot but not yet its messages could neither lead nor vote for another.
-                if self._has_lost and groups <= me.joined:
-                    await self._until_superfluous()
+            # A peer that has its snapshot but not yet its messages could neither lead nor vote for another.
+            if self._has_lost and groups <= me.joined:
+                await self._until_superfluous()
 
         while not makes_way and (groups - me.joined or self._has_lost):
-            async with AsyncExitStack() as stack:
-                connection, exits = site.connection_to(site.peers), []
-                if me.joined or empty:
-                    running = restricted_server(site, can_be_dialled=True, deaf_to=groups - me.joined - empty)
-                    server = await stack.enter_async_context(running)
-                    connection, exits = server.connection(), [server.raise_on_exit()]
-                if await _first_of(commit_and_compare(connection), until_more_to_join(), *exits) == 0:
+            if not (me.joined or empty):
+                if await _first_of(commit_and_compare(None), until_more_to_join()) == 0:
                     break
+                continue
+            deaf_to = groups - me.joined - empty
+            async with restricted_server(site, can_be_dialled=True, deaf_to=deaf_to) as server:
+                waits = [commit_and_compare(server), until_more_to_join(), server.raise_on_exit()]
+                if META_GROUP in deaf_to and me.joined:
+                    waits.append(server.until_it_obstructs())
+                if is_done := await _first_of(*waits) == 0:
+                    await self._until_its_turn()
+                if me.joined:
+                    await server.hand_over()
+            if is_done:
+                break
         return not self._has_lost
+
+    async def _until_its_turn(self) -> None:
+        """Two nodes that restart together cannot hand over to each other. Only time is at stake, so it waits little."""
+        known = zip(self.site.peers, self._peers, strict=False)
+        if ahead := [address for address, peer in known if restarts_before(peer, self.me)]:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_TURN_S * len(ahead)):
+                    for address in ahead:
+                        while not ((peer := await ask_status(address)) and peer.server_name):
+                            await rest(_POLL_S)
+                    await rest(_REDIAL_S)
 
     async def _until_superfluous(self) -> None:
         """With a second bad disk, the others cannot commit before this one has begun to copy."""

@@ -13,7 +13,7 @@ import subprocess
 import sys
 import sysconfig
 from collections.abc import AsyncIterator, Callable, Collection, Sequence
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -26,7 +26,7 @@ from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.layout import LOOPBACK, FreePorts, Setup, Spec
-from lanternfall.cluster.store.disk import MIN_FREE_BYTES
+from lanternfall.cluster.store.disk import MIN_FREE_BYTES, terms_kept
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
 from lanternfall.cluster.supervisor import die_with
@@ -39,7 +39,8 @@ from lanternfall.runtime.tls import Tls, key_for
 
 # Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
 _GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}
-_POLL_S = 0.05
+_POLL_S, _HANDING_OVER_S, _LEADERLESS_S = 0.05, 3.0, 10.0
+_SYSTEM_USER = "admission"
 # Where the fleet is not known. Over 60 ms, the store's quota on a link of about 10 Gb/s.
 _CATCH_UP_BYTES = 2**20
 _DIRECT_READS = "$JS.API.DIRECT.>"
@@ -77,10 +78,10 @@ class StoreSite:
     def connection_to(self, addresses: Sequence[str]) -> StoreConnection:
         return StoreConnection(addresses, self.secret, len(self.client_addresses), self.tls)
 
-    def local_connection(self, address: str) -> StoreConnection:
+    def local_connection(self, address: str, user: str = "node") -> StoreConnection:
         if tls := self.tls and Tls(self.tls.directory):
             tls.dialling.check_hostname = False  # The certificate need not name the loopback address.
-        return StoreConnection([address], self.secret, len(self.client_addresses), tls)
+        return StoreConnection([address], self.secret, len(self.client_addresses), tls, user=user)
 
 
 def become_server(site: StoreSite, *, may_be_behind: bool) -> NoReturn:
@@ -97,8 +98,13 @@ def become_server(site: StoreSite, *, may_be_behind: bool) -> NoReturn:
 
 
 def allow_direct_reads(site: StoreSite, server_pid: int) -> None:
-    """Nothing else may change, or NATS refuses it all. The size of a disk can, where file systems share one."""
+    """To its own clients, since the peers' clients have replicas nearer to them.
+
+    If its routes' permissions widened, NATS would send a malformed subscription, and a peer would hang up. Nothing
+    else may change, or NATS refuses it all. The size of a disk can, where file systems share one.
+    """
     settings, path = _settings(site), site.disk / "nats.conf"
+    settings.get("cluster", {})["permissions"] = {"import": {"deny": [_DIRECT_READS]}}
     with suppress(OSError, msgspec.DecodeError):
         settings["jetstream"] = msgspec.json.decode(path.read_bytes())["jetstream"]
     _command(site, settings)
@@ -116,6 +122,29 @@ class RestrictedServer:
 
     def connection(self) -> StoreConnection:
         return self.site.local_connection(self.address)
+
+    def system_connection(self) -> StoreConnection:
+        """In NATS's own account, where every server's answer to a call is delivered, and not only the first."""
+        return self.site.local_connection(self.address, _SYSTEM_USER)
+
+    async def hand_over(self) -> None:
+        """Ends it, but lets it vote for its successors first. Otherwise each group that needs it waits 4 to 9 s."""
+        self.process.send_signal(signal.SIGUSR2)  # NATS calls this a lame duck.
+        with suppress(TimeoutError, InputError):
+            await asyncio.wait_for(self.raise_on_exit(), _HANDING_OVER_S)
+
+    async def until_it_obstructs(self) -> None:
+        """For one that is deaf to the list of streams. NATS soon refuses every call there, even to a stream that it leads."""
+        await rest(_LEADERLESS_S)
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(5)) as session:
+            while True:
+                with suppress(aiohttp.ClientError, TimeoutError):
+                    async with session.get(f"http://{self.monitor_address}/jsz?streams=true") as answer:
+                        accounts = (await answer.json()).get("account_details", ())
+                    streams = (stream for each in accounts for stream in each.get("stream_detail", ()))
+                    if any(each.get("cluster", {}).get("leader") == self.site.name for each in streams):
+                        return
+                await rest(10 * _POLL_S)
 
     async def until_caught_up(self) -> None:
         await self.until_healthy({})
@@ -136,9 +165,10 @@ class RestrictedServer:
         raise InputError(f"nats-server exited with status {self.process.returncode}")
 
 
-def restricted_server(
+@asynccontextmanager
+async def restricted_server(
     site: StoreSite, *, can_be_dialled: bool, deaf_to: Collection[str] = (), only: str | None = None
-) -> AbstractAsyncContextManager[RestrictedServer]:
+) -> AsyncIterator[RestrictedServer]:
     """Runs one. If it cannot be dialled it dials every peer, so two such never meet, or elect each other.
 
     Its routes carry no message of the Raft groups in `deaf_to`, where it is as good as switched off, and bring it
@@ -149,7 +179,11 @@ def restricted_server(
     settings["cluster"]["permissions"] = {"import": {"deny": [*groups, _DIRECT_READS]}}
     if groups:
         settings["cluster"]["permissions"]["export"] = {"deny": groups}
-    return _child_server(site, settings, can_be_dialled)
+    user = {"user": _SYSTEM_USER, "password": key_for("store-client", site.secret)}
+    settings["accounts"] = {"$SYS": {"users": [user]}}
+    with terms_kept(site.disk, deaf_to):
+        async with _child_server(site, settings, can_be_dialled) as server:
+            yield server
 
 
 async def verify_checksums(site: StoreSite) -> None:
@@ -180,7 +214,7 @@ async def _child_server(
             await rest(_POLL_S)  # A client that is refused waits two seconds.
         yield RestrictedServer(site, server, settings["listen"], settings["http"])
     finally:
-        server.terminate()
+        server.send_signal(signal.SIGINT)  # A lame duck ignores SIGTERM.
         server.wait()  # Without yielding, or a cancellation could leave two servers on one disk.
 
 
