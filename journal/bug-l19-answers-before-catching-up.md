@@ -19,4 +19,4 @@ kept (`tests/cluster/store/test_turns.py::test_direct_reads_are_allowed_again_th
 script.
 
 **Cost.** A single node is back a second or two later, plus its copying. After a restart of several, direct reads wait until every stream has a
-leader. When they are allowed again, NATS 2.15.1 sends its peers a malformed subscription, and its routes drop for a second.
+leader.

@@ -1,23 +1,22 @@
 # L5: A fleet with `stores = 1` was kept on one disk of three
 
-**Status:** partly fixed
+**Status:** fixed
 
 **How it showed.** `publish` accepted it. The fleet was on one disk, and that node could not restart.
 
-**Cause.** `stores` sets how many copies each stream has, and nothing compared it with the store.
+**Cause.** `stores` set how many copies each stream had, and nothing compared it with the store.
 
-**Fix.** Each store node states the store's size in its NATS metadata, and `publish` refuses any other number, even with
-`--force`. A store of 0.2.0 says only whether it is clustered, so there only one is told from several.
+**Fix.** Each store node states the store's size in its NATS metadata. `publish` refuses a first fleet with any other number, even with `--force`. A store of
+0.2.0 says only whether it is clustered, so there only one is told from several.
 
-Streams that 0.2.0 already made with one copy are not repaired. More copies would not be enough: `stores` is also the
-number of the request log's shards, so its records would have to be moved too. That has not been tried.
+A fleet that 0.2.0 published with too few keeps its number, which is also that of the request log's shards, and `publish` refuses to change it. Copies no
+longer follow it. New streams get one on every node, and once all nodes are open, a node that has a stream with fewer has NATS copy it to the rest. A
+node that starts does not wait for commits to a stream that only it has. A disk from before the copying counts as damaged, since its server would
+confirm writes alone.
 
-**Test.** `tests/cluster/test_publishing.py::test_a_fleet_of_one_store_is_refused_by_a_store_of_three`,
-`tests/cluster/test_publishing.py::test_a_fleet_with_another_number_of_stores_than_the_store_has_is_refused`.
-`fleet_of_one_store_on_three_nodes` now exits with 0. What is left:
-`tests/cluster/store/test_last_copies.py::test_a_table_that_was_made_with_one_copy_gets_three`.
+**Test.** In `tests/cluster/test_publishing.py`, `test_a_fleet_of_one_store_is_refused_by_a_store_of_three` and
+`test_a_fleet_of_one_store_that_a_store_of_three_has_already_keeps_its_shards`. In `tests/cluster/store/test_last_copies.py`,
+`test_a_stream_that_was_made_with_one_copy_outlasts_a_restart_and_gets_three` and
+`test_a_table_gets_a_copy_on_every_node_though_the_fleet_counts_one_store`. `fleet_of_one_store_on_three_nodes` exits with 0.
 
-**Cost.** None known.
-
-**Known issue.** If you published `stores = 1` to a store of three nodes with 0.2.0, its data stays on one disk and that
-node may not come back from a restart, so move to a new store with `stores = 3`.
+**Cost.** Each node of such a store now needs room for the whole request log. A client asks the store's size once for each connection.

@@ -100,6 +100,13 @@ def test_a_fleet_of_one_store_is_refused_by_a_store_of_three(cluster):
         asyncio.run(retry_in_store(access.connection(), ask, 60))
 
 
+async def test_a_fleet_of_one_store_that_a_store_of_three_has_already_keeps_its_shards():
+    table = SimpleNamespace(connection=SimpleNamespace(ask_size=AsyncMock(return_value=3)))
+    await config_sync._require_store_of(1, table, published_count=1)
+    with pytest.raises(InputError, match="must stay 1"):
+        await config_sync._require_store_of(3, table, published_count=1)
+
+
 @pytest.mark.live
 def test_a_publisher_whose_clock_is_behind_revokes_a_key_after_the_store_is_restored(bare, monkeypatch):
     def with_store_stopped(act):

@@ -33,7 +33,7 @@ from lanternfall.cluster.manifest import (
     retry_in_store,
     with_checksum,
 )
-from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.fleet import STORE_COUNTS, Fleet, InputError
 from lanternfall.config.loader import (
     LIVE_KEYS,
     Settings,
@@ -401,7 +401,8 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         stored_bootstrap, stored_settings = await table.get(BOOTSTRAP_KEY), await table.get(SETTINGS_KEY)
         records = await _read_all_members(Table(table.connection, MEMBERS_TABLE))
         members = [record.member for record in records if record.state == "joined"]
-        before = _published(stored_bootstrap.value, force) or wanted
+        published = _published(stored_bootstrap.value, force)
+        before = published or wanted
         layout = before.layout if before.layout.nodes else wanted.layout
         old_fleet, old_serial, revoked = before.layout.fleet, before.serial, frozenset[str]()
         history: tuple[int, ...] = ()
@@ -418,7 +419,7 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         if layout.nodes:
             _require_only_live_changes(changes)
         else:
-            await _require_store_of(fleet.stores, table)
+            await _require_store_of(fleet.stores, table, published.layout.fleet.stores if published else 0)
             if not force:
                 _require_compatible(old_fleet, wanted, members, is_same_model)
         outdated = [member.name for member in members if member.fleet_digest != startup_digest(fleet)]
@@ -508,10 +509,15 @@ def _require_only_live_changes(changes: Sequence[str]) -> None:
         )
 
 
-async def _require_store_of(count: int, table: Table) -> None:
-    """Every stream gets that many copies. With too few, one disk could lose what the store has confirmed."""
+async def _require_store_of(count: int, table: Table, published_count: int = 0) -> None:
+    """It is also the number of the request log's shards. So a fleet that 0.2.0 let have too few keeps them."""
     size = await table.connection.ask_size()
-    if count != size and (size or count == 1):
+    if published_count in STORE_COUNTS and published_count <= (size or 3):
+        if count != published_count:
+            raise InputError(
+                f"`stores` is {count}, but must stay {published_count}, or the request log would be lost"
+            )
+    elif count != size and (size or count == 1):
         raise InputError(f"`stores` is {count}, but the number of nodes in that store is {size or 'higher'}")
 
 

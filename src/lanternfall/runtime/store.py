@@ -66,7 +66,8 @@ class StoreConnection:
         self._probe_s = probe_s if len(addresses) > 1 else math.inf
         self._refused_by: set[str] = set()
         self._address, self._user = "", user
-        self.replicas = replicas  # For every stream made through it.
+        self.replicas = replicas  # The fleet's count of stores. One of 0.2.0 may say fewer than there are.
+        self._size = (0, 0)  # On which connection the store was asked, and how many nodes it had.
         self._addresses, self._password = addresses, key_for("store-client", secret)
         self._tls = tls.dialling if tls else None
         logging.getLogger("asyncio").addFilter(_is_worth_logging)
@@ -125,7 +126,9 @@ class StoreConnection:
     async def confirm_leader(self, stream: str) -> None:
         """Call before a read. A leader that is cut off answers for some seconds after another has taken over."""
         count, asked_s = self._committed.get(stream, (0, -math.inf))
-        if self.replicas == 1 or (count == self.count and time.monotonic() < asked_s + _LEADS_FOR_S):
+        if count == self.count and time.monotonic() < asked_s + _LEADS_FOR_S:
+            return
+        if self.replicas == 1 and await self.ask_copies() == 1:
             return
         asked = self.count, time.monotonic()
         reply = await self.ask(f"$JS.API.STREAM.PURGE.{stream}", PURGE_NOTHING)
@@ -152,6 +155,12 @@ class StoreConnection:
         server = await self._ask_about_server()
         size = server.get("metadata", {}).get("stores")
         return int(size) if size else None if server.get("cluster") else 1
+
+    async def ask_copies(self) -> int:
+        """How many a stream must have: one on every node."""
+        if self._size[0] != (count := self.count) or not count:
+            self._size = count, await self.ask_size() or 3
+        return max(self.replicas, self._size[1])
 
     async def ask_time_ms(self) -> int:
         return int(1000 * datetime.fromisoformat((await self._ask_about_server())["time"]).timestamp())
@@ -349,7 +358,7 @@ class Table:
         config = {
             "name": self.name,
             "subjects": [f"{self.name}.*"],
-            "num_replicas": self.connection.replicas,
+            "num_replicas": await self.connection.ask_copies(),
             "storage": "file",
             "max_msgs_per_subject": 1,
             "allow_direct": True,

@@ -350,16 +350,47 @@ async def test_a_node_with_a_whole_disk_restarts_while_another_is_dead(store):
         assert is_confirmed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing gives an existing table more copies")
-async def test_a_table_that_was_made_with_one_copy_gets_three(store):
+async def test_a_table_gets_a_copy_on_every_node_though_the_fleet_counts_one_store(store):
     async with store.at(0) as connection:
-        table = Table(connection, "old")
-        for replicas in 1, 3:  # As 0.2.0 did with `stores = 1`, and then as this release does.
-            connection.replicas = replicas
-            await patiently(table.create)
-            await patiently(table.put, "key", b"value")
-        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.old", b"")
+        connection.replicas = 1
+        await patiently(Table(connection, "new").put, "key", b"value")
+        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.new", b"")
     assert info["config"]["num_replicas"] == 3
+
+
+@pytest.mark.parametrize("restarted", [(0,), (0, 1, 2)], ids=["its holder", "every node"])
+async def test_a_stream_that_was_made_with_one_copy_outlasts_a_restart_and_gets_three(
+    store, tmp_path, restarted
+):
+    keepers = [
+        each for name in store.names for each in psutil.Process(named(store.cluster, name).pid).children()
+    ]
+    for keeper in (keepers := [each for each in keepers if "-I" not in each.cmdline()]):
+        keeper.suspend()  # 0.2.0 had none.
+    config = {"name": "log", "subjects": ["log.*"], "num_replicas": 1, "allow_direct": True}
+    async with store.at(0) as connection, asyncio.timeout(60):
+        while "error" in await patiently(
+            connection.ask, "$JS.API.STREAM.CREATE.log", json.dumps(config).encode()
+        ):
+            await asyncio.sleep(0.1)
+    await store.append(range(3))
+    (holder,) = (node for node in range(3) if store.files(node))
+    await store.freeze(holder)
+    shutil.copytree(store.disks[holder], tmp_path / "backup")
+    store.restart(*((holder + n) % 3 for n in restarted))
+    for keeper in keepers:
+        with suppress(psutil.NoSuchProcess):
+            keeper.resume()
+    store.until_all_hold(range(3))
+    await store.append(range(3, 4))
+    store.until_all_hold(range(4))
+
+    with store.stopped(signal.SIGKILL, holder):
+        store.erase(holder)
+        shutil.copytree(tmp_path / "backup", store.disks[holder], dirs_exist_ok=True)
+    store.until_all_hold(range(4))
+    assert not await store.denied(range(4), node=holder)
+    assert "this disk is damaged" in (store.cluster.state / "logs" / f"{store.names[holder]}.log").read_text()
 
 
 def test_nodes_that_restart_together_lose_no_time_to_a_broken_route(store):
@@ -375,20 +406,24 @@ def test_nodes_that_restart_together_lose_no_time_to_a_broken_route(store):
     assert not has_broken()
 
 
-async def test_a_node_that_leads_a_stream_but_is_deaf_to_the_list_of_streams_does_not_stop_the_store(
+async def test_a_node_that_leads_a_table_but_is_deaf_to_the_list_of_streams_does_not_stop_the_store(
     store, tmp_path
 ):
-    """After ten seconds such a server refuses every call, and so the commit for which all are waiting."""
-    await store.append(range(1))
-    store.until_all_hold(range(1))
-    (group,) = groups_of(store.disks[0], {"log"})
-    parts = list(product((1, 2), (f"jetstream/$SYS/_js_/{group}", "jetstream/$G/streams/log")))
+    """After ten seconds such a server refuses every read, and so the checks of gaps for which all are waiting."""
+
+    async def put(value: bytes) -> None:
+        async with store.at(0) as connection:
+            await patiently(Table(connection, "vault").put, "key", value)
+        eventually(lambda: all(value in stored_at(disk, "vault") for disk in store.disks))
+
+    await put(b"<old>")
+    (group,) = groups_of(store.disks[0], {"vault"})
+    parts = list(product((1, 2), (f"jetstream/$SYS/_js_/{group}", "jetstream/$G/streams/vault")))
     await store.freeze(1, 2)
     for node, part in parts:
         shutil.copytree(store.disks[node] / part, tmp_path / str(node) / part)
     store.signal(signal.SIGCONT, 1, 2)
-    await store.append(range(1, 2))
-    store.until_all_hold(range(2))
+    await put(b"<new>")
     with store.stopped(signal.SIGKILL, 0, 1, 2):
         for node, part in parts:
             shutil.rmtree(store.disks[node] / part)
@@ -403,7 +438,9 @@ async def test_a_node_that_leads_a_stream_but_is_deaf_to_the_list_of_streams_doe
     for process in frozen:
         with suppress(psutil.NoSuchProcess):
             process.resume()
-    store.until_all_hold(range(2))
+    store.until_all_hold([])
+    async with store.at(1) as connection:
+        assert (await patiently(Table(connection, "vault").get, "key")).value == b"<new>"
 
 
 @pytest.mark.parametrize("plan", ["one-disk", "rotting-file"])

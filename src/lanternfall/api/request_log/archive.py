@@ -276,10 +276,11 @@ class Archive:
     async def _create(self, shard: int) -> bool:
         """Makes the stream, or brings it up to date. False if it remains smaller than this fleet needs."""
         size_bytes = self._shard_bytes if shard < self._shards else self._reserved_shard_bytes
+        copies = await self.connection.ask_copies()
         config: dict[str, Any] = {
             "name": self._stream(shard),
             "subjects": [f"{self._stream(shard)}.*"],
-            "num_replicas": self._shards,
+            "num_replicas": copies,
             "storage": "file",
             "max_bytes": size_bytes,
             "allow_direct": True,
@@ -294,12 +295,10 @@ class Archive:
         if reply.get("error", {}).get("err_code") == _STREAM_EXISTS:
             reply = await self._api("INFO", shard, {})
         config = self._config_in(reply)
+        if config["num_replicas"] < copies:  # First, or the next update could undo a keeper's doing this.
+            config = self._config_in(await self._api("UPDATE", shard, config | {"num_replicas": copies}))
         if config["max_age"]:  # As 0.2.0 made it.
             config = self._config_in(await self._api("UPDATE", shard, config | {"max_age": 0}))
-        if config["num_replicas"] < self._shards:  # As 0.2.0 made it on five nodes.
-            config = self._config_in(
-                await self._api("UPDATE", shard, config | {"num_replicas": self._shards})
-            )
         if config["max_bytes"] < size_bytes:  # It never shrinks, which would drop records.
             reply = await self._api("UPDATE", shard, config | {"max_bytes": size_bytes})
             if _NO_ROOM in (refusal := reply.get("error", {}).get("description", "")):

@@ -23,8 +23,8 @@ from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
 from lanternfall.cluster.store import disk
-from lanternfall.cluster.store.peers import ask_status, keeps_out
-from lanternfall.cluster.store.queries import until_level
+from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out
+from lanternfall.cluster.store.queries import add_copies, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads
 from lanternfall.cluster.supervisor import die_with
@@ -123,7 +123,8 @@ class Keeper:
         while os.getppid() == self._server_pid and not await ask_status(self._site.own_address):
             await rest(_POLL_S)  # A client that is refused waits two seconds.
         async with self._connection.kept(), asyncio.TaskGroup() as group:
-            jobs = [group.create_task(job()) for job in (self._keep_exchanging, self._make_way_if_behind)]
+            chores = self._keep_exchanging, self._make_way_if_behind, self._keep_every_stream_on_every_node
+            jobs = [group.create_task(chore()) for chore in chores]
             # After a crash NATS cuts each stream back to its snapshot, and replays the rest once there is a leader.
             await until_level(self._connection, self._site.name, self._reader.read, lambda _: None)
             self._spoiled_at_start = self._reader.spoiled_files()
@@ -151,6 +152,20 @@ class Keeper:
             if groups & before:
                 self._end_server("it is a term behind a node that waits for it", "makes way")
             before = groups
+
+    async def _keep_every_stream_on_every_node(self) -> None:
+        """0.2.0 made as many copies as the fleet said, and `rejoin` counts on one at every node."""
+        count = len(self._site.client_addresses)
+        while True:
+            await rest(_LOOK_S)
+            few = [name for name, each in self._good.items() if 0 < each.limits.num_replicas < count]
+            if few and all(each and each.server_name for each in await self._ask_peers()):
+                for name in few:
+                    with suppress(StoreAway):
+                        await add_copies(self._connection, name, count)
+
+    async def _ask_peers(self) -> list[PeerStatus | None]:
+        return await asyncio.gather(*map(ask_status, self._site.peers))
 
     async def _keep_looking(self) -> None:
         while os.getppid() == self._server_pid:

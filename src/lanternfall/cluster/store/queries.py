@@ -5,7 +5,7 @@ NATS delivers only the first answer. So the queries here work around that.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Any
 
@@ -27,7 +27,9 @@ async def list_streams(connection: StoreConnection) -> set[str]:
     return set((await _ask_leader(connection, "$JS.API.STREAM.NAMES", b"")).get("streams") or ())
 
 
-async def commit_to_all(connection: StoreConnection, on_waiting: Callable[[str], None]) -> set[str]:
+async def commit_to_all(
+    connection: StoreConnection, on_waiting: Callable[[str], None], but: Collection[str] = ()
+) -> set[str]:
     """Returns the names of the streams, once each has confirmed a write that was sent during this call."""
     committed: set[str] = set()
 
@@ -38,7 +40,7 @@ async def commit_to_all(connection: StoreConnection, on_waiting: Callable[[str],
     on_waiting("a majority to elect a leader")
     while True:
         # It is the list after the commits that counts: an earlier one may be a deposed leader's.
-        if not (left := await list_streams(connection) - committed):
+        if not (left := (await list_streams(connection)).difference(committed, but)):
             return committed
         on_waiting(f"a majority to commit to {', '.join(sorted(left))}")
         await asyncio.gather(*map(commit, left))
@@ -99,6 +101,14 @@ async def until_level(
             return
         on_waiting(f"its copy of {', '.join(behind)}")
         await rest(_RETRY_S)
+
+
+async def add_copies(connection: StoreConnection, stream: str, count: int) -> None:
+    """One try. NATS then copies it to the other nodes."""
+    config = (await connection.ask(f"$JS.API.STREAM.INFO.{stream}", b"")).get("config")
+    if config and config["num_replicas"] < count:
+        wanted = msgspec.json.encode(config | {"num_replicas": count})
+        await connection.ask(f"$JS.API.STREAM.UPDATE.{stream}", wanted)
 
 
 async def _ask_leader(connection: StoreConnection, subject: str, body: bytes) -> dict[str, Any]:

@@ -47,7 +47,7 @@ from lanternfall.cluster.store.peers import (
     restarts_before,
 )
 from lanternfall.cluster.store.queries import commit_to_all, list_streams, others_have_any, until_level
-from lanternfall.cluster.store.replicas import Reader, Replicas, streams_lacking
+from lanternfall.cluster.store.replicas import Reader, Replicas, sole_copies, streams_lacking
 from lanternfall.cluster.store.server import (
     RestrictedServer,
     StoreSite,
@@ -60,7 +60,7 @@ from lanternfall.cluster.store.server import (
 from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.config.fleet import STORE_COUNTS, Fleet, InputError
 from lanternfall.runtime.process import log_to, rest
-from lanternfall.runtime.store import TIMEOUT_S, StoreAway, StoreConnection
+from lanternfall.runtime.store import TIMEOUT_S, StoreAway
 from lanternfall.runtime.tls import Tls, key_for
 
 log = logging.getLogger(__name__)
@@ -209,7 +209,7 @@ class Admission:
         async def commit_and_compare(server: RestrictedServer | None) -> None:
             connection = server.connection() if server else site.connection_to(site.peers)
             async with connection.kept():
-                streams = await commit_to_all(connection, me.wait_for)
+                streams = await commit_to_all(connection, me.wait_for, but=sole_copies(replicas))
                 while not await self._compare(await self._ask_peers()):
                     await rest(_POLL_S)
             # In a table, comparing cannot tell a key that was lost from one whose successor has expired.
@@ -243,7 +243,7 @@ class Admission:
         return not self._has_lost
 
     async def _until_its_turn(self) -> None:
-        """Two nodes that restart together cannot hand over to each other. Only time is at stake, so it waits little."""
+        """Two that restart together cannot hand over to each other. Only time is at stake, so it waits little."""
         known = zip(self.site.peers, self._peers, strict=False)
         if ahead := [address for address, peer in known if restarts_before(peer, self.me)]:
             with suppress(TimeoutError):
@@ -291,6 +291,8 @@ class Admission:
     def compare_with(self, theirs: Replicas) -> None:
         """Lowers the rank of each replica that lacks something of theirs."""
         self._has_lost |= bool(streams_lacking(self._up_to_snapshots(), theirs))
+        # This disk is from before the stream was given more copies. Its server would confirm writes by itself.
+        self._has_lost |= any(theirs[name].runs for name in sole_copies(self.replicas or {}) & theirs.keys())
         if not self.me.has_compared:  # Afterwards, peers rely on its rank.
             self.me.mark_suspect(disk.groups_of(self.site.disk, streams_lacking(self.replicas or {}, theirs)))
 

@@ -49,11 +49,12 @@ class Value(NamedTuple):
 
 
 class Limits(Struct):
-    """The part of a stream's configuration that deletes messages."""
+    """The part of a stream's configuration that says which messages are kept, and how often."""
 
     max_msgs_per_subject: int = -1
     max_bytes: int = -1
     max_age: int = 0  # In nanoseconds.
+    num_replicas: int = 0
 
     @property
     def is_table(self) -> bool:
@@ -139,6 +140,11 @@ Replicas = dict[str, Replica]  # By stream.
 
 def streams_lacking(mine: Replicas, theirs: Replicas) -> set[str]:
     return {name for name in mine.keys() & theirs.keys() if mine[name].lacks_any(theirs[name])}
+
+
+def sole_copies(replicas: Replicas) -> set[str]:
+    """Streams that 0.2.0 made with one copy, for a fleet with `stores = 1`. They have no Raft group."""
+    return {name for name, replica in replicas.items() if replica.limits.num_replicas == 1}
 
 
 def key_digest(subject: bytes) -> str:

@@ -134,7 +134,7 @@ class RestrictedServer:
             await asyncio.wait_for(self.raise_on_exit(), _HANDING_OVER_S)
 
     async def until_it_obstructs(self) -> None:
-        """For one that is deaf to the list of streams. NATS soon refuses every call there, even to a stream that it leads."""
+        """One that is deaf to the list of streams soon refuses every read, even of a table that it leads."""
         await rest(_LEADERLESS_S)
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(5)) as session:
             while True:
