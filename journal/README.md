@@ -180,7 +180,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [L2: A running store node served a damaged file](bug-l2-damage-under-a-running-node.md)
 - [L3: `up` with another number of store nodes dropped final outcomes](bug-l3-another-number-of-stores.md)
 - [L4: A store of five nodes lost writes, and could stop for good](bug-l4-five-store-nodes.md)
-- [L5: A fleet with `stores = 1` was kept on one disk of three](bug-l5-one-copy-on-three-nodes.md) (**partly fixed**)
+- [L5: A fleet with `stores = 1` was kept on one disk of three](bug-l5-one-copy-on-three-nodes.md)
 - [L6: Completions were lost with one disk](bug-l6-completions-rest-on-one-disk.md)
 - [L7: A power cut lost the last completions](bug-l7-a-power-cut-loses-completions.md)
 - [L8: A disk that stalled stopped every stream](bug-l8-a-stalled-disk-stops-streams.md)
@@ -297,7 +297,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ### Found while fixing the others
 
-- [A store node does not notice a checksum that is spoiled as it is written](bug-new-a-checksum-spoiled-as-it-is-written.md) (**open**)
+- [A store node did not notice a checksum that was spoiled as it was written](bug-new-a-checksum-spoiled-as-it-is-written.md)
 - [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
 - [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)
 - [A node reported that the store had refused its secret, which was right](bug-new-a-false-report-of-a-refused-secret.md)
@@ -314,11 +314,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
 - [Numbers such as 1e308 froze a scheduler](bug-new-large-exponents-freeze-a-scheduler.md)
 - [A region whose pods stall for seconds at a time accepts requests that it cannot finish](bug-new-long-stalls-are-noticed-late.md) (**open**)
+- [A store disk that had lost its `floors` passed for one of 0.2.0](bug-new-lost-floors-hide-a-vanished-file.md)
 - [A call whose `200` was lost became two requests](bug-new-lost-status-line.md) (**partly fixed**)
 - [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)
 - [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md) (**partly fixed**)
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
 - [Slow servers kept all work from one that was well](bug-new-slow-servers-hide-one-that-is-well.md)
 - [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**open**)
-- [After all of its nodes restart under load, the store can take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md) (**open**)
+- [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)

@@ -14,11 +14,15 @@ import pytest
 from lanternfall.cluster.store.disk import (
     META_GROUP,
     LogPosition,
+    blocks_in,
+    checksum_key,
+    checksum_of,
     groups_in,
     is_sealed,
     is_vouched_for,
     logged_writes,
     read_positions,
+    records_in,
     records_of,
     seal,
     streams_in,
@@ -181,3 +185,13 @@ def test_only_disks_that_are_all_new_are_vouched_for_and_only_once(tmp_path):
     assert is_sealed(first)
     vouch_if_all_new([first, second])
     assert not (is_vouched_for(first) or is_vouched_for(second) or is_sealed(second))
+
+
+def test_each_messages_checksum_is_computed_as_the_server_did(stopped_disks):
+    blocks = [block for stream in streams_in(stopped_disks["latest"]) for block in blocks_in(stream)]
+    records = [
+        (each, checksum_key(block)) for block in blocks for each in records_in(memoryview(block.read_bytes()))
+    ]
+    messages = [(record, key) for record, key in records if record.is_message]
+    assert any(record.headers for record, _ in messages)
+    assert all(record.checksum == checksum_of(record, key) for record, key in messages)

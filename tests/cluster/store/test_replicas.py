@@ -7,10 +7,12 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 from typing import NamedTuple
+from unittest.mock import AsyncMock
 
 import pytest
 
-from lanternfall.cluster.store.disk import set_aside
+from lanternfall.cluster.store import rejoin
+from lanternfall.cluster.store.disk import checksum_key, checksum_of, records_in, seal, set_aside
 from lanternfall.cluster.store.keeper import Keeper, Report
 from lanternfall.cluster.store.replicas import Reader, streams_lacking
 from lanternfall.cluster.store.salvage import give_back
@@ -46,10 +48,9 @@ def write(disk: Path, messages: list[Message], limits: dict, stream: str = "log"
     (files := disk / "jetstream/$G/streams" / stream / "msgs").mkdir(parents=True, exist_ok=True)
     (files.parent / "meta.inf").write_text(json.dumps(limits))
     for message in messages:
-        with (files / f"{message.seq // 10}.blk").open("ab") as file:
-            file.write(bytes(message))
-    if not (disk / "floors").exists():
-        (disk / "floors").write_text("{}")
+        (record,) = records_in(memoryview(bytes(message)))
+        with (path := files / f"{message.seq // 10}.blk").open("ab") as file:
+            file.write(bytes(message)[:-8] + struct.pack("<Q", checksum_of(record, checksum_key(path))))
     return files
 
 
@@ -153,6 +154,40 @@ def test_what_made_room_is_not_missed_once_the_stream_has_grown(tmp_path):
     assert not streams_lacking(Reader(mine).read(), Reader(theirs).read())
 
 
+FLOOR_HARMS = {
+    "lost": Path.unlink,
+    "torn": lambda path: os.truncate(path, 5),
+    "a digit flipped": lambda path: path.write_text(path.read_text().replace(":1}", ":11}")),
+}
+
+
+@pytest.mark.parametrize("harm", FLOOR_HARMS.values(), ids=FLOOR_HARMS)
+def test_a_vanished_file_is_missed_though_the_floors_are_damaged_too(tmp_path, harm):
+    mine, theirs = tmp_path / "mine", tmp_path / "theirs"
+    files = write(mine, span(1, 29), ROOMY)
+    (reader := Reader(mine)).accept(reader.read())
+    (files / "0.blk").unlink()
+    harm(mine / "floors")
+    write(theirs, span(1, 29), ROOMY)
+    assert streams_lacking(Reader(mine).read(), Reader(theirs).read())
+
+
+@pytest.mark.parametrize(
+    ("settings", "is_trusted"), [("{}", True), ('{"server_metadata": {}}', False), ("", False)]
+)
+async def test_only_a_disk_that_an_older_release_ran_has_its_start_taken_on_trust(
+    tmp_path, monkeypatch, settings, is_trusted
+):
+    mine, theirs = tmp_path / "mine", tmp_path / "theirs"
+    write(mine, span(10, 29), ROOMY)
+    write(theirs, span(1, 29), ROOMY)
+    seal(mine)
+    (mine / "nats.conf").write_text(settings)
+    monkeypatch.setattr(rejoin, "verify_checksums", AsyncMock())
+    await rejoin.Admission(keeper_of(mine)._site).examine()
+    assert bool(streams_lacking(Reader(mine).read(), Reader(theirs).read())) != is_trusted
+
+
 def keeper_of(disk: Path) -> Keeper:
     site = StoreSite("store", 0, ["a:1", "b:1", "c:1"], [], "127.0.0.1", 1, 1, disk, b"secret")
     return Keeper(site, Reader(disk), server_pid=0)
@@ -209,11 +244,7 @@ def test_a_keeper_lets_a_stream_grow_and_make_room(tmp_path):
     [
         pytest.param(500, id="in its body"),
         pytest.param(13, id="in its date"),
-        pytest.param(
-            RECORD_BYTES - 1,
-            id="in its checksum",
-            marks=pytest.mark.xfail(strict=True, reason="each file's checksums have a key of their own"),
-        ),
+        pytest.param(RECORD_BYTES - 1, id="in its checksum"),
     ],
 )
 def test_a_byte_that_flips_before_a_keeper_has_seen_it_is_outvoted(tmp_path, at):

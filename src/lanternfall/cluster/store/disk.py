@@ -12,6 +12,7 @@ A disk that could never hold the request log is refused at the start. One that i
 since a server that was started on it would fail again at its first write.
 """
 
+import hashlib
 import logging
 import os
 import re
@@ -25,6 +26,7 @@ from typing import NamedTuple
 
 from lanternfall.cluster.store import s2
 from lanternfall.config.fleet import InputError
+from lanternfall.native.highway import highway_hash
 from lanternfall.runtime.process import read_if_present, write_atomically
 
 log = logging.getLogger(__name__)
@@ -70,6 +72,7 @@ class Record(NamedTuple):
     body: memoryview
     is_message: bool = True  # Otherwise it marks that sequence number as deleted.
     size_bytes: int = 0
+    checksum: int = 0  # As it is in the file.
 
 
 def streams_in(disk: Path, data: str = _DATA) -> list[Path]:
@@ -179,8 +182,21 @@ def records_in(content: memoryview) -> Iterator[Record]:
         subject, body = bytes(content[at + _RECORD.size : body_at]), content[body_at : end - _CHECKSUM_BYTES]
         headers, body = _take(body, "<I") if length & _HAS_HEADERS else (body[:0], body)
         is_message = not seq & _NOT_A_MESSAGE
-        yield Record(seq & ~_NOT_A_MESSAGE, at_ns, subject, bytes(headers), body, is_message, end - at)
+        checksum = int.from_bytes(content[end - _CHECKSUM_BYTES : end], "little")
+        yield Record(
+            seq & ~_NOT_A_MESSAGE, at_ns, subject, bytes(headers), body, is_message, end - at, checksum
+        )
         at = end
+
+
+def checksum_key(block: Path) -> bytes:
+    """Each file of a stream has its own, so checksums cannot be compared between replicas."""
+    return hashlib.sha256(f"{block.parents[1].name}-{block.stem}".encode()).digest()
+
+
+def checksum_of(message: Record, key: bytes) -> int:
+    numbers = struct.pack("<Qq", message.seq, message.at_ns)
+    return highway_hash(key, b"".join((numbers, message.subject, message.headers, message.body)))
 
 
 def blocks_in(folder: Path) -> list[Path]:

@@ -74,8 +74,6 @@ class Keeper:
         self._site, self._reader, self._server_pid = site, reader, server_pid
         self._connection = site.local_connection(site.own_address)
         self._at_start = self._good = reader.read()  # The latest in which nothing was wrong.
-        if not reader.has_floors:  # Or a restart before its first look would trust whatever is left.
-            reader.accept(self._good)
         self._spoiled_at_start: set[Path] = set()
         self._reports: list[Report] = []  # The peers' answers to the last round.
 
@@ -95,6 +93,7 @@ class Keeper:
         """The streams that seem to have lost something. A server that is at work can make one seem so, briefly."""
         now = self._reader.read()
         spoiled = self._reader.spoiled_files() - self._spoiled_at_start
+        spoiled |= self._reader.files_with_bad_checksums()
         suspects = {path.parents[1].name for path in spoiled} | streams_lacking(now, self._good)
         suspects |= {
             name for name, was in self._good.items() if now.get(name, Replica()).last_seq < was.last_seq

@@ -56,6 +56,7 @@ from lanternfall.cluster.store.server import (
     restricted_server,
     stores_served_by,
     verify_checksums,
+    was_run_by_older_release,
 )
 from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.config.fleet import STORE_COUNTS, Fleet, InputError
@@ -124,6 +125,8 @@ class Admission:
         if disk.is_sealed(site.disk) and disk.damage_note(site.disk).exists():
             status = DiskStatus.DAMAGED
         elif disk.is_sealed(site.disk):
+            if was_run_by_older_release(site.disk):  # It noted no floors, so what has gone is taken on trust.
+                self.reader.accept(await asyncio.to_thread(Reader(site.disk).read))
             disk.drop_indexes(site.disk)
             await verify_checksums(site)
             found = await asyncio.to_thread(self.reader.read_with_logs)

@@ -165,6 +165,15 @@ def read_limits(stream: Path) -> Limits:
         return Limits()
 
 
+def _with_crc(floors: dict[str, int]) -> bytes:
+    return msgspec.json.encode((floors, zlib.crc32(msgspec.json.encode(floors))))
+
+
+def _floors_in(content: bytes) -> dict[str, int]:
+    floors, _ = msgspec.json.decode(content, type=tuple[dict[str, int], int])
+    return floors if _with_crc(floors) == content.rstrip() else {}
+
+
 def _gaps(runs: Iterable[Run], last_seq: int) -> Iterator[range]:
     next_seq = 1
     for run in runs:
@@ -192,26 +201,28 @@ class _Block:
     size_bytes: int = 0  # Of its whole records.
     crc: int = 0  # Of those bytes.
     was_altered: bool = False
+    has_bad_checksum: bool = False
     held: Replica = field(default_factory=Replica)
 
     @property
     def is_spoiled(self) -> bool:
         return self.was_altered or self.size_bytes < self.version[0]
 
-    def read(self, path: Path, is_table: bool) -> None:
+    def read(self, path: Path, is_table: bool, verifies: bool) -> None:
         with path.open("rb") as file:
             status = os.fstat(file.fileno())
             content = memoryview(file.read(status.st_size))
         if zlib.crc32(content[: self.size_bytes]) != self.crc:
             self.was_altered = status.st_ino == self.inode and len(content) >= self.size_bytes
-            self.size_bytes, self.crc, self.held = 0, 0, Replica()
+            self.size_bytes, self.crc, self.held, self.has_bad_checksum = 0, 0, Replica(), False
         self.inode, self.version = status.st_ino, (len(content), status.st_mtime_ns)
-        start = self.size_bytes
+        start, key = self.size_bytes, disk.checksum_key(path)
         for record in disk.records_in(content[start:]):
             self.size_bytes += record.size_bytes
             self.held.last_seq = max(self.held.last_seq, record.seq)
             if record.is_message:
                 self._add(record, path.parents[1].name if is_table else None)
+                self.has_bad_checksum |= verifies and record.checksum != disk.checksum_of(record, key)
         self.crc = zlib.crc32(content[start : self.size_bytes], self.crc)
 
     def _add(self, record: disk.Record, table: str | None) -> None:
@@ -234,13 +245,10 @@ class Reader:
         self._root, self._blocks, self._turn = root, dict[Path, _Block](), 0
         self._reading = threading.Lock()  # A thread that was reading goes on when its caller is cancelled.
         self._sizes: dict[str, tuple[int, float]] = {}  # By stream: `max_bytes`, and when it was last that.
-        self._floors: dict[str, int] | None = None  # `None` on a disk that has never had any.
+        self._has_read = False  # NATS has just verified the checksums of what is there at first.
+        self._floors: dict[str, int] = {}  # If they are lost, nothing is known to have gone rightly.
         with suppress(OSError, ValueError, msgspec.DecodeError):
-            self._floors = msgspec.json.decode(read_if_present(root / _FLOORS) or b"", type=dict[str, int])
-
-    @property
-    def has_floors(self) -> bool:
-        return self._floors is not None
+            self._floors = _floors_in(read_if_present(root / _FLOORS) or b"")
 
     def read(self) -> Replicas:
         with self._reading:
@@ -248,7 +256,9 @@ class Reader:
             if earlier:  # Rot changes no date.
                 self._turn = (self._turn + 1) % len(earlier)
                 list(earlier.values())[self._turn].version = (0, 0)
-            return {folder.name: self._read_stream(folder, earlier) for folder in disk.streams_in(self._root)}
+            replicas = {each.name: self._read_stream(each, earlier) for each in disk.streams_in(self._root)}
+            self._has_read = True
+            return replicas
 
     def read_with_logs(self) -> Replicas:
         replicas = self.read()
@@ -266,6 +276,9 @@ class Reader:
         """Those that have changed where they were already written, or that end in something unreadable."""
         return {path for path, block in self._blocks.items() if block.is_spoiled}
 
+    def files_with_bad_checksums(self) -> set[Path]:
+        return {path for path, block in self._blocks.items() if block.has_bad_checksum}
+
     def accept(self, replicas: Replicas) -> None:
         """Notes that whatever has gone from the start of each went rightly, since its limits may change."""
         floors = {
@@ -278,7 +291,7 @@ class Reader:
                 suppress(OSError),
                 open(os.open(self._root / _FLOORS, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file,
             ):
-                file.write(msgspec.json.encode(floors).ljust(os.fstat(file.fileno()).st_size))
+                file.write(_with_crc(floors).ljust(os.fstat(file.fileno()).st_size))
                 file.flush()
                 os.fsync(file.fileno())
 
@@ -298,7 +311,7 @@ class Reader:
             try:
                 status = path.stat()
                 if (status.st_ino, (status.st_size, status.st_mtime_ns)) != (block.inode, block.version):
-                    block.read(path, replica.limits.is_table)
+                    block.read(path, replica.limits.is_table, verifies=self._has_read)
             except OSError:  # Compacted away just now, or as good as lost.
                 continue
             self._blocks[path], held = block, block.held
@@ -309,5 +322,5 @@ class Reader:
             replica.last_seq = max(replica.last_seq, held.last_seq)
             replica.largest_bytes = max(replica.largest_bytes, held.largest_bytes)
         replica.read_at_ns = time.time_ns()
-        replica.floor_seq = replica.first_seq if self._floors is None else self._floors.get(folder.name, 0)
+        replica.floor_seq = self._floors.get(folder.name, 0)
         return replica

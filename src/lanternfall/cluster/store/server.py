@@ -287,6 +287,14 @@ def stores_served_by(disk: Path) -> int | None:
     return len(settings["cluster"]["routes"]) if "cluster" in settings else 1
 
 
+def was_run_by_older_release(disk: Path) -> bool:
+    """Only a whole configuration of 0.2.0 says so. A file that is missing proves nothing."""
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        settings = msgspec.json.decode((disk / "nats.conf").read_bytes(), type=dict[str, Any])
+        return "server_metadata" not in settings
+    return False
+
+
 def store_site(setup: Setup, spec: Spec) -> StoreSite:
     layout, stores = setup.layout, setup.layout.stores
     return StoreSite(
