@@ -187,7 +187,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [L9: The last copy of confirmed writes was set aside](bug-l9-last-copy-set-aside.md)
 - [L10: An expired departure made a whole disk look damaged](bug-l10-expired-departure.md)
 - [L11: One store node's wrong clock erased outcomes](bug-l11-a-store-clock-erases-outcomes.md)
-- [L12: An orderly restart left every recent hang-up unknown](bug-l12-a-restart-leaves-outcomes-unknown.md) (**partly fixed**)
+- [L12: A restart left every recent hang-up unknown](bug-l12-a-restart-leaves-outcomes-unknown.md) (**partly fixed**)
 - [L13: One unreadable file stopped shipping, and then the start](bug-l13-an-unreadable-file-stops-shipping.md)
 - [L14: The request log did not grow with the fleet](bug-l14-the-log-does-not-grow.md)
 - [L15: A second store process opened a live disk](bug-l15-second-store-process.md)

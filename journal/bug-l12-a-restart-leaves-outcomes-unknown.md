@@ -1,29 +1,36 @@
-# L12: An orderly restart left every recent hang-up unknown
+# L12: A restart left every recent hang-up unknown
 
 **Status:** partly fixed
 
-**How it showed.** Draining any scheduler left other schedulers' hang-ups `unknown` for good, with no usage.
+**How it showed.** Draining or killing any scheduler left other schedulers' hang-ups `unknown` for good, with no usage.
 
-**Cause.** Every start left a gap in the watermark. A clean stop alone proves nothing: another process may have served a
-resume without the store, and its disk been rolled back.
+**Cause.** Every start left a gap in the watermark. A disk alone proves nothing: another process may have served a
+resume without the store, and the disk been rolled back.
 
 **Fix.** A clean stop is noted in the store and then on the disk, and a start that finds both within 9 s leaves no gap.
 A process which finds the note serves no resume until it has changed its entry in the store, or another scheduler has
 agreed to leave a gap instead (`guard.py`). One with no note does the same, but only for its first 10 s. New requests
 need no such care, since without their own ending they are never final.
 
-No fix for a stop of any length is possible. A process that starts alone from an old copy of its disk sees exactly a
-crash during an outage, so sooner or later it must serve resumes. It leaves no trace, so the next process sees exactly an
-orderly stop. Vouching for that made [a false final answer](bug-new-a-disk-swapped-twice-hides-a-resume.md). Raising
-`ALONE_S` covers longer stops, and holds such a process's resumes for as much longer.
+A crash needs no disk at all. Each watermark promises that for 10 s no resume gets a token until its record is at a peer,
+whose own watermark covers it (`traces.py`). A start within 9 s of that leaves no gap either, and only requests with a
+connection that never ended are `unknown`. Two restarts that overlap count as a gap, since one may have lost the other's
+traces. This takes the store not to lose a confirmed write within those same 9 s.
 
-**Test.** `tests/api/test_true_outcomes.py::test_an_orderly_restart_loses_no_outcome` and
-`test_a_disk_rolled_back_to_an_orderly_stop_hides_no_resume`. `test_a_long_orderly_stop_loses_no_outcome` is expected to
-fail. `restart_leaves_outcomes_unknown` exits with 0.
+No fix for a stop of any length is possible. A scheduler that reaches nobody must sooner or later serve resumes. It then
+leaves no trace, and if its disk is rolled back, the next process and every peer see exactly what they would after a
+long stop. Vouching for that made [a false final answer](bug-new-a-disk-swapped-twice-hides-a-resume.md). Raising
+`ALONE_S` covers longer stops, and holds such a scheduler's resumes for as much longer. Nor can the usage be known of a
+connection that was open at a crash, unless every write to a client waited for a disk or a peer.
 
-**Cost.** After an orderly stop, a scheduler that reaches neither the store nor a witness answers resumes with `503`.
-After a crash it holds them for up to 10 s. If it needed a witness, or the store was away as it stopped, the outcomes
-are `unknown` as before.
+**Test.** `tests/api/test_short_crashes.py`, `tests/api/test_true_outcomes.py::test_an_orderly_restart_loses_no_outcome`
+and `test_a_disk_rolled_back_to_an_orderly_stop_hides_no_resume`. `test_a_long_orderly_stop_loses_no_outcome` is expected
+to fail. `restart_leaves_outcomes_unknown` exits with 0.
 
-**Known issue.** If a scheduler is killed or wiped, or is stopped in good order for over 9 s, resumable requests that hung up or failed
-around that time stay `unknown`, with their usage only under `last_known`.
+**Cost.** A resume's first token waits for a neighbour's answer, or for another region's if the neighbour is silent. If
+the store and all the peers go out of reach, resumes are held for up to 10 s. So the promise is made only with a neighbour
+and a third scheduler. After an orderly stop, a scheduler that reaches neither the store nor a witness answers resumes
+with `503`. After a crash it holds them for up to 10 s. Watermarks and copies have new fields.
+
+**Known issue.** Requests that hung up or failed stay `unknown`, with their usage only under `last_known`, if they were open at a scheduler when it was killed, or if during
+their lifetime a scheduler was down for over 9 s (after a kill, about 6 s), or was killed while the store was away, beside another restart, or with no neighbour or third scheduler.

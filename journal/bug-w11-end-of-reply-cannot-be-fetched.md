@@ -6,30 +6,29 @@
 `resume_timed_out`, and the record said `completed`.
 
 **Cause.** A resume that late may follow a timeout on another connection, to which nothing may be added. So it was
-failed without asking anybody.
+failed without asking anybody. An earlier one could run out of time waiting for a pod, or under `max_streams`.
 
-**Fix.** It now asks the store and the other schedulers, for at most 0.3 s, whether the request is on record as
-`completed`. If so the reply is replayed, until 0.3 s before the deadline or less. The pod's word would not do: it may
-have finished a reply whose client had already been told that it timed out. A completion is final, so no record changes.
-The first word of a completion is enough, from the store, its scheduler, or the peer that holds its copy. If none of them
-answers in time, the error says that the status is unknown.
+**Fix.** A scheduler keeps the tokens of each resumable reply that it completes, and so does its neighbour
+(`api/replies.py`). A reply that completes just in time goes to every scheduler. A resume that is near its deadline asks
+for them, checks them against what its client has, and sends the rest at once. The pod's word would not do: it may have
+finished a reply whose client had already been told that it timed out. The tokens are not in the record, because no log
+may hold a reply.
 
-That left a gap. A resume that came just before the cutoff was given up a moment later, so it had less time than a later
-one. Such a resume now asks too, while it is served, and gets the same narrow margin
-(`test_so_can_it_by_a_resume_that_comes_just_before_it_would_be_given_up`).
+If only the record of the completion is found, a pod is asked, until 0.6 s before the deadline. That was 0.3 s at first,
+and on saturated cores such resumes ended up to 0.19 s late.
 
-What is left is at odds with ending before the deadline. A look-up and a far pod take up to two round trips, and a resume
-in the last half second has no time for them. A narrower margin would make more errors late. The best lead is to keep a
-completed reply's last tokens with its record, which would save one trip.
+What is left cannot be fixed. A scheduler that hears from nobody who knows cannot tell a completed reply from one whose
+client was told that it timed out, and it must still answer before the deadline. Nor can a reply be kept at every
+scheduler before it ends, since no ending may wait for one that is away.
 
-**Test.** `tests/api/test_resume.py::test_the_end_of_a_reply_that_completed_can_be_fetched_until_its_deadline`, and
+**Test.** In `tests/api/test_resume.py`: `test_the_end_of_a_reply_that_completed_can_be_fetched_until_its_deadline`,
+`test_a_late_resume_of_a_completed_reply_needs_neither_a_pod_nor_its_scheduler` and those after it, and
 `test_a_resume_adds_nothing_to_a_reply_that_was_given_up`. That replaces two tests which expected the timeout for a
-reply that had completed. The review's `end_of_reply_cannot_be_fetched` and `lost_ending_not_fetched` now exit with 0.
+reply that had completed. The review's `end_of_reply_cannot_be_fetched` and `lost_ending_not_fetched` exit with 0.
 `test_so_can_it_while_a_scheduler_is_silent` has a case that is expected to fail.
 
-**Cost.** A late resume costs a look-up, and hears `resume_timed_out` up to 0.3 s later if a scheduler is silent. The
-replay of a completed reply has a margin of only 0.3 s: on saturated cores, 10 of some 250 ended up to 0.19 s late.
+**Cost.** Three messages, up to 32 MiB at each scheduler, and each resumable reply's tokens once more within its region.
+A late resume costs two questions to every scheduler, and hears `resume_timed_out` up to 0.3 s later if one is silent.
 
-**Known issue.** A client that loses the end of a completed reply may get `resume_timed_out` for it if it resumes in about
-the last half second before its deadline, or in the last 1.5 s while the nodes that know of the completion are silent or
-overloaded, or sooner if its tenant is at `max_streams`. On a scheduler that is short of CPU, such a resume can end 0.2 s late.
+**Known issue.** A client that loses the end of a completed reply, and resumes in the last 1.5 s before its deadline, gets `resume_timed_out` if no scheduler
+that has the reply answers in time: because they are silent, or are far away in the last half second, or it is a passthrough, very long or no longer kept and its pod is too slow.

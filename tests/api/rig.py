@@ -73,6 +73,7 @@ class Job:
     slot: int
     left: list[int]
     ending: Ending
+    reply: list[int]
 
 
 class ScriptedCore(Node):
@@ -105,7 +106,7 @@ class ScriptedCore(Node):
             {j.slot for j in self.jobs.values()},
         )
         job = self.jobs[request] = Job(
-            next(n for n in count() if n not in taken), reply[position:], Ending(reason)
+            next(n for n in count() if n not in taken), reply[position:], Ending(reason), reply
         )
         if not request.resume:
             self.api_server.placed(request, PLACEMENT)
@@ -114,6 +115,10 @@ class ScriptedCore(Node):
             self.end(request, Ending.MISMATCH)
         while request in self.jobs and not self.stepping:
             self.emit(7)
+
+    def reply_so_far(self, request: Request) -> bytes:
+        job = self.jobs.get(request)
+        return np.array(job.reply[: len(job.reply) - len(job.left)], np.uint32).tobytes() if job else b""
 
     def cancel(self, request: Request) -> None:
         self.jobs.pop(request, None)

@@ -582,6 +582,7 @@ async def test_a_scheduler_that_wakes_does_not_complete_a_reply_whose_client_has
 async def test_a_resume_that_fails_does_not_deny_a_completion_whose_end_was_lost(
     rig, monkeypatch, ending, code
 ):
+    monkeypatch.setattr("lanternfall.api.replies._MAX_KEPT_BYTES", 0)  # Or it would not fail.
     first, second = await rig.start("a"), await rig.start("b", stepping=True)
     heard = await (await first.open(completion())).until(lambda heard: heard.tokens)
     await heard.response.aclose()

@@ -15,6 +15,7 @@ from lanternfall.api.request_log.records import unpack
 from lanternfall.api.stream import ResponseStream
 from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.client.failover import delivered_text_header
+from lanternfall.protocol.messages import KeepReply
 from lanternfall.protocol.request import Ending, Refusal, Resume
 from tests.api.rig import FLEET, PLACEMENT, TOKENIZER, completion, eventually, expected, tenant
 
@@ -159,16 +160,119 @@ async def test_so_can_it_while_a_scheduler_is_silent(rig, monkeypatch, silent, a
 async def test_so_can_it_by_a_resume_that_comes_just_before_it_would_be_given_up(
     rig, monkeypatch, has_completed
 ):
+    monkeypatch.setattr("lanternfall.api.replies._MAX_KEPT_BYTES", 0)  # Only a pod has its tokens.
     monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
     first, other = await rig.start("a", stepping=not has_completed), await rig.start("b", stepping=True)
     heard = await first.open(completion(), x_deadline_ms="60000")
     await heard.until(lambda heard: heard.marks and not has_completed)
     set_clock(other, monkeypatch, first.core.last, -2)
     await other.open(completion(), last_event_id=heard.marks[0][0])
+    await asyncio.sleep(0.01)  # For its timer, which is already due.
     await eventually(lambda: not other.api_server.streams._inquiries)
     assert other.core.last.deadline_s - other.core.last.give_up_s == pytest.approx(
-        0.3 if has_completed else 20
+        0.6 if has_completed else 20
     )
+
+
+@pytest.fixture
+def wide_margins(monkeypatch):
+    """So that a busy machine has time."""
+    monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
+    for name in ("output._WORLD_TRIP_S", "replies._ASK_S"):
+        monkeypatch.setattr(f"lanternfall.api.{name}", 10.0)
+
+
+@pytest.mark.parametrize("fields", ENDINGS.values(), ids=ENDINGS)
+@pytest.mark.parametrize("after_s", [-2, 0.2], ids=["before it is given up", "after"])
+async def test_a_late_resume_of_a_completed_reply_needs_neither_a_pod_nor_its_scheduler(
+    rig, monkeypatch, wide_margins, fields, after_s
+):
+    first, _, far = await rig.start_in_two_regions()
+    whole = await first.run(completion(**fields), x_deadline_ms="60000")
+    rig.kill(first)
+    far.core.stepping = True
+    set_clock(far, monkeypatch, first.core.last, after_s)
+    for event_id, position in whole.marks[:-1]:
+        late = await far.run(completion(**fields), last_event_id=event_id)
+        assert (late.tokens, late.events[-2]) == (whole.tokens[position:], whole.events[-2])
+        assert whole.text.endswith(late.text) and not far.core.jobs
+
+
+async def test_a_reply_that_completes_just_in_time_can_be_fetched_where_nobody_else_answers(
+    rig, monkeypatch, wide_margins
+):
+    monkeypatch.setattr("lanternfall.api.replies._JUST_IN_TIME_S", 40)
+    first, neighbour, far = await rig.start_in_two_regions()
+    whole = await first.run(completion(), x_deadline_ms="60000")
+    rig.kill(first)
+    rig.kill(neighbour)
+    far.core.stepping = True
+    set_clock(far, monkeypatch, first.core.last, 0.2)
+    assert (await far.run(completion(), last_event_id=whole.marks[0][0])).tokens == whole.tokens
+
+
+async def test_a_late_resume_of_a_whole_reply_needs_no_pod(rig, monkeypatch, wide_margins):
+    first, other = await rig.start("a"), await rig.start("b", stepping=True)
+    body, headers = completion(stream=False), {"x_resumable_whole": "1", "x_deadline_ms": "60000"}
+    whole = await first.run(body, **headers)
+    set_clock(other, monkeypatch, first.core.last, 0.2)
+    late = await other.run(body, last_event_id=whole.marks[0][0], **headers)
+    assert late.events[-2] == whole.events[-2]
+
+
+async def test_a_late_resume_of_a_completed_reply_needs_no_place_under_its_tenants_limit(
+    rig, monkeypatch, wide_margins
+):
+    first, other = await rig.start("a"), await rig.start("b", stepping=True)
+    whole = await first.run(completion(), "narrow", x_deadline_ms="60000")
+    occupant = await other.open(completion(), "narrow")
+    set_clock(other, monkeypatch, first.core.last, -20.3)
+    late = await other.run(completion(), "narrow", last_event_id=whole.marks[0][0])
+    assert (late.tokens, late.ending, other.core.last.id) == (whole.tokens, "length", occupant.id)
+
+
+@pytest.mark.parametrize("fields", ENDINGS.values(), ids=ENDINGS)
+async def test_a_kept_reply_takes_over_from_a_slow_pod_just_where_that_has_got_to(rig, fields):
+    first, other = await rig.start("a"), await rig.start("b", stepping=True)
+    whole = await first.run(completion(**fields))
+    for made in range(1, 14):
+        late = await other.open(completion(**fields), last_event_id=whole.marks[0][0])
+        for _ in range(made):
+            other.core.emit(1)
+        other.api_server.streams._make_last_try(other.core.last.client)
+        await late.until()
+        assert (late.tokens, late.text, late.ending) == (whole.tokens, whole.text, whole.ending)
+
+
+async def test_a_kept_reply_that_differs_from_what_was_delivered_is_not_used(rig):
+    first, other = await rig.start("a"), await rig.start("b", stepping=True)
+    whole = await first.run(completion())
+    await other.open(completion(), last_event_id=whole.marks[1][0])
+    stream = other.core.last.client
+    stream.finish_from(KeepReply(whole.id, array("I", expected([9], 20)).tobytes(), 2, ("", "", "", ""), 0))
+    assert not stream.end and other.core.jobs
+
+
+async def test_a_resume_that_a_kept_reply_ends_is_recorded_with_the_pods_that_made_it(rig):
+    first, other = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
+    heard = await first.open(completion())
+    first.api_server.streams.placed(
+        first.core.last, with_fields(PLACEMENT, decode_pod="other", cached_tokens=1)
+    )
+    first.core.emit(10)
+    first.core.emit(10)
+    late = await other.open(completion(), last_event_id=(await heard.until()).marks[0][0])
+    other.api_server.streams._make_last_try(other.core.last.client)
+    await late.until()
+    ending = unpack(other.api_server.streams.request_log.recall(heard.id))[-1]
+    assert (ending.event, ending.inherited.decode_pod, ending.cached_tokens) == ("completed", "other", 1)
+
+
+async def test_kept_replies_take_bounded_memory(site, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.replies._MAX_KEPT_BYTES", 1000)
+    for _ in range(5):
+        await site.run(completion())
+    assert len(site.api_server.streams.request_log.replies._kept) == 2
 
 
 async def test_a_reply_that_completes_on_a_merged_connection_is_counted(rig, monkeypatch):

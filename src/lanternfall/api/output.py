@@ -23,7 +23,7 @@ from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.request_log.records import SOLE, Event, Record
 from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
-from lanternfall.api.stream import ResponseStream, escape_vocabulary
+from lanternfall.api.stream import LATE_MARGIN_S, ResponseStream, escape_vocabulary
 from lanternfall.api.tenants import Account
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.tracing import Tracer
@@ -63,7 +63,7 @@ MAX_CONNECTIONS_PER_REQUEST = 4
 MAX_PROXIED_WAIT_S = 45.0
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 _WORLD_TRIP_S = 0.3  # There and back.
-_MIN_LATE_RESUME_S = 0.05  # Enough to hear from the nodes nearby.
+_LAST_WAIT_SHARE = 0.2  # Of the time that is left, for a resume that comes too late for any margin.
 _MAX_INQUIRIES = 4096
 _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
 
@@ -188,7 +188,8 @@ class OutputProcessor:
         self._sse_encoders: dict[int, SseEncoder] = {}  # By slot, for the native writer.
         self._streams_by_request: dict[str, list[ResponseStream]] = {}
         self._resumed_slots: set[int] = set()  # Their tokens are counted when they end.
-        self._inquiries: set[asyncio.Task[None]] = set()
+        self._inquiries: set[asyncio.Task[object]] = set()
+        self._last_tries: dict[ResponseStream, asyncio.TimerHandle] = {}  # One for each resume.
         self._being_counted: set[str] = (
             set()
         )  # By id. Two endings here in one millisecond have no other order.
@@ -197,7 +198,7 @@ class OutputProcessor:
 
     def begin(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
         request = parsed.request
-        cannot_inquire = request.sampling and len(self._inquiries) >= _MAX_INQUIRIES - 1  # It may make two.
+        cannot_inquire = request.sampling and len(self._inquiries) >= _MAX_INQUIRIES
         if parsed.resume_token and (
             cannot_inquire or not self.records.admit(request.tenant, parsed.signed_id, request.deadline_s)
         ):
@@ -217,27 +218,30 @@ class OutputProcessor:
         self._streams_by_request.setdefault(request.id, []).append(stream)
         if parsed.resume_token:
             self._metrics.resumes += 1
+            stream.accept()
             if stream.end or request.give_up_s <= time.monotonic() + _CLOCKS_AGREE_S:
-                stream.accept()
                 if not stream.end and not self._inquire(self._replay_if_completed(stream)):
                     stream.fail(errors.DEADLINE)
                 return
-            if request.give_up_s - time.monotonic() < request.deadline_s - request.give_up_s:
-                self._inquire(self._extend_if_completed(stream.parsed))
+            # The answers have as long to come as an error would have to arrive.
+            wait_s = request.give_up_s - time.monotonic() - (request.deadline_s - request.give_up_s)
+            self._last_tries[stream] = asyncio.get_running_loop().call_later(
+                wait_s, self._make_last_try, stream
+            )
+            stream.await_trace()
             if request.sampling:
-                stream.accept()
                 self._inquire(self._submit_as_only_connection(stream))
                 return
         self.limits.submit(stream)
 
-    def _inquire(self, inquiry: Coroutine[None, None, None]) -> bool:
+    def _inquire(self, inquiry: Coroutine[None, None, object]) -> asyncio.Task[object] | None:
         if len(self._inquiries) >= _MAX_INQUIRIES:
             inquiry.close()
-            return False
+            return None
         task = asyncio.create_task(inquiry)
         self._inquiries.add(task)
         task.add_done_callback(self._inquiries.discard)
-        return True
+        return task
 
     async def _submit_as_only_connection(self, stream: ResponseStream) -> None:
         """A real engine may make another reply each time, and an event id covers only the tokens up to its event.
@@ -249,7 +253,7 @@ class OutputProcessor:
         request = stream.parsed.request
         self.end_connections(request.id, but=stream)
         records = await self.take_over(stream.parsed.signed_id, (request.give_up_s - time.monotonic()) / 4)
-        if not stream.closed:
+        if not (stream.closed or stream.end):
             stream.note_sent(records)
             self.limits.submit(stream)
 
@@ -263,27 +267,50 @@ class OutputProcessor:
 
         Nothing may be added to a reply that has ended, even if its pod went on to finish it. But one that is on
         record as completed is owed its end until the deadline. Its client has no time for yet another scheduler,
-        so the margin need only cover the way back.
+        so a narrower margin will do. A pod is asked only if there is time before that.
         """
-        request, completion = stream.parsed.request, None
+        request = stream.parsed.request
         left_s = request.deadline_s - time.monotonic()
-        request.margin_s = min(_WORLD_TRIP_S, max(left_s - _MIN_LATE_RESUME_S, left_s / 2, 0.0))
+        finishing = self._inquire(self._finish_if_kept(stream))
         with suppress(TimeoutError):
-            async with asyncio.timeout(min(_WORLD_TRIP_S, left_s - request.margin_s)):
-                completion = await self.find_completion(stream.parsed.signed_id, None)
-        if stream.closed:
-            return
-        if completion and request.give_up_s > time.monotonic():
-            stream.note_sent([completion])
-            self.limits.submit(stream)
-        else:
+            async with asyncio.timeout(
+                min(_WORLD_TRIP_S, max(left_s - LATE_MARGIN_S, left_s * _LAST_WAIT_SHARE))
+            ):
+                completion = await self._extend_if_completed(stream.parsed)
+                if (
+                    completion
+                    and request.give_up_s > time.monotonic()
+                    and not stream.end
+                    and not stream.closed
+                ):
+                    stream.note_sent([completion])
+                    self.limits.submit(stream)
+                    return
+                if finishing:
+                    await asyncio.wait([finishing])
+        if not (stream.closed or stream.end):
             stream.fail(errors.DEADLINE)
 
-    async def _extend_if_completed(self, parsed: ParsedRequest) -> None:
-        """A resume that comes just before it would be given up must not have less time than a later one."""
-        if await self.find_completion(parsed.signed_id, None):
+    def _make_last_try(self, stream: ResponseStream) -> None:
+        """For a resume that will soon be given up, perhaps still waiting for a place or a pod."""
+        self._inquire(self._finish_if_kept(stream))
+        self._inquire(self._extend_if_completed(stream.parsed))
+
+    async def _finish_if_kept(self, stream: ResponseStream) -> None:
+        request = stream.parsed.request
+        if not request.is_passthrough and (reply := await self.request_log.replies.find(request.id)):
+            started_s = time.monotonic()
+            stream.finish_from(reply)
+            stream.parsed.account.quota.cpu.charge_delivery(started_s)
+
+    async def _extend_if_completed(self, parsed: ParsedRequest) -> Record | None:
+        if completion := await self.find_completion(parsed.signed_id, None):
             request = parsed.request
-            request.margin_s = min(_WORLD_TRIP_S, request.deadline_s - request.give_up_s)
+            request.margin_s = min(LATE_MARGIN_S, request.deadline_s - request.give_up_s)
+        return completion
+
+    def reply_so_far(self, stream: ResponseStream) -> bytes:
+        return self._scheduler.reply_so_far(stream.parsed.request)
 
     def withdraw(self, stream: ResponseStream) -> None:
         """Takes back a request that the core may still be serving."""
@@ -295,6 +322,8 @@ class OutputProcessor:
         self._free_slot(stream)
         del self.open[stream.sse_encoder]
         self._fast_heartbeats.discard(stream.sse_encoder)
+        if last_try := self._last_tries.pop(stream, None):
+            last_try.cancel()
         self._streams_by_request[request.id].remove(stream)
         if not self._streams_by_request[request.id]:
             del self._streams_by_request[request.id]
@@ -426,7 +455,7 @@ class OutputProcessor:
         stream.slot, self._slots[slot], self._sse_encoders[slot] = slot, stream, stream.sse_encoder
         if request.resume:
             self._resumed_slots.add(slot)
-        if not stream.accepted:  # A resume that had to wait has had its `200`.
+        if not stream.accepted:  # A resume has had its `200`.
             stream.accept()
         request.tokens = PackedPrompt(bytes(request.tokens))
         if not request.resume:

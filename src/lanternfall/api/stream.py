@@ -7,6 +7,7 @@ batched. So a stream can be cut after any event, and resumed by a scheduler that
 import asyncio
 import dataclasses
 import logging
+import random
 import time
 from array import array
 from bisect import bisect_left, bisect_right
@@ -17,7 +18,7 @@ from itertools import count as numbers
 from typing import Any, Protocol, cast
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, UNREAD, ApiError
 from lanternfall.api.http import HttpConnection
@@ -28,6 +29,7 @@ from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.tokenizer import IncrementalDetokenizer, Tokenizer
 from lanternfall.native.events import HOLE, SseEncoder, digest_of
+from lanternfall.protocol.messages import KeepReply
 from lanternfall.protocol.request import FINISH_REASON_OF, GOES_ON, STOPPED, TOKEN_BYTES, Placement
 
 log = logging.getLogger(__name__)
@@ -160,8 +162,9 @@ def _partial_match_at(text: str, stop: str) -> int:
 
 
 _EVENT_TOKENS = 512  # More than a stop string can span, so its text is all in the last event.
-_TRAVEL_S = 0.3  # An ending that is held must still reach its client by the deadline.
-_connection_numbers = numbers(1)
+# An ending must arrive by the deadline: across the world, and if there is time, from a busy scheduler too.
+_TRAVEL_S, LATE_MARGIN_S = 0.3, 0.6
+_connection_numbers = numbers(1 + random.getrandbits(31))  # Apart from those of the process before.
 
 
 class StreamOwner(Protocol):
@@ -175,6 +178,7 @@ class StreamOwner(Protocol):
     records: ResumeLog
     health_headers: bytes
 
+    def reply_so_far(self, stream: "ResponseStream") -> bytes: ...
     def withdraw(self, stream: "ResponseStream") -> None: ...
     def forget(self, stream: "ResponseStream", event: Event, reason: str) -> None: ...
 
@@ -191,7 +195,7 @@ class ResponseStream:
     def __init__(self, owner: StreamOwner, connection: HttpConnection, parsed: ParsedRequest) -> None:
         self.parsed, self.connection = parsed, connection
         self.slot: int | None = None
-        self.accepted = self.closed = self._is_held = False
+        self.accepted = self.closed = self._is_held = self._awaits_trace = False
         self.accepted_s = self.first_token_s = 0.0
         self.move_to = ""  # The hint that goes with its refusal, if it is refused.
         resumed = parsed.resume_token
@@ -215,6 +219,7 @@ class ResponseStream:
         self._stop_tokens = owner.tokenizer.stop_tokens
         self._matcher = StopMatcher(parsed.stops, self._detokenizer) if parsed.stops else None
         self._backlog = array("I")
+        self._reply = b""  # All of it, from its last token until it is on record, if it can be resumed.
         self._preamble = b""  # What must be written together with the next event.
         self.plans: list[tuple[float, Placement]] = []  # Each with the time that it took over.
         self._placement: Placement | None = None
@@ -302,6 +307,22 @@ class ResponseStream:
             self.connection.begin_events(parsed.signed_id.id, headers, opening)
         self.on_flow()
 
+    def await_trace(self) -> None:
+        """A resume is sent no token until this scheduler could not deny it. Its pod is asked meanwhile."""
+
+        def serve() -> None:
+            if time.monotonic() > self.parsed.request.give_up_s:  # This process was frozen.
+                give_up()
+            self._awaits_trace = False
+            self.on_flow()
+
+        def give_up() -> None:
+            if self._awaits_trace and not self.closed:
+                self.fail(DEADLINE)
+
+        self._awaits_trace = True
+        self._owner.request_log.when_traced(serve, give_up, self.parsed.request.give_up_s)
+
     def take(self, tokens: list[int], end: int) -> None:
         if self.end or self.closed:
             return
@@ -311,12 +332,36 @@ class ResponseStream:
             return
         if matcher := self._matcher:
             tokens = matcher.release(tokens, last=bool(end))
-            if matcher.cut_characters:
-                end, self.parsed.request.may_resume = STOPPED, False
-                self._owner.withdraw(self)
+            end = STOPPED if matcher.cut_characters else end
+        if end and self.parsed.is_resumable and not self.parsed.request.is_passthrough:
+            self._reply = self._owner.reply_so_far(self)
+        if matcher and matcher.cut_characters:
+            self._withdraw_for_good()
         self._backlog.extend(tokens)
         self.end = end
         self.on_flow()
+
+    def finish_from(self, reply: KeepReply) -> None:
+        """Sends the rest of a reply that another connection completed, whatever a pod may be doing for this one."""
+        if not (self.end or self.closed) and self._has_sent_start_of(reply.tokens):
+            self._withdraw_for_good()
+            self.start_afresh()
+            # This ending may reach the store first, and an old event id names old pods.
+            self._outline, self.cached_tokens = Outline(*reply.plan), reply.cached_tokens
+            self._sign()
+            self._awaits_trace = False  # The connection that completed it has left one.
+            self.take(array("I", reply.tokens)[self.sse_encoder.position :].tolist(), reply.end)
+
+    def _has_sent_start_of(self, reply: bytes) -> bool:
+        sent_bytes = self.sse_encoder.position * TOKEN_BYTES
+        if len(reply) < sent_bytes or len(reply) % TOKEN_BYTES:
+            return False
+        digest_key = self._owner.id_signer.digest_key(self.parsed.signed_id.id)
+        return digest_of(reply[:sent_bytes], digest_key) == self.sse_encoder.digest
+
+    def _withdraw_for_good(self) -> None:
+        self.parsed.request.may_resume = False
+        self._owner.withdraw(self)
 
     def start_afresh(self) -> None:
         del self._backlog[:]
@@ -351,7 +396,7 @@ class ResponseStream:
             self.connection.transport.abort()
 
     def on_flow(self) -> None:
-        if self.closed or not self.accepted:
+        if self.closed or not self.accepted or self._awaits_trace:
             return
         try:
             if self.end:  # A reply is not completed into a connection that has died.
@@ -479,8 +524,16 @@ class ResponseStream:
         self._close("completed", reason)
         if last_tokens:
             self.connection.send(last_tokens)
+        request, request_log = self.parsed.request, self._owner.request_log
+        if self._reply and self._has_sent_start_of(self._reply):
+            tokens = self._reply[: self.sse_encoder.position * TOKEN_BYTES]
+            plan = astuple(self._outline)[:4]
+            request_log.note_reply(
+                KeepReply(request.id, tokens, self.end, plan, self.cached_tokens), request.give_up_s
+            )
+        margin_s = min(max(request.deadline_s - request.give_up_s, _TRAVEL_S), LATE_MARGIN_S)
         self._is_held = self.parsed.has_events
-        self._owner.request_log.when_safe(send, self.parsed.request.deadline_s - _TRAVEL_S)
+        request_log.when_safe(send, request.deadline_s - margin_s)
         self._keep_alive_while_held()
 
     def _keep_alive_while_held(self) -> None:

@@ -406,11 +406,13 @@ class KeepRecords(Message):
     calls: tuple[
         tuple[bytes, bytes], ...
     ] = ()  # The key of each call that was accepted, and its first event id.
+    has_trace: bool = False  # Of a resume. The receiver's watermark must then cover these as it does its own.
 
 
 class RecordsKept(Message):
     process: Id
     through_s: Quantity
+    is_vouched: bool = False  # Readers know to wait for the sender's watermark.
 
 
 class RecordsStored(Message):
@@ -430,6 +432,26 @@ class AskCall(Message):
 class TellCall(Message):
     question: int
     event_id: bytes  # Empty if it has not.
+
+
+class KeepReply(Message):
+    """All the tokens of a reply that is on record as completed."""
+
+    request_id: Annotated[str, Meta(max_length=64)]
+    tokens: bytes
+    end: Annotated[int, Meta(ge=1, le=2)]  # `STOPPED` or `AT_LENGTH`.
+    plan: tuple[str, str, str, str]  # Its last pods, transport and reason.
+    cached_tokens: Amount | None
+
+
+class AskReply(Message):
+    question: Id
+    request_id: Annotated[str, Meta(max_length=64)]
+
+
+class TellReply(Message):
+    question: Id
+    reply: KeepReply | None
 
 
 class AskTime(Message):

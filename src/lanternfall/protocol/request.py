@@ -556,10 +556,13 @@ class ApiServerInterface(Protocol):
 class SchedulerInterface(Protocol):
     """The scheduler core, as an API server sees it.
 
-    Both calls are safe from inside an `ApiServerInterface` callback.
+    All its calls are safe from inside an `ApiServerInterface` callback.
     """
 
     def submit(self, request: Request) -> None: ...
+
+    def reply_so_far(self, request: Request) -> bytes:
+        """Its packed tokens from the very first, or none once it has ended."""
 
     def cancel(self, request: Request) -> None:
         """Frees all that the request holds. Harmless if it has ended."""

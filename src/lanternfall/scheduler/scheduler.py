@@ -233,6 +233,10 @@ class Scheduler(Node):
             )
         self._catch_up_later(stream, name)
 
+    def reply_so_far(self, request: Request) -> bytes:
+        stream = self.sequencer.by_request.get(request)
+        return self.sequencer.reply(stream) if stream else b""
+
     def cancel(self, request: Request) -> None:
         if stream := self.sequencer.by_request.get(request):
             has_begun = stream.silent_until or stream.has_first_token or self.sequencer.position(stream)

@@ -17,6 +17,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from math import inf
 from zlib import crc32
 
 from lanternfall.api.request_log.records import Record, find, split
@@ -49,13 +50,29 @@ class CopySender:
         self._has_news, self._is_kept = asyncio.Event(), asyncio.Event()
         self._holders: dict[str, float] = {}  # When the last record that each was sent was written.
         self._silent: set[str] = set()  # These get only probes, so that no ending waits for them again.
-        self._probed_s = 0.0
+        self._probed_s = self._trace_s = 0.0
+        self.unvouched_s = 0.0  # When the last record was written that no peer's watermark will cover.
         self._sorted: list[str] = []
         self._sorted_from: object = None
 
+    @property
+    def neighbour(self) -> str | None:
+        """The peer that is being sent to, if it is in this region."""
+        peer = next((name for name in self._peers() if name not in self._silent), None)
+        return peer if peer and self._node.members[peer].region == self._node.io.me.region else None
+
+    @property
+    def has_choice(self) -> bool:
+        return len(self._peers()) > 1
+
     def add(self, news: bytes | Call, written_s: float) -> None:
+        if len(self._unsent) == _MAX_UNSENT:
+            self.unvouched_s = max(self.unvouched_s, self._unsent[0][0])
         self._unsent.append((written_s, news))
         self._has_news.set()
+
+    def mark_as_trace(self, written_s: float) -> None:
+        self._trace_s = written_s
 
     def note_stored(self, through_s: float) -> None:
         self._node.io.broadcast(sorted(self._holders), RecordsStored(self._process, through_s))
@@ -93,7 +110,10 @@ class CopySender:
         peer = heard[0]
         self._holders[peer] = through_s
         self.copied.travel_s = 2 * self._rtt_s(peer)  # The next record must first wait for this message.
-        self._node.io.send(peer, KeepRecords(self._process, from_s, through_s, bytes(batch), tuple(calls)))
+        has_trace = from_s <= self._trace_s
+        self._node.io.send(
+            peer, KeepRecords(self._process, from_s, through_s, bytes(batch), tuple(calls), has_trace)
+        )
         if not await self._is_kept_within(self._rtt_s(peer) + _ANSWER_S * (1 if heard[1:] else 2)):
             self._silent.add(peer)
 
@@ -122,6 +142,8 @@ class CopySender:
         if kept.process == self._process:
             self._silent.discard(sender)
             self._discard(kept.through_s)
+            if not kept.is_vouched:
+                self.unvouched_s = max(self.unvouched_s, kept.through_s)
             if kept.through_s > self.copied.through_s:
                 self._is_kept.set()
                 self.copied.reach(kept.through_s)
@@ -140,7 +162,7 @@ class FarCopySender(CopySender):
         if self._peers():
             super().add(news, written_s)
         else:
-            self.copied.is_away = True
+            self.copied.is_away, self.unvouched_s = True, written_s
 
     def _rank(self, me: str, others: list[str]) -> list[str]:
         far = [name for name in others if self._node.members[name].region != self._node.io.me.region]
@@ -153,13 +175,22 @@ class CopyHolder:
     """Keeps other schedulers' copies in memory, for no longer than `ADOPT_S`."""
 
     def __init__(
-        self, node: Node, adopt: Callable[[bytes], object], note_call: Callable[[bytes, bytes], None]
+        self,
+        node: Node,
+        adopt: Callable[[bytes], None],
+        note_call: Callable[[bytes, bytes], None],
+        is_registered: Callable[[], bool],
     ) -> None:
-        self._node, self._adopt, self._note_call = node, adopt, note_call
+        self._node, self._adopt, self._note_call, self._is_registered = node, adopt, note_call, is_registered
         # By process and first record, so that a message which is sent again is held once. Oldest first.
         self._held: dict[tuple[int, float], tuple[float, KeepRecords]] = {}
         self._is_closed = False
         node.handlers |= {KeepRecords: self._on_keep, RecordsStored: self._on_stored}
+
+    @property
+    def oldest_trace_s(self) -> float:
+        """When it was received, or before."""
+        return next((received_s for received_s, keep in self._held.values() if keep.has_trace), inf)
 
     def find(self, request_id: str) -> list[Record]:
         return [record for _, keep in self._held.values() for record in find(keep.records, request_id)]
@@ -184,7 +215,7 @@ class CopyHolder:
             self._held[key] = received_s, max(known, keep, key=lambda each: each.through_s)
             for call in keep.calls:
                 self._note_call(*call)
-            self._node.io.send(sender, RecordsKept(keep.process, keep.through_s))
+            self._node.io.send(sender, RecordsKept(keep.process, keep.through_s, self._is_registered()))
             self.adopt_overdue()
 
     def _on_stored(self, _: str, stored: RecordsStored) -> None:

@@ -199,7 +199,8 @@ class Reader:
         if not (unconfirmed or unaccounted_for) and all_have_ended(stored) and (outcome := summarize(stored)):
             return await self._finalize(signed_id, [], outcome)
         if unconfirmed or not all_have_ended(stored + told):
-            return _unknown(signed_id, stored + told, unconfirmed)
+            crashed = self._watermarks.crashed(*_lifetime_ms(signed_id))
+            return _unknown(signed_id, stored + told, unconfirmed or crashed)
         return _response(signed_id, stored + told)
 
     async def _finalize(self, signed_id: RequestId, told: list[Record], outcome: Record) -> dict[str, Any]:

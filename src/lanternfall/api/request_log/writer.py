@@ -13,6 +13,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import compress, islice
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -21,11 +22,13 @@ from msgspec.structs import replace
 from lanternfall.api.calls import Calls
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.metrics import Metrics
+from lanternfall.api.replies import CompletedReplies
 from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed, Pages
 from lanternfall.api.request_log.copies import CopyHolder, CopySender, FarCopySender
 from lanternfall.api.request_log.records import Record, pack, split, unpack
+from lanternfall.api.request_log.traces import ResumeTraces
 from lanternfall.api.request_log.wal import HOLD_S, Safeguard, WriteAheadLog, read
-from lanternfall.protocol.messages import RecordsKept
+from lanternfall.protocol.messages import KeepReply, RecordsKept
 from lanternfall.protocol.node import Node, starting_nodes
 from lanternfall.runtime.process import DiskThread, rest, write_atomically
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
@@ -40,6 +43,17 @@ _MAX_GAPS = 64
 _UNREPORTED_MS = 60_000  # How long a process is taken to have run after its last report, if no clock can say.
 
 
+class Restart(NamedTuple):
+    """One that left no gap, from the last watermark of one process to the start of the next."""
+
+    from_ms: int
+    until_ms: int
+    was_orderly: bool
+
+    def overlaps(self, from_ms: int, until_ms: int) -> bool:
+        return self.from_ms <= until_ms + _CLOCK_ERROR_MS and from_ms <= self.until_ms + _CLOCK_ERROR_MS
+
+
 class Watermark(Struct, frozen=True, array_like=True):
     """Each scheduler's statement of how much of its request log the store is sure to have.
 
@@ -50,10 +64,13 @@ class Watermark(Struct, frozen=True, array_like=True):
     anything.
 
     A process cannot tell whether its disk lost power or was rolled back, so a restart leaves a gap, back to the
-    last report. Whatever the disk still holds is shipped all the same. Only a short and orderly stop leaves none.
+    last report. Whatever the disk still holds is shipped all the same. A short and orderly stop leaves none.
     It is noted both in the entry and on the disk. No process that finds the note serves a resume without a trace
     elsewhere, and for `ALONE_S` nor does one on another disk (see `guard`). So if the two notes match, and less
     time than that has passed, nothing can have been lost since.
+
+    Nor does a short crash, if the entry promised that every resume would leave a trace at a peer (see `traces`).
+    Records may then be lost, but none whose absence could mislead, unless that peer was restarting too.
 
     The entries and the records are in different streams, so a store that loses disks can keep an entry and lose
     what it vouches for. Each entry therefore names its scheduler's last message in every shard, and a reader
@@ -73,9 +90,20 @@ class Watermark(Struct, frozen=True, array_like=True):
     # When the process started, if its fleet file names it. One that is named serves without registering.
     named_since_ms: int = 0
     fleet_serial: int = 0
+    traces_resumes: bool = False  # Its promise, which holds from `through_ms` for `ALONE_S`.
+    restarts: tuple[Restart, ...] = ()  # The oldest comes first.
 
     def has_gap(self, from_ms: int, until_ms: int) -> bool:
         return any(start <= until_ms and from_ms <= end + _CLOCK_ERROR_MS for start, end in self.gaps_ms)
+
+    def crashes(self, from_ms: int, until_ms: int) -> list[Restart]:
+        return [each for each in self.restarts if not each.was_orderly and each.overlaps(from_ms, until_ms)]
+
+    def with_restart(self, restart: Restart) -> "Watermark":
+        kept = [each for each in self.restarts if each.until_ms > restart.until_ms - 1000 * RETENTION_S]
+        if len(kept) < _MAX_GAPS:
+            return replace(self, restarts=(*kept, restart))
+        return replace(self.with_gap(kept[0].from_ms, kept[0].until_ms), restarts=(*kept[1:], restart))
 
     def with_gap(self, from_ms: int, until_ms: int) -> "Watermark":
         gaps: list[tuple[int, int]] = []
@@ -111,9 +139,10 @@ class WatermarkReporter:
         clock: FleetClock,
         folder: Path,
         shipped_through_s: Callable[[], float],
+        traces: ResumeTraces,
     ) -> None:
         self._name, self._table, self._clock = node.io.me.name, _table(archive.connection), clock
-        self._archive, self._shipped_through_s = archive, shipped_through_s
+        self._archive, self._shipped_through_s, self._traces = archive, shipped_through_s, traces
         self._is_added = self._name not in fleet_schedulers(node)
         self._fleet_serial = node.config.fleet_serial
         self._started_s = self._highest_s = time.monotonic()
@@ -123,8 +152,9 @@ class WatermarkReporter:
         self._stop_file, self._disk = folder / "stopped", DiskThread()
         self._stop_note = _read_stop_note(self._stop_file)
         self.is_listed_as_stopped = self._stop_note is not None  # As far as this process knows.
-        self._has_no_gap = self._is_stopping = self._has_registered = self._began_alone = False
+        self._has_no_gap = self._is_stopping = self.has_registered = self._began_alone = False
         self._stopped_ms: int | None = None  # Of an orderly stop that both the store and the disk show.
+        self._promised_ms: int | None = None  # The time from which the last process promised traces.
         self.started_ms = 0  # Known once the clock has been checked.
         self.through_ms = self.highest_ms = 0  # Of what the store may have, confirmed or not.
 
@@ -151,7 +181,7 @@ class WatermarkReporter:
 
     def may_have_lost(self, from_ms: int, until_ms: int) -> bool:
         known = self._reported or Watermark().with_gap(0, self._fleet_ms(self._started_s))
-        return self._with_losses(known).has_gap(from_ms, until_ms)
+        return self._with_losses(known).has_gap(from_ms, until_ms) or bool(known.crashes(from_ms, until_ms))
 
     async def register(self) -> None:
         """A scheduler that was added to the fleet must not serve until readers know to wait for it."""
@@ -163,7 +193,7 @@ class WatermarkReporter:
                 await self._report()
             except StoreAway:
                 await rest(0.2)
-        self._began_alone = not self._has_registered
+        self._began_alone = not self.has_registered
 
     async def keep_reporting(self) -> None:
         while True:
@@ -194,6 +224,8 @@ class WatermarkReporter:
             self._has_no_gap |= self._would_have_registered(stored)
             if stored and stored.has_stopped and self._stop_note == _stop_note_for(stored):
                 self._stopped_ms = stored.reported_ms
+            if stored and stored.traces_resumes:
+                self._promised_ms = stored.through_ms
         is_dated = self._clock.has_heard_most
         if is_dated and stored and self._reported is None:
             await self._archive.inherit(stored.last_confirmed)
@@ -208,9 +240,10 @@ class WatermarkReporter:
                 last_confirmed=self._archive.last_confirmed,
                 named_since_ms=0 if self._is_added else self.started_ms,
                 fleet_serial=self._fleet_serial,
+                traces_resumes=self._traces.try_to_promise(through_s, through_s + ALONE_S),
             )
         else:  # A clock that nobody has checked must not vouch for any time.
-            watermark = replace(stored or Watermark(), has_stopped=False)
+            watermark = replace(stored or Watermark(), has_stopped=False, traces_resumes=False)
         self.through_ms = max(self.through_ms, watermark.through_ms, stored.through_ms if stored else 0)
         self.highest_ms = max(self.highest_ms, self.through_ms, watermark.highest_ms)
         if self.highest_ms == self.through_ms or time.monotonic() > self._highest_s + RETENTION_S:
@@ -221,24 +254,24 @@ class WatermarkReporter:
         if not await self._table.put(self._name, msgspec.msgpack.encode(watermark), revision=entry.revision):
             raise StoreAway  # An earlier report, which had timed out, has just arrived.
         self.is_reporting, self.is_listed_as_stopped, self.through_ms = True, False, watermark.through_ms
-        self._has_registered = True
+        self.has_registered = True
+        if not watermark.traces_resumes:
+            self._traces.note_no_promise()
         if is_dated:
             self._reported = watermark
             self._losses_s = [loss for loss in self._losses_s if loss not in losses_s]
 
     def _could_go_unnoticed(self) -> bool:
         """Whether a next process, if this one ended now, might still take the last stop for a short one."""
-        return not self._has_registered and time.monotonic() < self._started_s + ALONE_S
+        return not self.has_registered and time.monotonic() < self._started_s + ALONE_S
 
     def _would_have_registered(self, stored: Watermark | None) -> bool:
         """Whether any earlier process that served since that entry must have changed it first."""
         return self._is_added and (stored is None or (stored.has_stopped and not stored.named_since_ms))
 
-    def _was_stopped_briefly(self) -> bool:
+    def _started_soon_after(self, at_ms: int | None) -> bool:
         """With a tenth to spare, for the error of two clocks."""
-        return self._stopped_ms is not None and (
-            -_CLOCK_ERROR_MS < self.started_ms - self._stopped_ms < 900 * ALONE_S
-        )
+        return at_ms is not None and -_CLOCK_ERROR_MS < self.started_ms - at_ms < 900 * ALONE_S
 
     def _continued(self, stored: Watermark | None) -> Watermark:
         """The stored entry, with a gap for any time since that this process cannot vouch for."""
@@ -246,8 +279,12 @@ class WatermarkReporter:
             stored, until_ms = stored or Watermark(), self._fleet_ms(self._started_s)
             if until_ms < stored.through_ms:  # The fleet's clock has gone back across the restart.
                 until_ms = stored.through_ms + _UNREPORTED_MS
-            was_idle = self._has_no_gap or self._was_stopped_briefly()
-            return stored if was_idle else stored.with_gap(stored.through_ms, until_ms)
+            if self._has_no_gap:
+                return stored
+            was_orderly = self._started_soon_after(self._stopped_ms)
+            if was_orderly or self._started_soon_after(self._promised_ms):
+                return stored.with_restart(Restart(stored.through_ms, self.started_ms, was_orderly))
+            return stored.with_gap(stored.through_ms, until_ms)
         if stored is None or stored.through_ms < self._reported.through_ms - _CLOCK_ERROR_MS:
             # The store has lost its disks, or was restored from a backup.
             stored = stored or Watermark()
@@ -302,7 +339,24 @@ class WatermarkReader:
             return is_past and not entry.has_gap(from_ms, until_ms)
 
         names = {*self._in_fleet, *self._entries, *self._node.names_of("scheduler")}
-        return {name for name in names if not vouches(name)}
+        unaccounted_for = {name for name in names if not vouches(name)}
+        for name, entry in self._entries.items():
+            for crash in entry.crashes(from_ms, until_ms):
+                # Any other may hold a trace that it has not yet shipped, or may have lost one.
+                if unaccounted_for or self._restarted_during(crash) - {name}:
+                    unaccounted_for.add(name)
+        return unaccounted_for
+
+    def crashed(self, from_ms: int, until_ms: int) -> set[str]:
+        """Those that may have lost the endings of their connections."""
+        return {name for name, entry in self._entries.items() if entry.crashes(from_ms, until_ms)}
+
+    def _restarted_during(self, crash: Restart) -> set[str]:
+        return {
+            name
+            for name, entry in self._entries.items()
+            if any(restart.overlaps(crash.from_ms, crash.until_ms) for restart in entry.restarts)
+        }
 
     def may_be_serving(self) -> set[str]:
         """As far as can be told without the store."""
@@ -420,11 +474,14 @@ class Writer:
     ) -> None:
         self.held_endings = HeldEndings()
         self.wal = WriteAheadLog(folder, self.held_endings.review)
-        self._copies = CopySender(node, self.held_endings.review)
-        self._senders = self._copies, FarCopySender(node, self.held_endings.review)
+        self._copies = CopySender(node, self._on_copied)
+        self._senders = self._copies, FarCopySender(node, self._on_copied)
+        self._traces = ResumeTraces(*self._senders, lambda: self._caught_up_s)
         node.handlers[RecordsKept] = self._on_kept
-        self.calls = Calls(node)
-        self._others_copies = CopyHolder(node, self.wal.append, self.calls.note)
+        self.calls, self.replies = Calls(node), CompletedReplies(node)
+        self._others_copies = CopyHolder(
+            node, self._adopt, self.calls.note, lambda: self.watermark.has_registered
+        )
         self.held_endings.safeguards += self.wal.written, self.wal.synced, *(s.copied for s in self._senders)
         # These must run for as long as records are written, and until `close` has returned.
         self.safekeeping = (
@@ -438,9 +495,12 @@ class Writer:
         self._recalls_since_s = time.monotonic()  # `_recent` has all that was written after then.
         self._written_s = 0.0  # When the latest record was.
         self._caught_up_s = time.monotonic()  # The store has all that this process wrote before then.
+        self._vouched_s = self._caught_up_s  # And every trace that it was sent before then.
         self._is_shipping = True  # The latest attempt did not fail.
         self._forgotten_s = 0.0  # When the newest record that `_recent` had no room for was written.
-        self.watermark = WatermarkReporter(node, archive, clock, folder, lambda: self._caught_up_s)
+        self.watermark = WatermarkReporter(
+            node, archive, clock, folder, lambda: self._vouched_s, self._traces
+        )
         archive.on_lost_writes = self.watermark.note_loss_at_any_time
         metrics.store_writable = lambda: self.store_is_writable
         metrics.unlogged_records = lambda: self.wal.unlogged_records
@@ -468,10 +528,17 @@ class Writer:
         for copies in self._senders:
             copies.add((key, event_id), time.monotonic())
 
+    def note_reply(self, reply: KeepReply, give_up_s: float) -> None:
+        self.replies.keep(reply, self._copies.neighbour, give_up_s)
+
     def when_safe(self, send: Callable[[], None], until_s: float) -> None:
         """Calls `send` once all that has been written would outlast this region, or else by `until_s`."""
         self.wal.ask_for_sync()
         self.held_endings.hold(send, self._written_s, until_s)
+
+    def when_traced(self, serve: Callable[[], None], give_up: Callable[[], None], give_up_s: float) -> None:
+        """For a resume whose record has just been written."""
+        self._traces.hold(self._written_s, serve, give_up, give_up_s)
 
     def recall(self, request_id: str) -> bytes:
         """A recent request's records, for readers who ask before the store knows."""
@@ -516,6 +583,7 @@ class Writer:
         while True:
             await asyncio.sleep(SHIP_S)
             self._others_copies.adopt_overdue()
+            self._traces.review()
             if time.monotonic() - self._caught_up_s > 1.5 * SHIP_S:
                 self.wal.ask_for_sync()
 
@@ -536,11 +604,14 @@ class Writer:
     async def _ship(self) -> None:
         started_s = time.monotonic()
         self._others_copies.adopt_overdue()
+        oldest_trace_s = self._others_copies.oldest_trace_s
         await self._archive.verify()
         await self._ship_closed()  # First, so that an outage does not leave a file for each attempt.
         self.wal.roll()
         await self._ship_closed()
         self._caught_up_s = started_s
+        self._vouched_s = max(self._vouched_s, min(started_s, oldest_trace_s))
+        self._traces.review()
         for copies in self._senders:
             copies.note_stored(started_s)
         while (
@@ -556,7 +627,7 @@ class Writer:
             packed = await self.wal.read(segment)
             # What an earlier process wrote is in the gap that its restart left.
             if len(packed) < segment.size_bytes and segment.written_records:
-                self.watermark.note_loss(since_s=self._caught_up_s)
+                self.watermark.note_loss(since_s=self._vouched_s)
             await self._publish(packed)
             self.wal.drop_oldest()
 
@@ -572,6 +643,14 @@ class Writer:
         for result in await asyncio.gather(*appends, return_exceptions=True):
             if isinstance(result, BaseException):
                 raise result
+
+    def _adopt(self, packed: bytes) -> None:
+        if not self.wal.append(packed):
+            self.watermark.note_loss(since_s=self._vouched_s)
+
+    def _on_copied(self) -> None:
+        self.held_endings.review()
+        self._traces.review()
 
     def _on_kept(self, sender: str, kept: RecordsKept) -> None:
         for copies in self._senders:
