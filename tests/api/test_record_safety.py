@@ -138,7 +138,8 @@ async def test_no_reply_is_seen_complete_before_another_region_has_its_record(ri
 
 
 @pytest.mark.parametrize("resumable", ["0", "1"])
-async def test_a_stream_gets_keep_alives_while_its_ending_is_held(rig, patient, disk, resumable):
+async def test_a_stream_gets_keep_alives_while_its_ending_is_held(rig, store, patient, disk, resumable):
+    await store.kill()  # Or it might take the record first, and leave nothing to sync.
     site = await rig.start()
     disk.stall("fsync")
     heard = await site.open(completion(), x_resumable=resumable)
