@@ -10,6 +10,7 @@ import sys
 import urllib.error
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
+from itertools import product
 from pathlib import Path
 
 import psutil
@@ -17,7 +18,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.manifest import read_manifest
-from lanternfall.cluster.store.disk import blocks_in
+from lanternfall.cluster.store.disk import blocks_in, groups_of
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
@@ -105,6 +106,14 @@ class Store:
     def erase(self, node: int) -> None:
         for path in self.disks[node].iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def settings_of(disk: Path) -> dict:
+    return json.loads((disk / "nats.conf").read_bytes())
+
+
+def allows_direct_reads(disk: Path) -> bool:
+    return "DIRECT" not in json.dumps(settings_of(disk)["authorization"])
 
 
 @pytest.fixture
@@ -227,9 +236,10 @@ async def test_a_node_that_must_vote_before_it_has_caught_up_answers_no_read_fro
     await store.freeze(0)
     (store.disks[1] / "vouched").touch()
     eventually(lambda: greeting(store.cluster, 1) == b"INFO")
-    assert "DIRECT" in (store.disks[1] / "nats.conf").read_text()
+    assert "DIRECT" in json.dumps(settings_of(store.disks[1])["cluster"])
+    assert not allows_direct_reads(store.disks[1])
     store.signal(signal.SIGCONT, 0, 2)
-    eventually(lambda: "DIRECT" not in (store.disks[1] / "nats.conf").read_text())
+    eventually(lambda: allows_direct_reads(store.disks[1]))
     async with store.at(1) as connection:
         assert (await patiently(Table(connection, "vault").get_newer, "key", 0)).value == b"<old>"
 
@@ -340,21 +350,49 @@ async def test_a_node_with_a_whole_disk_restarts_while_another_is_dead(store):
         assert is_confirmed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing gives an existing table more copies")
-async def test_a_table_that_was_made_with_one_copy_gets_three(store):
+async def test_a_table_gets_a_copy_on_every_node_though_the_fleet_counts_one_store(store):
     async with store.at(0) as connection:
-        table = Table(connection, "old")
-        for replicas in 1, 3:  # As 0.2.0 did with `stores = 1`, and then as this release does.
-            connection.replicas = replicas
-            await patiently(table.create)
-            await patiently(table.put, "key", b"value")
-        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.old", b"")
+        connection.replicas = 1
+        await patiently(Table(connection, "new").put, "key", b"value")
+        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.new", b"")
     assert info["config"]["num_replicas"] == 3
 
 
-@pytest.mark.xfail(
-    strict=True, reason="NATS sends a malformed subscription when direct reads are allowed again"
-)
+@pytest.mark.parametrize("restarted", [(0,), (0, 1, 2)], ids=["its holder", "every node"])
+async def test_a_stream_that_was_made_with_one_copy_outlasts_a_restart_and_gets_three(
+    store, tmp_path, restarted
+):
+    keepers = [
+        each for name in store.names for each in psutil.Process(named(store.cluster, name).pid).children()
+    ]
+    for keeper in (keepers := [each for each in keepers if "-I" not in each.cmdline()]):
+        keeper.suspend()  # 0.2.0 had none.
+    config = {"name": "log", "subjects": ["log.*"], "num_replicas": 1, "allow_direct": True}
+    async with store.at(0) as connection, asyncio.timeout(60):
+        while "error" in await patiently(
+            connection.ask, "$JS.API.STREAM.CREATE.log", json.dumps(config).encode()
+        ):
+            await asyncio.sleep(0.1)
+    await store.append(range(3))
+    (holder,) = (node for node in range(3) if store.files(node))
+    await store.freeze(holder)
+    shutil.copytree(store.disks[holder], tmp_path / "backup")
+    store.restart(*((holder + n) % 3 for n in restarted))
+    for keeper in keepers:
+        with suppress(psutil.NoSuchProcess):
+            keeper.resume()
+    store.until_all_hold(range(3))
+    await store.append(range(3, 4))
+    store.until_all_hold(range(4))
+
+    with store.stopped(signal.SIGKILL, holder):
+        store.erase(holder)
+        shutil.copytree(tmp_path / "backup", store.disks[holder], dirs_exist_ok=True)
+    store.until_all_hold(range(4))
+    assert not await store.denied(range(4), node=holder)
+    assert "this disk is damaged" in (store.cluster.state / "logs" / f"{store.names[holder]}.log").read_text()
+
+
 def test_nodes_that_restart_together_lose_no_time_to_a_broken_route(store):
     def has_broken() -> bool:
         logs = (store.cluster.state / "logs").glob("store-*.nats.log")
@@ -362,10 +400,47 @@ def test_nodes_that_restart_together_lose_no_time_to_a_broken_route(store):
 
     store.restart(0, 1, 2)
     store.until_all_hold([])
-    eventually(lambda: not any("DIRECT" in (disk / "nats.conf").read_text() for disk in store.disks), 120)
+    eventually(lambda: all(map(allows_direct_reads, store.disks)), 120)
     with suppress(AssertionError):
         eventually(has_broken, within_s=10)
     assert not has_broken()
+
+
+async def test_a_node_that_leads_a_table_but_is_deaf_to_the_list_of_streams_does_not_stop_the_store(
+    store, tmp_path
+):
+    """After ten seconds such a server refuses every read, and so the checks of gaps for which all are waiting."""
+
+    async def put(value: bytes) -> None:
+        async with store.at(0) as connection:
+            await patiently(Table(connection, "vault").put, "key", value)
+        eventually(lambda: all(value in stored_at(disk, "vault") for disk in store.disks))
+
+    await put(b"<old>")
+    (group,) = groups_of(store.disks[0], {"vault"})
+    parts = list(product((1, 2), (f"jetstream/$SYS/_js_/{group}", "jetstream/$G/streams/vault")))
+    await store.freeze(1, 2)
+    for node, part in parts:
+        shutil.copytree(store.disks[node] / part, tmp_path / str(node) / part)
+    store.signal(signal.SIGCONT, 1, 2)
+    await put(b"<new>")
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        for node, part in parts:
+            shutil.rmtree(store.disks[node] / part)
+            shutil.copytree(tmp_path / str(node) / part, store.disks[node] / part)
+    logs = [store.cluster.state / "logs" / f"{name}.log" for name in store.names]
+    eventually(lambda: all("joining these" in logs[node].read_text() for node in (0, 2)))
+    other = psutil.Process(named(store.cluster, store.names[2]).pid)
+    for process in (frozen := [other, *other.children()]):
+        with suppress(psutil.NoSuchProcess):
+            process.suspend()
+    await asyncio.sleep(11)
+    for process in frozen:
+        with suppress(psutil.NoSuchProcess):
+            process.resume()
+    store.until_all_hold([])
+    async with store.at(1) as connection:
+        assert (await patiently(Table(connection, "vault").get, "key")).value == b"<new>"
 
 
 @pytest.mark.parametrize("plan", ["one-disk", "rotting-file"])

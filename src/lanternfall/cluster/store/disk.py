@@ -12,19 +12,21 @@ A disk that could never hold the request log is refused at the start. One that i
 since a server that was started on it would fail again at its first write.
 """
 
+import hashlib
 import logging
 import os
 import re
 import shutil
 import struct
 import time
-from collections.abc import Iterator, Mapping
-from contextlib import suppress
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from lanternfall.cluster.store import s2
 from lanternfall.config.fleet import InputError
+from lanternfall.native.highway import highway_hash
 from lanternfall.runtime.process import read_if_present, write_atomically
 
 log = logging.getLogger(__name__)
@@ -33,6 +35,7 @@ META_GROUP = "_meta_"  # The Raft group that lists the streams. Each stream has 
 
 _SEAL, _VOUCHER, _DATA = "sealed", "vouched", "jetstream"
 _GROUPS, _STREAMS = "$SYS/_js_", "$G/streams"
+_TERM = "tav.idx"  # In a group's folder: the latest term that it knows of, and its vote in that term.
 _LEARNING = b"learning"  # In place of a seal.
 
 _RECORD = struct.Struct("<IQqH")  # Its length, its sequence number, its date, and the length of its subject.
@@ -69,6 +72,7 @@ class Record(NamedTuple):
     body: memoryview
     is_message: bool = True  # Otherwise it marks that sequence number as deleted.
     size_bytes: int = 0
+    checksum: int = 0  # As it is in the file.
 
 
 def streams_in(disk: Path, data: str = _DATA) -> list[Path]:
@@ -178,8 +182,21 @@ def records_in(content: memoryview) -> Iterator[Record]:
         subject, body = bytes(content[at + _RECORD.size : body_at]), content[body_at : end - _CHECKSUM_BYTES]
         headers, body = _take(body, "<I") if length & _HAS_HEADERS else (body[:0], body)
         is_message = not seq & _NOT_A_MESSAGE
-        yield Record(seq & ~_NOT_A_MESSAGE, at_ns, subject, bytes(headers), body, is_message, end - at)
+        checksum = int.from_bytes(content[end - _CHECKSUM_BYTES : end], "little")
+        yield Record(
+            seq & ~_NOT_A_MESSAGE, at_ns, subject, bytes(headers), body, is_message, end - at, checksum
+        )
         at = end
+
+
+def checksum_key(block: Path) -> bytes:
+    """Each file of a stream has its own, so checksums cannot be compared between replicas."""
+    return hashlib.sha256(f"{block.parents[1].name}-{block.stem}".encode()).digest()
+
+
+def checksum_of(message: Record, key: bytes) -> int:
+    numbers = struct.pack("<Qq", message.seq, message.at_ns)
+    return highway_hash(key, b"".join((numbers, message.subject, message.headers, message.body)))
 
 
 def blocks_in(folder: Path) -> list[Path]:
@@ -197,6 +214,18 @@ def drop_indexes(disk: Path) -> None:
     """With an index NATS skips its checksums, and takes the messages that a file has lost for deleted."""
     for folder in (*streams_in(disk), *groups_in(disk)):
         (folder / "msgs/index.db").unlink(missing_ok=True)
+
+
+@contextmanager
+def terms_kept(disk: Path, deaf_to: Collection[str]) -> Iterator[None]:
+    """A deaf server stands for election unheard, in ever later terms. Once heard, it would depose the leader."""
+    terms = {
+        path: read_if_present(path) for group in deaf_to for path in [disk / _DATA / _GROUPS / group / _TERM]
+    }
+    yield
+    for path, term in terms.items():
+        if term and read_if_present(path) not in (None, term):
+            write_atomically(path, term, durably=True)
 
 
 def has_data(disk: Path) -> bool:

@@ -5,7 +5,7 @@ NATS delivers only the first answer. So the queries here work around that.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Any
 
@@ -18,13 +18,18 @@ from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import NO_MESSAGE, PURGE_NOTHING, TIMEOUT_S, StoreAway, StoreConnection
 
 _RETRY_S = 0.2
+_FOR_CLIENTS = {
+    "Nats-Request-Info": '{"acc": "$G"}'
+}  # Whose streams a call from NATS's own account is about.
 
 
 async def list_streams(connection: StoreConnection) -> set[str]:
     return set((await _ask_leader(connection, "$JS.API.STREAM.NAMES", b"")).get("streams") or ())
 
 
-async def commit_to_all(connection: StoreConnection, on_waiting: Callable[[str], None]) -> set[str]:
+async def commit_to_all(
+    connection: StoreConnection, on_waiting: Callable[[str], None], but: Collection[str] = ()
+) -> set[str]:
     """Returns the names of the streams, once each has confirmed a write that was sent during this call."""
     committed: set[str] = set()
 
@@ -35,7 +40,7 @@ async def commit_to_all(connection: StoreConnection, on_waiting: Callable[[str],
     on_waiting("a majority to elect a leader")
     while True:
         # It is the list after the commits that counts: an earlier one may be a deposed leader's.
-        if not (left := await list_streams(connection) - committed):
+        if not (left := (await list_streams(connection)).difference(committed, but)):
             return committed
         on_waiting(f"a majority to commit to {', '.join(sorted(left))}")
         await asyncio.gather(*map(commit, left))
@@ -46,15 +51,31 @@ async def others_have_any(connection: StoreConnection, stream: str, gap: range) 
     query = msgspec.json.encode({"seq": gap.start, "next_by_subj": ">"})
     while True:
         with suppress(StoreAway, NatsError, OSError):
-            reply = await connection.ask(f"$JS.API.STREAM.MSG.GET.{stream}", query)
-            if "message" in reply or reply["error"].get("err_code") == NO_MESSAGE:
-                return "message" in reply and reply["message"]["seq"] in gap
-            # Only a replica that has caught up with a leader answers this, so a deaf one does not.
-            direct = await connection.client.request(f"$JS.API.DIRECT.GET.{stream}", query, TIMEOUT_S)
-            headers = direct.headers or {}
-            if "Nats-Sequence" in headers or headers.get("Status") == "404":
-                return int(headers.get("Nats-Sequence", 0)) in gap
+            client, answers = connection.client, asyncio.Queue[Msg]()
+            inbox = await client.subscribe(client.new_inbox(), cb=answers.put)
+            try:
+                await client.publish(f"$JS.API.STREAM.MSG.GET.{stream}", query, inbox.subject, _FOR_CLIENTS)
+                async with asyncio.timeout(TIMEOUT_S):
+                    if (seq := _seq_in(await answers.get())) is None:
+                        # Only a replica that has caught up with a leader answers this, so a deaf one does not.
+                        await client.publish(f"$JS.API.DIRECT.GET.{stream}", query, inbox.subject)
+                    while seq is None:
+                        seq = _seq_in(await answers.get())
+                return seq in gap
+            finally:
+                await inbox.unsubscribe()
         await rest(_RETRY_S)
+
+
+def _seq_in(answer: Msg) -> int | None:
+    """Of the message that a read has found, or 0 if there is none. `None` if the answer says neither."""
+    if headers := answer.headers:
+        is_an_answer = "Nats-Sequence" in headers or headers.get("Status") == "404"
+        return int(headers.get("Nats-Sequence", 0)) if is_an_answer else None
+    reply = msgspec.json.decode(answer.data)
+    if "message" in reply:
+        return int(reply["message"]["seq"])
+    return 0 if reply["error"].get("err_code") == NO_MESSAGE else None
 
 
 async def until_level(
@@ -80,6 +101,14 @@ async def until_level(
             return
         on_waiting(f"its copy of {', '.join(behind)}")
         await rest(_RETRY_S)
+
+
+async def add_copies(connection: StoreConnection, stream: str, count: int) -> None:
+    """One try. NATS then copies it to the other nodes."""
+    config = (await connection.ask(f"$JS.API.STREAM.INFO.{stream}", b"")).get("config")
+    if config and config["num_replicas"] < count:
+        wanted = msgspec.json.encode(config | {"num_replicas": count})
+        await connection.ask(f"$JS.API.STREAM.UPDATE.{stream}", wanted)
 
 
 async def _ask_leader(connection: StoreConnection, subject: str, body: bytes) -> dict[str, Any]:
