@@ -1,10 +1,13 @@
 """What made accepted streams run out of time when most of an overloaded fleet of slow servers was lost."""
 
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.fuzz import clients as strict
-from tests.scheduler.rig import Rig, pod_of, stall_s
+from tests.scheduler.rig import Rig, pod_of, stall_s, text
 from tests.scheduler.test_accepted_work_first import run_until
 
 SLOW_SERVER = {"engine": "server", "lanes": 1, "prefill_b_ms": 1.0}
@@ -64,6 +67,97 @@ def test_a_resume_that_is_being_made_again_takes_its_reply_from_its_old_pod_once
     rig.faults.pause(["r0-scheduler-0"], 5)
     rig.finish()
     assert (client.outcome, pod_of(client)) == ("length", "r1-pod-0")
+
+
+def decoding(rig, *args, **more):
+    client = rig.ask(*args, **more)
+    run_until(rig, lambda: client.tokens)
+    return client
+
+
+def resume(rig, prompt, max_tokens=20, **more):
+    """A stream that was accepted by a scheduler and a pod which are both gone."""
+    connect, rig.clients._connect = rig.clients._connect, lambda client: None
+    client = rig.ask(prompt, max_tokens, **more)
+    client.accepted, rig.clients._connect = True, connect
+    client.placements.append(SimpleNamespace(decode_pod="gone"))
+    connect(client)
+    rig.run_for(0.01)
+    return client
+
+
+def with_prefix(prefix, seed):
+    return np.concatenate([prefix, text(30, seed)])
+
+
+def test_a_queued_recovery_moves_to_a_server_that_has_returned_with_its_prefix():
+    rig, prefix = Rig(decode=2, **SLOW_SERVER), text(12_000)
+    holder = rig.cluster.hosts[pod_of(decoding(rig, with_prefix(prefix, 1), 1))]
+    holder.pause()
+    rig.run_for(2)
+    client = resume(rig, with_prefix(prefix, 2), deadline_s=12)
+    assert pod_of(client) != holder.me.name
+    holder.wake()
+    rig.finish()
+    assert client.outcome == "length"
+    rig.run_for(10)
+    assert rig.held() == {}
+
+
+def test_a_queued_recovery_does_not_wait_for_a_region_that_has_been_cut_off():
+    rig = Rig(decode=1, regions=2, **SLOW_SERVER)
+    rig.pod("r0-pod-0").open = False
+    rig.run_for(0.5)
+    client = resume(rig, 10_000, deadline_s=24)
+    rig.run_for(0.5)
+    assert pod_of(client) == "r1-pod-0"
+    rig.pod("r0-pod-0").open = True
+    rig.faults.apply(Partition(regions=("r1",), for_s=30))
+    rig.finish()
+    assert client.outcome == "length"
+
+
+def test_a_recovery_that_waits_for_anothers_prefix_gives_that_its_place_in_the_queue():
+    rig, prefix = Rig(decode=1, **SLOW_SERVER), text(3000)
+    resume(rig, with_prefix(prefix, 1), deadline_s=55)
+    client = resume(rig, with_prefix(prefix, 2), deadline_s=10)
+    resume(rig, 10_000, deadline_s=30)
+    rig.finish()
+    assert client.outcome == "length"
+
+
+def test_a_running_stream_is_not_slowed_past_its_deadline_for_recoveries_that_can_wait():
+    rig = Rig(decode=1, **SLOW_SERVER)
+    client = decoding(rig, 10, 300, deadline_s=20)
+    other = resume(rig, 15_000, deadline_s=55)
+    rig.finish()
+    assert (client.outcome, other.outcome) == ("length", "length")
+
+
+def test_the_quick_steps_that_a_recovery_will_need_do_not_slow_its_own_prefill():
+    rig = Rig(decode=1, **SLOW_SERVER)
+    decoding(rig, 10, 1500, deadline_s=100)
+    client = resume(rig, 3000, 500, deadline_s=22)
+    rig.finish()
+    assert client.outcome == "length"
+
+
+def test_a_busy_server_hands_a_prefix_to_a_recovery_so_that_it_is_not_computed_again():
+    rig, prefix = Rig(decode=8, **SLOW_SERVER), text(6000)
+    first = decoding(rig, with_prefix(prefix, 1), 1)
+    holder = rig.pod(first.placements[0].prefill_pod)
+    others = [pod for _, pod in rig.world.pods() if pod is not holder]
+    for pod in others:
+        pod.open = False
+        pod.hardware.evict(1.0)
+    rig.run_for(0.5)
+    resume(rig, 15_000, 400, deadline_s=40)
+    for pod in others:
+        pod.open = True
+    rig.run_for(0.5)
+    client = resume(rig, with_prefix(prefix, 2), deadline_s=30)
+    rig.finish()
+    assert client.outcome == "length" and client.deliveries_s[0] - client.sent_s < 3
 
 
 @pytest.mark.xfail(strict=True, reason="Nobody has its tokens, so the reply is made again from its start")

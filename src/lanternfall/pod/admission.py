@@ -76,6 +76,11 @@ def _has_tokens_left(offer: Offer, ahead: bytes) -> bool:
     return len(ahead) // TOKEN_BYTES < left_tokens <= MAX_CONTEXT_TOKENS - offer.context_tokens
 
 
+def _known_tokens_left(reply: Reply) -> int:
+    """A real engine makes its reply again from the start."""
+    return reply.known_tokens - (0 if reply.sampling else len(reply.so_far) // TOKEN_BYTES)
+
+
 OUTPUT_AHEAD_TOKENS = 192  # Memory for a reply is reserved at least this far ahead of it.
 
 DECODE_LIMIT = {
@@ -141,7 +146,8 @@ class Admission:
         step_s = inf
         if offer.reply:
             end_tokens += self._tokens_to_reserve(offer, offer.reply)
-            step_s = self._step_for_deadline_s(job, offer.reply)
+            if offer.urgency is not Urgency.RECOVERY:
+                step_s = self._step_for_deadline_s(job, offer.reply)
             if not self._can_step_in(step_s, decode_load_s, job.tenant):
                 if offer.urgency >= Urgency.NEW:
                     return DeclineReason.DECODE
@@ -175,6 +181,23 @@ class Admission:
             transfer_s = offer.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
             self._migrations_land_s = max(self._migrations_land_s, job.offered_s) + transfer_s
         return None
+
+    def make_up_for_lost_time(self, job: Job) -> None:
+        """Promises a recovery the steps that it needs, now that it decodes. Sooner, they would slow its prefill."""
+        offer, prefills, reply = job.offer, self.prefills, job.offer.reply
+        if offer.urgency is not Urgency.RECOVERY or reply is None or reply.give_up_in_s is None:
+            return
+        left_s = (
+            job.offered_s + reply.give_up_in_s - prefills.io.now_s() - prefills.objectives.delivery_interval_s
+        )
+        left_tokens = max(_known_tokens_left(reply), 1)
+        if left_s / left_tokens >= (alone_step_s := self._alone_step_s(offer, left_tokens)):
+            step_s = max(_DEADLINE_SHARE * left_s / left_tokens, alone_step_s)
+            prefills.promise_step(job.sequence, step_s, job.tenant)
+
+    def _alone_step_s(self, offer: Offer, left_tokens: int) -> float:
+        step_s = self.engine.profile.step_s(1, offer.context_tokens + left_tokens / 2)
+        return min(self.prefills.slowdown, 1.0) * step_s
 
     def _is_recovering(self, now_s: float) -> bool:
         """Whether its only lane is wanted by recoveries. Even a new stream would take most of that from them."""
@@ -211,7 +234,7 @@ class Admission:
         due too late for the deadline is brought forward.
         """
         offer, prefills, profile = job.offer, self.prefills, self.engine.profile
-        left_tokens = reply.known_tokens - (0 if reply.sampling else len(reply.so_far) // TOKEN_BYTES)
+        left_tokens = _known_tokens_left(reply)
         if reply.give_up_in_s is None or left_tokens <= 1:
             return inf
         left_s = reply.give_up_in_s - prefills.objectives.delivery_interval_s
@@ -221,7 +244,7 @@ class Admission:
         cached_tokens = max(job.answer.cached_tokens, offer.first_block * BLOCK_TOKENS)
         speed = min(prefills.slowdown, 1.0)
         prefill_s = speed * profile.prefill_s(offer.context_tokens - cached_tokens, cached_tokens)
-        alone_step_s = speed * profile.step_s(1, offer.context_tokens + left_tokens / 2)
+        alone_step_s = self._alone_step_s(offer, left_tokens)
         slack_s = left_s - prefill_s - left_tokens * alone_step_s
         if slack_s < 0:
             return 0.0 if slack_s + reply.waited_s > _USUAL_START_S else inf
@@ -294,7 +317,10 @@ class Admission:
             saved_s = prefills.profile.work_s(task.done_tokens, 0)
             rival_s = job.offer.rival_in_s
             is_beaten = rival_s is not None and finish_s - now_s > _RIVAL_MARGIN * rival_s + _RECOVERY_WAIT_S
-            return queue_s <= _RECOVERY_WAIT_S + saved_s and not is_beaten
+            # All that is queued may be waiting for prefixes, and this one could use the lane meanwhile.
+            is_idle = not (prefills.running or any(each.ready for each in prefills.queue.tasks))
+            starts_now = is_idle and job.sequence.cached_blocks * BLOCK_TOKENS >= task.done_tokens
+            return (starts_now or queue_s <= _RECOVERY_WAIT_S + saved_s) and not is_beaten
         lanes = prefills.prefill_lanes()
         is_in_the_way = prefills.queued_s() / max(lanes, 1) > _BEST_EFFORT_WAIT_S or (
             task.work_s > _LONG_PREFILL_S and 1 < lanes <= len(prefills.queue.tasks) + 1
@@ -334,9 +360,13 @@ class InFlightPrefixes:
         needed_by_s = job.due_s - (own_s if offer.route[0].computes else 0.0)
         # Its own prefill would take as long as the leader's, so a recovery waits even if that makes it late.
         can_wait = leader.ready_s <= needed_by_s or leader.task.urgent
-        if blocks - hit_blocks < _WORTH_WAITING_BLOCKS or not can_wait:
+        # One whose own prefix is overdue may be waiting for a link that has been cut.
+        is_stuck = leader.upstream is not None and job.offered_s > leader.ready_s
+        if blocks - hit_blocks < _WORTH_WAITING_BLOCKS or not can_wait or is_stuck:
             return hit_blocks
         self._prefills.hasten(leader.task, max(needed_by_s, leader.ready_s))
+        if offer.urgency is Urgency.RECOVERY:
+            self._prefills.promote(leader.task, job.needed_s)
         job.leader, job.answer.ready_in_s = leader, max(leader.ready_s - job.offered_s, 0.0)
         leader.followers.append(job)
         job.answer.awaits_prefix = not (job.only_supplies or job.answer.estimated)

@@ -14,6 +14,7 @@ from operator import attrgetter
 
 from lanternfall.engine.interface import Progress, Sequence
 from lanternfall.native.decoding import Frames
+from lanternfall.pod.admission import OUTPUT_AHEAD_TOKENS
 from lanternfall.pod.kv_replication import Replicas
 from lanternfall.pod.state import DecodeStream, Job, PodNode
 from lanternfall.protocol.messages import (
@@ -263,6 +264,7 @@ _MIGRATIONS_PER_TICK = 150
 _GENTLE_MIGRATIONS_PER_TICK = 20
 _ASK_AGAIN_S = 1.0
 _OVERFULL = 1.05
+_DEADLINE_SLACK_S = 6.0  # A stream that is slowed for others keeps enough time to survive a failover.
 _MAX_STARVED_S = 1.0  # Long enough for another stream to end, or for this one to migrate.
 # A stream stalls while its KV cache waits for the fabric, so migrations are asked for no faster than the fabric
 # can carry them.
@@ -290,6 +292,7 @@ class DecodeStreams:
         self._by_request: dict[str, DecodeStream] = {}
         self.early_frames = EarlyFrames(pod)
         pod.prefills.streams_slack_s = self.early_frames.slack_s
+        pod.prefills.streams_would_miss = self._would_miss
         self._tick_s = self._early_s = inf  # When the next regular frames go, and the next early ones.
         # When the fabric will have carried the streams that were asked to migrate.
         self._migrations_until_s = 0.0
@@ -353,6 +356,14 @@ class DecodeStreams:
         ]:
             self._give_up(stream, DeclineReason.BROKEN)
         self.owners.ask_the_unheard({stream.scheduler for stream in self.by_attempt.values()})
+
+    def _would_miss(self, step_s: float) -> bool:
+        for stream in self.by_attempt.values():
+            reply, made = stream.reply, len(self._engine.reply_of(stream.sequence)) // TOKEN_BYTES
+            left_tokens = min(max(reply.known_tokens - made, OUTPUT_AHEAD_TOKENS), reply.max_tokens - made)
+            if self._io.now_s() + left_tokens * step_s > stream.deadline_s - _DEADLINE_SLACK_S:
+                return True
+        return False
 
     def _on_first_token(self, sequence: Sequence, row: bytes, end: int) -> None:
         stream = self.by_attempt[sequence.attempt]

@@ -160,9 +160,7 @@ class Jobs:
         work_s = self._prefills.profile.work_s(end_tokens - cached_tokens, cached_tokens)
         due_s = job.due_s - job.offer.route[0].transfer_s
         task = Prefill(job.sequence, cached_tokens, end_tokens, work_s, due_s, partial(self._finish, job))
-        task.urgent = job.offer.urgency is Urgency.RECOVERY
-        if job.offer.needed_in_s is not None:
-            task.needed_s = job.offered_s + job.offer.needed_in_s
+        task.urgent, task.needed_s = job.offer.urgency is Urgency.RECOVERY, job.needed_s
         return task
 
     def _export_task_for(self, job: Job, end_tokens: int) -> Prefill | None:
@@ -363,6 +361,7 @@ class Jobs:
 
     def _start_stream(self, job: Job) -> None:
         if (decline_reason := self._streams.start(job)) is None:
+            self._admission.make_up_for_lost_time(job)
             self._forget(job)
             self._prefills.on_decode_changed()
         else:

@@ -52,10 +52,13 @@ class PrefillQueue:
         """`lead_s` is how long before its due time the task must start, or 0 to order by due times.
 
         Recoveries are all late already, so the shortest goes first, and one long one does not hold up fifty.
-        Before them go those that could miss their deadlines, in the order in which they are needed.
+        Before them go those that could miss their deadlines, in the order in which they are needed. An export
+        goes before all, since it takes no time, and without it another pod would compute the same prefix.
         """
         if not task.urgent:
             return task.due_s - lead_s
+        if task.exports:
+            return -1e11
         return task.work_s - 1e6 if task.needed_s is None else task.needed_s - 1e10
 
     def add(self, task: Prefill, lead_s: float) -> None:

@@ -89,6 +89,8 @@ class PrefillScheduler:
         self.batches_alone = 0
         self.servers_in_region = self.planned_servers = 1
         self.streams_slack_s: Callable[[], float] = lambda: 0.0
+        # Whether one of them would miss its deadline, if it had to go on with steps that long.
+        self.streams_would_miss: Callable[[float], bool] = lambda step_s: False
         self.lent_s = 0.0  # What the streams' slack adds to each step's spare time.
         self.objectives, self.step_target_s = objectives, objectives.step_target_s
         self._room_s = self._room_for_slo_s = objectives.decode_room_s(self.profile)
@@ -342,7 +344,11 @@ class PrefillScheduler:
         """A recovery whose deadline is near shares the time with the streams, however little they have to spare."""
         head = self.queue.tasks[0] if self.queue.tasks else None
         is_pressed = head is not None and head.urgent and head.needed_s is not None
-        return max(self._spare_s(), self.step_target_s * is_pressed)
+        return max(self._spare_s(), self.step_target_s * (is_pressed and self._may_slow_streams()))
+
+    def _may_slow_streams(self) -> bool:
+        """On a server, recoveries can follow each other for so long that running streams would run out of time."""
+        return self.profile.lanes > 1 or not self.streams_would_miss(_SMALL_BATCH_S)
 
     def _own_spare_s(self) -> float:
         return max(self._room_s - self._expected_load_s() / self.profile.lanes, _MIN_SPARE_S)
@@ -385,6 +391,16 @@ class PrefillScheduler:
             task.due_s = due_s
             self.enqueue(task)
 
+    def promote(self, task: Prefill, needed_s: float | None) -> None:
+        """A recovery waits for the task, which must therefore wait for nothing that the recovery would not."""
+        if task in self.queue.tasks:
+            self.queue.remove(task)
+            task.urgent = True
+            task.needed_s = min(
+                [at_s for at_s in (task.needed_s, needed_s) if at_s is not None], default=None
+            )
+            self.enqueue(task)
+
     def cancel(self, task: Prefill) -> None:
         """A chunk that has started runs to its end, unused."""
         task.cancelled = True
@@ -417,7 +433,9 @@ class PrefillScheduler:
         if lanes <= 0 and not self.running:
             # A few running streams can wait one long step for the sake of many that are stalled.
             shares = self._next_recoveries() if self._load_s < _BORROWED_SHARE * self._room_s else {}
-            if shares := shares or self._next_mixed_batch():
+            if not (shares and self._may_slow_streams()):
+                shares = self._next_mixed_batch()
+            if shares:
                 self._submit(shares, mixed=True)
 
     def _decode_lanes(self) -> int:

@@ -95,6 +95,10 @@ class Job:
         return self.offered_s + self.offer.due_in_s
 
     @property
+    def needed_s(self) -> float | None:
+        return None if self.offer.needed_in_s is None else self.offered_s + self.offer.needed_in_s
+
+    @property
     def ready_s(self) -> float:
         return self.offered_s + self.answer.ready_in_s
 

@@ -247,8 +247,13 @@ class Dispatcher:
         if pod and pod.region is self._cluster_state.local:
             stream.excused_s = min(now_s - stream.request.arrived_s, _MAX_EXCUSED_S)
 
+    def seek_quicker(self, stream: Stream, within_s: float, slow_pod: str) -> None:
+        """Offers a recovery that has been granted to any other pod that could have it running that soon."""
+        now_s, stream.avoid = self._io.now_s(), {slow_pod}
+        self._offer(stream, Urgency.RECOVERY, now_s + within_s, now_s)
+
     def abandon(self, stream: Stream) -> None:
-        self._drop_pending(stream)
+        self.drop_pending(stream)
         if stream.live:
             # Once tokens flow only the decode pod holds anything; before that, it passes the word on.
             self._io.send(stream.pods[0], Cancel(stream.live))
@@ -375,6 +380,8 @@ class Dispatcher:
                 if blocks < self._largest_memory_blocks and room_tokens_in(blocks, urgency) < least_tokens:
                     routing.room_tokens[self._cluster_state.regions[name]] = -1.0
         routing.can_wait = self._is_patient(stream)
+        if stream.rival and now_s < stream.rival.until_s and urgency is Urgency.RECOVERY:
+            routing.busy_pod = stream.rival.pod
         plan = self._plan(stream, routing)
         if plan is None:
             return False
@@ -408,6 +415,8 @@ class Dispatcher:
         offer.model = fleet_model.for_offer(now_s)
         if urgency is Urgency.RECOVERY and stream.was_hung_up and not stream.was_granted:
             offer.may_claim_room = self.fair_share.may_claim_room(request.tenant, route[0].name)
+        if urgency is Urgency.RECOVERY and stream.live:  # A pod allows itself a wide margin over a rival.
+            offer.rival_in_s, offer.may_claim_room = routing.budget_s / 2, False
         if offer.reply and request.sampling:
             offer.reply = self._for_real_engine(stream, offer.reply, continues=continues)
         self._io.send(plan.route[0].pod, offer)
@@ -698,11 +707,11 @@ class Dispatcher:
             stream = self._sequencer.find(attempt)
             # The first token brings the request's cache hit, which a pod that is handed the stream does not know.
             if stream and stream.live == attempt and self._sequencer.position(stream):
-                self._drop_pending(stream)  # The pod asks again only if the last try came to nothing.
+                self.drop_pending(stream)  # The pod asks again only if the last try came to nothing.
                 stream.avoid = {sender}
                 self._offer(stream, Urgency.MIGRATE, stream.request.deadline_s, now_s)
 
-    def _drop_pending(self, stream: Stream) -> None:
+    def drop_pending(self, stream: Stream) -> None:
         if stream.pending:
             self._io.send(stream.pending.plan.route[0].pod, Cancel(stream.pending.attempt))
             stream.pending = None

@@ -14,13 +14,20 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import Objectives
 from lanternfall.protocol.control_messages import MAX_STATUS_GAP_S, Load
-from lanternfall.protocol.messages import Attach, Cancel, Declined, Replay
+from lanternfall.protocol.messages import Attach, Cancel, Declined, Replay, Urgency
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.request import DIVERGED, GOES_ON, ROW_BYTES, TOKEN_BYTES, attempt_of
 from lanternfall.scheduler.cluster_state import ClusterState, PodState
 from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.sequencer import TokenSequencer
-from lanternfall.scheduler.stream import Hedge, SchedulerCounters, Stream, StreamState
+from lanternfall.scheduler.stream import (
+    NEAR_DEADLINE_S,
+    Hedge,
+    PendingOffer,
+    SchedulerCounters,
+    Stream,
+    StreamState,
+)
 
 _MAX_DEBT_S = 180.0  # Of refilling. One large pod's streams must not put a budget out of use for an hour.
 
@@ -76,6 +83,7 @@ def timeout_budget() -> RetryBudget:
 
 
 _FIRST_ASKING_INTERVAL_S, _MAX_ASKING_INTERVAL_S = 0.7, 4.0
+_REVIEW_S, _WORTH_RACING_S = 1.0, 2.0  # For a recovery that waits in a pod's queue.
 _AFRESH_AFTER_FAILOVERS = 3  # By then the first attempt has been quiet for about four seconds.
 
 
@@ -90,6 +98,9 @@ class Hedging:
     That is the only way in which a suspicion ends an attempt: the first is given up once a successor has
     delivered, or it is known to be gone. A successor is replaced only after a timeout that doubles each time, so
     pods that are merely slow always get long enough in the end.
+
+    A recovery with a near deadline is raced too while it waits in a queue, as soon as another pod would be much
+    quicker. It was placed in the worst moment, and since then pods may have returned, or computed its prefix.
 
     A real engine may never make the same reply twice, so there a successor that fails leaves the stream
     waiting for the first again.
@@ -114,11 +125,47 @@ class Hedging:
     def race(self, stream: Stream, suspect: str | None) -> None:
         """Starts another attempt. It replaces any second one, and never the first."""
         if stream.state in (StreamState.RUNNING, StreamState.MIGRATING):
-            stream.hedge = Hedge(stream.live, stream.pods, stream.context_made, stream.replica_holder)
-            stream.live = 0  # So that the failover does not cancel it.
-            if stream.request.sampling:
-                self._ask_after_first(stream, stream.hedge, _FIRST_ASKING_INTERVAL_S)
+            self._keep_first(stream)
         self._dispatcher.fail_over(stream, suspect)
+
+    def _keep_first(self, stream: Stream) -> None:
+        stream.hedge = Hedge(stream.live, stream.pods, stream.context_made, stream.replica_holder)
+        stream.live = 0  # So that its successor does not cancel it.
+        if stream.request.sampling:
+            self._ask_after_first(stream, stream.hedge, _FIRST_ASKING_INTERVAL_S)
+
+    def on_recovery_granted(self, stream: Stream, pending: PendingOffer, ready_in_s: float) -> None:
+        """Called before the dispatcher is told. A real engine's recovery shows no progress to judge it by."""
+        now_s = self._io.now_s()
+        if stream.live and self._sequencer.position(stream) > stream.context_made:
+            self._dispatcher.drop_pending(stream)
+            return
+        if stream.live:
+            stream.failovers += 1
+            self._counters.failovers += 1
+            if not stream.hedge:
+                self._keep_first(stream)
+        if not stream.request.sampling:
+            self._io.call_at(now_s + _REVIEW_S, self._review, stream, pending, now_s, now_s + ready_in_s)
+
+    def _review(self, stream: Stream, granted: PendingOffer, since_s: float, ready_s: float) -> None:
+        """Later recoveries may overtake it, so the longer it has waited, the longer it is taken to need."""
+        if not (self._sequencer.holds(stream) and stream.live == granted.attempt):
+            return
+        if stream.pending and stream.pending.urgency is Urgency.RECOVERY:
+            self._dispatcher.drop_pending(stream)  # It was not answered.
+        if self._sequencer.position(stream) > stream.context_made:
+            return
+        now_s, pods = self._io.now_s(), self._dispatcher.planner.cluster_state.pods
+        self._io.call_at(now_s + _REVIEW_S, self._review, stream, granted, since_s, ready_s)
+        if stream.request.deadline_s - now_s > NEAR_DEADLINE_S:
+            return
+        wait_s = max(ready_s - now_s, now_s - since_s)
+        if not (stream.hedge or all(name in pods and pods[name].up for name in stream.pods)):
+            self.race(stream, None)  # Its region has gone silent, which by itself ends no stream.
+        elif wait_s > max(_WORTH_RACING_S, self._dispatcher.timeout_s(stream)):
+            prefill_pod = next(hop.pod for hop in granted.plan.route if hop.computes)
+            self._dispatcher.seek_quicker(stream, wait_s / 2, prefill_pod)
 
     def on_ended(self, stream: Stream) -> None:
         if stream.hedge:

@@ -373,22 +373,23 @@ def offer_for(
         reply,
         alternates=plan.alternates,
         adapter=request.adapter,
-        needed_in_s=_needed_in_s(request, len(so_far) // TOKEN_BYTES, tpot_s, now_s),
+        needed_in_s=_needed_in_s(request, tpot_s, now_s),
         rival_in_s=rival.ready_s - now_s
         if rival and rival.pod != prefill_pod and now_s < rival.until_s
         else None,
     )
 
 
-def _needed_in_s(request: Request, position: int, tpot_s: float, now_s: float) -> float | None:
+def _needed_in_s(request: Request, tpot_s: float, now_s: float) -> float | None:
     """If its deadline is near, how soon it must be decoding.
 
+    Even a reply that is nearly done leaves time for all of it, since another failure may mean making it again.
     Most replies end long before `max_tokens`, so a large one counts for only part of the time that is left.
     """
     left_s = request.deadline_s - now_s
     if left_s > NEAR_DEADLINE_S:
         return None
-    return max(left_s - (request.max_tokens - position) * tpot_s, left_s / 4)
+    return max(left_s - request.max_tokens * tpot_s, left_s / 4)
 
 
 def with_prefill_on(plan: Plan, pod: str) -> Plan:

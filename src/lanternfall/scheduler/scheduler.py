@@ -42,6 +42,7 @@ from lanternfall.protocol.messages import (
     PassthroughDeltas,
     Replay,
     TokenFrame,
+    Urgency,
     Working,
 )
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
@@ -126,7 +127,7 @@ class Scheduler(Node):
         # The API server adds its own when it is attached, such as `AskTime`, `AskOutcome` and `Rendered`.
         self.handlers = {
             # From pods, about one attempt.
-            Granted: self.dispatcher.on_granted,
+            Granted: self._on_granted,
             Declined: self._on_declined,
             TokenFrame: self._on_frame,
             PassthroughDeltas: self._on_passthrough,
@@ -442,6 +443,13 @@ class Scheduler(Node):
             self.dispatcher.abandon(stream)
             self.sequencer.expect_by(stream, self.io.now_s() + self.dispatcher.timeout_s(stream))
             self.api_server.let_go(stream.request, TAKEN_OVER)
+
+    def _on_granted(self, sender: str, granted: Granted) -> None:
+        stream = self.sequencer.find(granted.attempt)
+        pending = stream.pending if stream else None
+        if stream and pending and pending.attempt == granted.attempt and pending.urgency is Urgency.RECOVERY:
+            self.hedging.on_recovery_granted(stream, pending, granted.ready_in_s)
+        self.dispatcher.on_granted(sender, granted)
 
     def _on_declined(self, sender: str, declined: Declined) -> None:
         stream = self.sequencer.find(declined.attempt)

@@ -302,7 +302,7 @@ class Pricing:
             wait_s = source.profile.host_load_s(host_blocks * BLOCK_TOKENS)
         if not source.load.exports_at_once:
             # One that had no room for the prefill may well have room for an export.
-            if source.name in routing.avoid and not routing.can_wait:
+            if source.name in routing.avoid and not (routing.can_wait or source.name == routing.busy_pod):
                 return None
             wait_s = max(wait_s, source.load.next_lane_s) + _EXPORT_WAIT_S
             lane_s = _EXPORT_LANE_S + source.profile.request_s + pod.profile.request_s

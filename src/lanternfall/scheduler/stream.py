@@ -76,6 +76,7 @@ class RoutingRequest:
     room_tokens: dict[RegionState, float] = field(default_factory=dict)
     can_wait: bool = False  # If there is no plan now, it will be asked for again while it still has slack.
     may_pay_egress: bool = True  # For moving KV cache between regions, if no other plan will do.
+    busy_pod: str = ""  # It is to be avoided only for its queue, which a recovery's export would not wait in.
 
     def can_reach(self, region: RegionState, cached_tokens: int) -> bool:
         """Whether that region's link has room for the part of the context that is not cached there."""
@@ -185,13 +186,13 @@ TRANSITIONS = {
         StreamState.RUNNING: "the pods granted the offer, and the client gets its 200",
     },
     StreamState.RUNNING: {
-        StreamState.MIGRATING: "its pod is draining or overfull",
+        StreamState.MIGRATING: "its pod is draining or overfull, or is slow to recover it",
         StreamState.HEDGED: "its pod is silent, or its next token is overdue",
         StreamState.RECOVERING: "its pod is gone, or gave it up",
     },
     StreamState.MIGRATING: {
         StreamState.RUNNING: "the other pod took it over, or declined",
-        StreamState.HEDGED: "its pod is silent, or its next token is overdue",
+        StreamState.HEDGED: "its pod is silent, its next token is overdue, or another would recover it sooner",
         StreamState.RECOVERING: "its pod is gone, or gave it up",
     },
     StreamState.HEDGED: {
