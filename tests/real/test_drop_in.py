@@ -99,10 +99,9 @@ def test_a_prompt_that_only_the_render_route_can_show_is_right_or_refused(site):
 
 
 def test_a_burst_is_served_whole(site):
-    def status(seed: int) -> int:
-        return post(
-            site[1], {"prompt": prompt_of(seed, 2000), "max_tokens": 16, "temperature": 0}
-        ).status_code
+    def refusal(seed: int) -> str | None:
+        response = post(site[1], {"prompt": prompt_of(seed, 2000), "max_tokens": 16, "temperature": 0})
+        return None if response.status_code == 200 else response.text
 
     with ThreadPoolExecutor(128) as pool:
-        assert set(pool.map(status, range(128))) == {200}
+        assert set(pool.map(refusal, range(128))) == {None}
