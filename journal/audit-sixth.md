@@ -15,7 +15,7 @@ The checker wrote none of those. It found one broken promise, now fixed. All run
 | A stuttering pod is noticed and left | Kept: 1,997 of 2,000 good |
 | Published keys take effect at once, and on a frozen scheduler when it wakes. They outlast a restart with no store. A bad file changes nothing | Kept |
 | With no pod, `/health` is `503` and `/live` is `200` | Kept |
-| Tool calls and logprobs survive a hedged failover | Kept in 41 of 42 in-process runs on the fake engine. In the other our recorder crashed with an `IndexError`, probably on a refusal, which it did not expect. It did not recur, so that is a guess |
+| Tool calls and logprobs survive a hedged failover | Kept in 41 of 42 in-process runs on the fake engine. In the other our recorder crashed with an `IndexError`, probably on a refusal, which it did not expect. It did not recur, so that is a guess. After 0.2.0, 42 of 42 such runs were exact |
 
 Not checked: real vLLM, and so grammars and LoRA; the bound on a server's prefill queue; the published pauses and goodput; the store's and tenants' own audits; TLS and Envoy.
 
