@@ -13,7 +13,8 @@ the model that has been served for longest, and each offer carries that model an
 restarts. A pod that differs gets no work, and `status` says why.
 
 Behind a proxy an engine can be replaced with no failed call. So no answer is used until the pod has read, after that
-answer came, the engine's start time and its count of calls that load adapters or weights. Adapters are identified and
+answer came, the engine's start time and its count of calls that load adapters or weights. No connection is kept, since an old
+one may still lead to the old engine. Adapters are identified and
 remembered as the model is. One that differs fails only its own requests, and changes the cache salts.
 
 Logprobs may differ by four times the engine's own noise, and no longer by a fixed 0.3. Noise is measured by scoring
@@ -31,7 +32,7 @@ trace of a swap.
 
 **Cost.** Engines must be started with the same `--model` and precision, and the model changes only when all pods and schedulers stop
 together. A scheduler makes no offer for 0.4 s after it first hears of an engine. Each status and offer has about 400
-more bytes, and a status 130 for each adapter. Each call to an engine is followed by a read of two metrics (1 ms), and an
+more bytes, and a status 130 for each adapter. Each call to an engine has a connection of its own, and is followed by a read of two metrics (1 ms), and an
 examination takes 0.4 s on a CPU. The limit for noise has not been tried on a GPU. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
 `Serving` meanwhile, and requests got `503`. It now waits for its pods, for up to 2 minutes
 (`tests/cluster/test_without_the_lab.py::test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_it`).

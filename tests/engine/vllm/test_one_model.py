@@ -1,6 +1,9 @@
 """A fleet serves one model. An engine with another gets no work, whichever nodes restart, and says why."""
 
 import asyncio
+from contextlib import closing, suppress
+from functools import partial
+from urllib.parse import urlsplit
 
 import pytest
 from msgspec.structs import replace
@@ -96,6 +99,43 @@ async def test_the_first_answer_of_an_engine_that_a_proxy_swapped_in_is_not_used
     await eventually(lambda: waiting.done() or "other weights" in pod.engine.fault)
     engine.weights = 0
     assert outcome(await waiting) != reply_to(GREEDY | {"weights": 1})
+
+
+async def test_no_prompt_is_taken_from_an_engine_that_a_proxy_swapped_in(rig, monkeypatch):
+    monkeypatch.setattr(health, "CHECK_INTERVAL_S", 0.5)
+    del rig.engines[1]
+    site = await rig.start()
+    rig.set_all(weights=1, started_s=2e9)
+    assert (await site.http.post(f"{site.url}/tokenize", json={"prompt": "Hello"})).status_code != 200
+
+
+async def test_an_engine_is_not_vouched_for_over_a_connection_to_its_predecessor(rig):
+    """A balancer that works by connection leaves the old ones where they were."""
+    old, new = rig.engines[0], rig.engines.pop()
+    new.weights, new.started_s = 1, 2e9
+    ports = [urlsplit(await each.start()).port for each in (old, new)]
+
+    async def copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(ConnectionError):
+            while data := await reader.read(2**16):
+                writer.write(data)
+
+    async def relay(from_pod: asyncio.StreamReader, to_pod: asyncio.StreamWriter) -> None:
+        from_engine, to_engine = await asyncio.open_connection("127.0.0.1", ports[0])
+        await asyncio.gather(copy(from_pod, to_engine), copy(from_engine, to_pod))
+
+    with closing(await asyncio.start_server(relay, "127.0.0.1", 0)) as server:
+        old.start = partial(asyncio.sleep, 0, f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
+        site, (pod,) = await rig.start(), rig.pods
+        rig.engines.append(new)
+        rig.set_all(token_s=0.02)
+        await asyncio.gather(*[site.run(GREEDY) for _ in range(3)])
+        ports.reverse()
+        waiting = asyncio.gather(*[site.run(GREEDY) for _ in range(3)])
+        await eventually(lambda: waiting.done() or "other weights" in pod.engine.fault)
+        assert "other weights" in pod.engine.fault
+        ports.reverse()
+        assert list(map(outcome, await waiting)) == [reply_to(GREEDY)] * 3
 
 
 async def test_what_was_learned_of_an_engine_is_forgotten_when_a_proxy_swaps_another_in(rig):

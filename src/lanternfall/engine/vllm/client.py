@@ -73,7 +73,6 @@ _ABORT_S = 1.0  # By then an engine that is running has noticed that a request's
 # without it they give up.
 _TCP_PROBES = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 60}
 _CHECK_S = 5.0
-_KEEP_ALIVE_S = 3.0  # vLLM closes idle connections at 5 s, and a request that met the close would fail.
 _MAX_ERROR_BYTES = 16_384
 _ENDS = {None: GOES_ON, "stop": STOPPED, "length": AT_LENGTH, "tool_calls": STOPPED, "repetition": STOPPED}
 _OFFLOAD_LIMIT = "max_offload_tokens"  # vLLM's OffloadingConnector reads it, and NIXL ignores it.
@@ -186,9 +185,8 @@ class VllmClient:
         self._named_device, self._step_tokens = device_in(url), step_tokens_in(url)
         self._guard: PrefillGuard | None = None  # Only a CPU engine has one.
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(
-                limit=0, keepalive_timeout=_KEEP_ALIVE_S, socket_factory=_probing_socket
-            ),
+            # Behind a proxy, a connection that was kept may lead to another engine than a new one does.
+            connector=aiohttp.TCPConnector(limit=0, force_close=True, socket_factory=_probing_socket),
             headers={"Authorization": f"Bearer {key or os.environ.get(KEY_VARIABLE, 'none')}"},
             timeout=aiohttp.ClientTimeout(total=None),  # Schedulers watch each stream, and cancel.
             read_bufsize=2**20,  # The first event repeats the prompt's ids, on one line.

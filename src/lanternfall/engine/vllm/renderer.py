@@ -81,6 +81,8 @@ class Renderer:
         try:
             async with asyncio.timeout(_TIMEOUT_S):
                 answer = Rendered(ask.id, await self._render(ask), None)
+                if self._client.on_answer:
+                    await self._client.on_answer()
         except TimeoutError:
             return
         except EngineError as error:
