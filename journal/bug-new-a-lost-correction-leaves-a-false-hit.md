@@ -8,9 +8,10 @@
 prefill pod to the decode pod and on to the scheduler. If either was lost, or overtook the grant, or was overtaken, the grant's figure stood.
 
 **Fix.** The correction has no message of its own. It travels in the KV chunks, then in the first token's frame, and in every replay, so no
-first token comes without it.
+first token comes without it. The lab's `pod_doors` had ignored the correction, and now take it too.
 
-**Test.** `tests/pod/test_corrected_hits.py::test_no_lost_message_leaves_a_completed_reply_with_a_false_hit`. The review has no script for it.
+**Test.** `tests/pod/test_corrected_hits.py::test_no_lost_message_leaves_a_completed_reply_with_a_false_hit`, and
+`tests/lab/emulation/test_hits_at_pod_doors.py`. The review has no script for it.
 
 **Cost.** `KvChunk`, `TokenFrame` and `Replay` each have a new last field, of one byte when it is not used. A request that waits for another's
 prefill learns its hit with its first token, and no longer when that prefill ends.

@@ -26,6 +26,7 @@ from lanternfall.engine.simulated import kv_chunks
 from lanternfall.protocol import reference
 from lanternfall.protocol.messages import (
     Blocks,
+    CacheHit,
     Cancel,
     Declined,
     DeclineReason,
@@ -148,9 +149,11 @@ class LocalScheduler:
                     raise Unserved from None
                 if isinstance(news, list):
                     *tokens, end = news
-                elif isinstance(news, Granted):
+                elif isinstance(news, Granted | CacheHit):
                     cached_tokens, tokens = news.cached_tokens, []
                 elif isinstance(news, Blocks):
+                    if news.kv_chunk.cached_tokens is not None:
+                        cached_tokens = news.kv_chunk.cached_tokens
                     tokens, end = [self._token_after(news.kv_chunk.data, offer.context_tokens)], AT_LENGTH
                 else:
                     assert isinstance(news, Declined)
@@ -172,7 +175,10 @@ class LocalScheduler:
                 self._io.call_at(0, self.pod.on_message, self._name, Listening())
             for row in unpack_rows(message.rows).tolist():
                 slot, serial, _, count, end = row[:TOKENS]
-                self._post(serial << 32 | slot, [*row[TOKENS : TOKENS + count], end])
+                attempt = serial << 32 | slot
+                if message.cached_tokens is not None:
+                    self._post(attempt, CacheHit(attempt, message.cached_tokens))
+                self._post(attempt, [*row[TOKENS : TOKENS + count], end])
         elif isinstance(message, Granted | Declined | Blocks):
             self._post(message.attempt, message)
 
