@@ -314,6 +314,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
 - [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
 - [Numbers such as 1e308 froze a scheduler](bug-new-large-exponents-freeze-a-scheduler.md)
+- [The reported latency left out the wait of an ending](bug-new-latency-leaves-out-a-held-ending.md)
 - [A region whose pods stall for seconds at a time accepts requests that it cannot finish](bug-new-long-stalls-are-noticed-late.md) (**open**)
 - [A store disk that had lost its `floors` passed for one of 0.2.0](bug-new-lost-floors-hide-a-vanished-file.md)
 - [A call whose `200` was lost became two requests](bug-new-lost-status-line.md) (**partly fixed**)

@@ -150,6 +150,18 @@ async def test_a_stream_gets_keep_alives_while_its_ending_is_held(rig, store, pa
     assert resumable == "1" or b"keep-alive\ndata" not in heard.raw
 
 
+async def test_the_latency_that_is_reported_includes_the_wait_of_an_ending(rig, store, patient, disk):
+    await store.kill()
+    site = await rig.start()
+    disk.stall("fsync")
+    heard, latencies = await site.open(completion()), site.api_server._metrics.whole_s
+    await eventually(lambda: log_of(site).held_endings)
+    assert not latencies.total_s
+    disk.thaw()
+    await heard.until()
+    assert latencies.buckets()["+Inf"] == 1
+
+
 async def test_only_the_first_ending_waits_for_a_region_that_is_away(rig, monkeypatch):
     site, _, far = await rig.start_in_two_regions()
     del far.core.handlers[KeepRecords]

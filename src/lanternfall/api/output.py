@@ -342,11 +342,14 @@ class OutputProcessor:
             self._count_ending(stream, record)
         if stream.cached_tokens is None and not request.resume:
             metrics.transports[stream.plans[0][1].transport] += 1
-        if event == "completed" and not request.resume:
-            now_s = time.monotonic()
-            metrics.whole_s.observe(now_s - request.arrived_s)
-            if stream.sse_encoder.position > 1:
-                metrics.token_s.observe((now_s - stream.first_token_s) / (stream.sse_encoder.position - 1))
+        if event == "completed" and not request.resume and stream.sse_encoder.position > 1:
+            metrics.token_s.observe(
+                (time.monotonic() - stream.first_token_s) / (stream.sse_encoder.position - 1)
+            )
+
+    def note_ending_sent(self, stream: ResponseStream) -> None:
+        if not (request := stream.parsed.request).resume:
+            self._metrics.whole_s.observe(time.monotonic() - request.arrived_s)
 
     async def _count_once(self, stream: ResponseStream, completion: Record) -> None:
         """A client may resume a reply that was written whole, and counted, on an earlier connection."""

@@ -181,6 +181,7 @@ class StreamOwner(Protocol):
     def reply_so_far(self, stream: "ResponseStream") -> bytes: ...
     def withdraw(self, stream: "ResponseStream") -> None: ...
     def forget(self, stream: "ResponseStream", event: Event, reason: str) -> None: ...
+    def note_ending_sent(self, stream: "ResponseStream") -> None: ...
 
 
 class ResponseStream:
@@ -520,6 +521,7 @@ class ResponseStream:
 
         def send() -> None:
             self._is_held = False
+            self._owner.note_ending_sent(self)
             if not self.connection.transport.is_closing():
                 send_ending()
 
