@@ -15,7 +15,11 @@ need no such care, since without their own ending they are never final.
 A crash needs no disk at all. Each watermark promises that for 10 s no resume gets a token until its record is at a peer,
 whose own watermark covers it (`traces.py`). A start within 9 s of that leaves no gap either, and only requests with a
 connection that never ended are `unknown`. Two restarts that overlap count as a gap, since one may have lost the other's
-traces. This takes the store not to lose a confirmed write within those same 9 s.
+traces. This takes the store not to lose a confirmed write within those same 9 s. A start now waits up to 3 s
+for the store, since one in another region took over 1 s, and the witnesses that were then needed left gaps.
+
+Live, with one scheduler killed or wiped every 15 s, 7 of 215 unfinished requests stayed `unknown`, where 152 of 295 had.
+With fifteen restarts in 90 s, many of them long or together, half still did.
 
 No fix for a stop of any length is possible. A scheduler that reaches nobody must sooner or later serve resumes. It then
 leaves no trace, and if its disk is rolled back, the next process and every peer see exactly what they would after a

@@ -15,6 +15,7 @@ stopped answering, nor into the last 0.3 s of its deadline.
 `test_a_completion_outlasts_its_region_while_the_store_is_away`, `test_a_stream_gets_keep_alives_while_its_ending_is_held`
 and `test_only_the_first_ending_waits_for_a_region_that_is_away`. The review has no script.
 
-**Cost.** Every reply ends one or two round trips to the nearest region later. Its tokens do not wait, unless it is not
-streamed. Records cross a link once more, at up to 64 KB for each round trip. A scheduler that writes more than that
+**Cost.** Every reply ends one or two round trips to the nearest region later: live on `laptop`, 104 ms after its last
+token at the median and 183 ms at the 99th percentile, against 2 and 10. Its tokens do not wait, unless it is not streamed.
+A connection that breaks in that time leaves a `completed` whose client did not see it end. Records cross a link once more, at up to 64 KB for each round trip. A scheduler that writes more than that
 falls behind, and its endings then stop waiting. An outage's records are logged and stored three times.

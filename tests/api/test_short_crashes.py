@@ -8,6 +8,7 @@ import pytest
 
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import copies, writer
+from lanternfall.api.request_log.archive import Archive
 from lanternfall.protocol.messages import KeepRecords
 from lanternfall.runtime.store import StoreConnection
 from tests.api import test_request_log
@@ -81,7 +82,19 @@ async def test_a_short_crash_loses_no_outcome_even_with_the_disk(rig, heard, wip
     assert await in_the_end(rig, monkeypatch, heard) == CANCELLED
 
 
-async def test_a_long_one_does(rig, heard, wipe, monkeypatch):
+async def test_a_restart_waits_for_a_store_that_is_only_far_away(rig, heard, wipe, monkeypatch):
+    """A start that gave up on the store would need a witness for its first resume, and that leaves a gap."""
+    monkeypatch.setattr(writer, "_REGISTER_S", 10 * writer._REGISTER_S)  # For a busy machine.
+    wipe("b")
+    with monkeypatch.context() as far:
+        far.setattr(Archive, "inherit", lambda *_: asyncio.sleep(1.2))
+        far.setattr(writer.WatermarkReporter, "keep_reporting", lambda _: asyncio.Event().wait())
+        site = await rig.start("b")
+        await site.api_server.wait_until_connected()
+    assert not watermark_of(site).needs_witness
+
+
+async def test_a_long_crash_leaves_it_unknown(rig, heard, wipe, monkeypatch):
     wipe("b")
     monkeypatch.setattr(FleetClock, "ahead_s", 100)
     await vouched(time.time() + 100, await rig.start("b"))

@@ -38,6 +38,7 @@ log = logging.getLogger(__name__)
 REPORT_S = 2.0
 CACHED_S = 1.0  # An old entry is safe to use, since it only vouches for less.
 ALONE_S = 10.0  # For this long after its start, a process serves no resume that leaves no trace off its disk.
+_REGISTER_S = 3.0  # A first report takes a dozen round trips to the store, which may be in another region.
 _CLOCK_ERROR_MS = 250
 _MAX_GAPS = 64
 _UNREPORTED_MS = 60_000  # How long a process is taken to have run after its last report, if no clock can say.
@@ -186,7 +187,7 @@ class WatermarkReporter:
     async def register(self) -> None:
         """A scheduler that was added to the fleet must not serve until readers know to wait for it."""
         with suppress(StoreAway, TimeoutError):  # Any other may, but its first resumes then need a witness.
-            async with asyncio.timeout(1):
+            async with asyncio.timeout(_REGISTER_S if self._clock.has_heard_most else 1):
                 await self._report()
         while self._is_added and not self.is_reporting:
             try:
