@@ -27,6 +27,7 @@ A tenant used to stand out only above a fifth of a core, however little the sche
 streams, and refused a light tenant with one stream beside one that took 90% of its time. That would explain those three.
 The bar is now a fifth of what the event loop has had in the last second:
 `tests/api/test_costly_input.py::test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_the_scheduler_gets`,
-`tests/api/test_saturation.py::test_it_knows_how_much_of_a_core_the_loop_has_had`.
+`tests/api/test_saturation.py::test_it_knows_how_much_of_a_core_the_loop_has_had`. One whole run of
+`tools.audit.tenants` since then, on three cores, kept every round.
 
 **Cost.** Two readings of the thread's clock for each request.

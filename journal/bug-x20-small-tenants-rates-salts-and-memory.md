@@ -15,18 +15,22 @@ One upload had let those grow to 4 MB. They are now fixed at 128 KiB each way, a
 an unread answer is reset, so that the kernel forgets it. Review found that at other nodes a probe's or operator's first
 request waited behind strangers if it took two reads, as any long one does with TLS. Its first eight reads no longer wait. Salts are not fixed. Neither library can turn its cache off, filling it with 300,000 words does not stop it
 learning, and an instance for each salt takes 10 MB and half a second. `tokenizers` 1.0.1 ignores
-`cache_capacity: 0` and refuses `dropout`. The lead is its pull request 2420, which would honour the first. A
+`cache_capacity: 0` and refuses `dropout`. The lead is its pull request 2420, which would honour the first. fastokens turns its cache off
+for a `dropout` of 1e-45, but may then skip a merge, and words just seen were still quicker (0.48 ms for 500, against 0.79).
+Real engines have the same fault across domains, since they tokenise all text: vLLM's library took 2.2 ms for 500 words that it
+had seen, and 3.4 otherwise. Nothing in a request selects a tokenizer there, and ours do not always give the engine's prompt. A
 tenant whose work is only deferred still counts as active, which cost another 0.1%, within the promise.
 
 **Test.** `tests/scheduler/test_admission.py::test_a_small_tenant_is_served_while_a_large_one_floods_the_fleet`, which
 now asks for 99%;
 `tests/api/test_strangers.py::test_strangers_keep_to_their_share_of_the_cpu_and_delay_no_probe_or_operator`;
 `tests/deploy/test_exposure.py`; `tests/api/test_kernel_buffers.py`.
-`tests/api/test_cache_domains.py::test_two_salts_share_no_engine` is expected to fail.
+`tests/api/test_cache_domains.py::test_two_salts_share_no_engine` is expected to fail, as is
+`tests/engine/vllm/test_what_engines_are_sent.py::test_no_real_engine_tokenises_the_texts_of_two_cache_domains`.
 The review has no script. On 320 seeds that the flood's test does not use, the small tenant had 99.6% and the flood
 10.09%. With the small one served in full, the pod has room for 11%, so that test's floor of 10% can have little slack.
 
 **Cost.** The flood has 10.05% of its requests accepted, from 10.2%. A scheduler's memory limit is 27 GiB, of which 17 are for
 50,000 stalled connections' buffers, and a gate's or controller's is 1.25 GiB. One connection carries about 100 KB for each round trip.
 
-**Known issue.** Within one cache domain, timing can tell which words another `cache_salt` has sent, so give users who must not learn that a domain each.
+**Known issue.** Timing can tell which words another `cache_salt` of one cache domain has sent, and with real engines which words any other tenant has, so give users who must not learn that a domain each, and with real engines have them send token ids.

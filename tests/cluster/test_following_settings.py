@@ -230,8 +230,8 @@ async def test_a_node_whose_disk_lacks_a_revocation_waits_after_a_restart_until_
 async def test_a_node_waits_for_nobody_if_its_copy_is_current_or_another_cluster_used_its_disk(tmp_path):
     async with Follower(tmp_path, FakeTable(settings(2, "first"), 5)).following() as node:
         await until(lambda: node.settings.status() == SettingsStatus(2))
-    for secret in SECRET, b"of another cluster":
-        restarted = Follower(tmp_path, FakeTable(is_away=True), secret=secret)
+    for secret, layout in (SECRET, ALONE), (b"of another cluster", ALONE), (SECRET, UNDER_UP):
+        restarted = Follower(tmp_path, FakeTable(is_away=True), secret=secret, layout=layout)
         await restarted.settings.load_copy()
         await asyncio.wait_for(restarted.settings.until_current(), 30)
 

@@ -69,8 +69,10 @@ Reconfigure = Callable[[Fleet], Awaitable[None]]
 class SerialMark:
     """The highest serial that a node has had, in the name of an empty file, which a full disk can still rename."""
 
-    def __init__(self, copy: Path, secret: bytes) -> None:
-        cluster = hmac.new(secret, b"serial mark", "sha256").hexdigest()[:8]
+    def __init__(self, copy: Path, setup: Setup) -> None:
+        cluster = hmac.new(
+            setup.secret, b"mark of up" if setup.layout.nodes else b"mark", "sha256"
+        ).hexdigest()[:8]
         self._stem = copy.with_name(f".{copy.name}.had-{cluster}-")
         marks = copy.parent.glob(f"{glob.escape(self._stem.name)}[0-9]*")
         self.serial = max((int(mark.name.rpartition("-")[2]) for mark in marks), default=0)
@@ -111,7 +113,7 @@ class SettingsFollower:
         self._setup, self._core, self._table, self._reconfigure_api = setup, core, table, reconfigure_api
         self._heard_lately, self._on_other_model = heard_lately, on_other_model
         self._copy = setup.directory("settings") / core.io.me.name
-        self._mark = SerialMark(self._copy, setup.secret)
+        self._mark = SerialMark(self._copy, setup)
         fleet, serial = setup.layout.fleet, 0 if setup.layout.nodes else setup.settings_serial
         self._status = SettingsStatus(serial)
         # The newest that it has taken up, and the last that it found in the store.

@@ -51,6 +51,25 @@ async def test_keys_that_were_not_checked_never_reach_an_engine(rig):
     assert URL not in repr((asked, rig.calls))
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="an engine has one tokenizer, which is quicker on words it has seen",
+)
+async def test_no_real_engine_tokenises_the_texts_of_two_cache_domains(rig):
+    site, pods = await rig.start(), {}
+    asked = overhear(rig)
+    for key in "ada", "bob":
+        for _ in range(20):
+            headers = {"Authorization": f"Bearer {key}"}
+            (
+                await site.http.post(f"{site.url}/tokenize", json=saying("Hi"), headers=headers)
+            ).raise_for_status()
+        pods[key] = {pod for pod, _ in asked}
+        asked.clear()
+    assert pods["ada"].isdisjoint(pods["bob"])
+
+
 def tool(parameters):
     return [{"type": "function", "function": {"name": "f", "parameters": parameters}}]
 
