@@ -20,7 +20,8 @@ For the time of day, `tests/api/test_model_template.py::test_a_prompt_with_the_t
 `tests/api/test_model_template.py::test_a_prompt_that_an_engine_made_by_its_own_clock_is_the_same_for_a_resume` is expected to fail.
 
 **Cost.** One more SHA-256 of each prompt. Event ids of 0.2.0 are refused. A bad event id costs its tenant up to three
-renderings if the template prints the date, and 40 if it prints the time.
+renderings if the template prints the date, and 40 if it prints the time. So with such a template a resume goes to its
+tenant's thread from about 100 KB, or 7 KB.
 
 **Known issue.** If a real model's chat template prints minutes or seconds, and the engine's clock had moved on from the
 request's arrival, a resume gets `400`, so take the time of day out of the template.

@@ -4,6 +4,7 @@ import json
 import time
 from array import array
 from datetime import datetime
+from threading import current_thread, main_thread
 
 import msgspec
 import pytest
@@ -23,7 +24,7 @@ from lanternfall.config.fleet import InputError
 from lanternfall.native.events import SseEncoder
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import RenderedPrompt
-from tests.api.rig import FLEET, TENANTS, TOKENIZER
+from tests.api.rig import FLEET, TENANTS, TOKENIZER, completion
 
 EACH = "{%% for m in messages %%}%s{%% endfor %%}"
 PARTS = [{"type": "text", "text": "one"}, {"type": "text", "text": "two"}]
@@ -170,6 +171,21 @@ def test_a_resume_tries_only_the_zones_in_which_the_template_prints_something_el
     assert count("hi") == 0
     assert 1 <= count("{{ strftime_now('%d %b') }} {{ strftime_now(\"%Y\") }}") <= 2
     assert count("{{ strftime_now('%H:%M') }}") >= 35 <= count("{{ strftime_now(format) }}")
+
+
+async def test_a_resume_that_may_be_rendered_for_every_zone_is_kept_off_the_event_loop(rig, monkeypatch):
+    def watched(*arguments, **more):
+        threads.append(current_thread())
+        return parse(*arguments, **more)
+
+    site, body = await rig.start(), completion(user="x" * 50_000)
+    event_id, _ = (await site.run(body)).marks[0]
+    threads, parse = [], site.api_server._preprocessor.parse
+    monkeypatch.setattr(site.api_server._preprocessor, "parse", watched)
+    monkeypatch.setattr(ChatTemplate, "times_elsewhere_s", lambda self, now_s: [now_s] * 39)
+    await site.run(body)
+    await site.run(body, last_event_id=event_id)
+    assert [thread is main_thread() for thread in threads] == [True, False]
 
 
 @pytest.mark.xfail(strict=True, raises=ApiError, reason="an engine does not say what time it printed")

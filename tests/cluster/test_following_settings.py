@@ -276,6 +276,14 @@ async def test_a_peer_with_a_forgotten_publication_revives_no_key_even_for_a_mom
     assert keys == {digest_of("first")}
 
 
+async def test_a_node_that_is_long_cut_off_from_the_store_takes_no_later_publication_for_a_rival(tmp_path):
+    node = Follower(tmp_path, FakeTable(settings(2, "first", history=(1,)), 5))
+    await node.settings.catch_up()
+    for serial in 3, 4:  # Each remembers only the one before.
+        await node.settings._take(settings(serial, "first", "new", history=(serial - 2, serial - 1)))
+    assert node.takes("new")
+
+
 async def test_a_node_that_starts_on_the_published_fleet_learns_what_that_follows(tmp_path):
     node = Follower(tmp_path, table := FakeTable(settings(90, "first", "leaked", history=(2,)), 5), serial=90)
     await node.settings.catch_up()

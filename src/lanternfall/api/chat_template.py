@@ -165,6 +165,8 @@ class ModelTemplate:
         self._takes_parts = {role: self._shows(role, _parts([_PROBE])) for role in _PROBED_ROLES}
 
     def times_elsewhere_s(self, now_s: float) -> list[float]:
+        if not self._clock_format:
+            return []
         here, utc = datetime.fromtimestamp(now_s), _EPOCH + timedelta(seconds=now_s)
         clocks = (utc + timedelta(hours=hours) for hours in _ZONES_H)
         by_print = {clock.strftime(self._clock_format): clock for clock in clocks}

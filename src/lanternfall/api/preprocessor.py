@@ -158,6 +158,13 @@ class Preprocessor:
         allowed_s = _allowed_ms(http.headers.get(b"x-deadline-ms")) / 1000
         return http.arrived_s + allowed_s - deadline_margin_s(allowed_s) - time.monotonic()
 
+    def most_renderings(self, http: HttpRequest, account: Account) -> int:
+        """A resume may have to be tried in other time zones."""
+        if not (resumed := self.resumed_id(http, account)):
+            return 1
+        template = _of_domain(self._templates, account.cache_domain)
+        return 1 + len(template.times_elsewhere_s(resumed.arrived_ms / 1000))
+
     def parse(
         self,
         http: HttpRequest,

@@ -36,7 +36,7 @@ from lanternfall.api.request_log.records import LongHistory
 from lanternfall.api.request_log.writer import WatermarkReader, Writer
 from lanternfall.api.stats import StatsQuery, stats
 from lanternfall.api.stream import to_json
-from lanternfall.api.task_pool import EngineRendering, TaskPool
+from lanternfall.api.task_pool import EngineRendering, TaskPool, weigh_body
 from lanternfall.api.tenants import BAD_KEY, UNAUTHENTICATED, Account, Keyring, Quotas
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.api.tracing import Tracer, collector_from
@@ -464,8 +464,9 @@ class ApiServer:
             parsed = partial(self._rendering.parse, connection, http, account, chat)
             self._task_pool.finish(connection, len(http.body), parsed, begin)
         else:
+            size_bytes = weigh_body(http, self._preprocessor.most_renderings(http, account))
             self._task_pool.read(
-                connection, len(http.body), partial(self._preprocessor.parse, http, account, chat), begin
+                connection, size_bytes, partial(self._preprocessor.parse, http, account, chat), begin
             )
 
     def _check_cpu_time(self, account: Account) -> None:

@@ -41,6 +41,11 @@ _MIN_TASK_BYTES = 8192  # About what a task and its frames take.
 _COSTLY_CPU_SHARE = 0.2
 
 
+def weigh_body(http: HttpRequest, renderings: int) -> int:
+    """The size that it counts as: one that may be read many times goes to a thread sooner."""
+    return max(len(http.body), min(len(http.body) * renderings, INLINE_BODY_BYTES + 1))
+
+
 class _Worker:
     """A thread that sleeps after each job for long enough to keep to its quota's share of a core.
 
@@ -211,7 +216,7 @@ class EngineRendering:
     async def parse(
         self, connection: HttpConnection, http: HttpRequest, account: Account, chat: bool
     ) -> ParsedRequest:
-        work = self._worker(connection, http)
+        work = self._worker(connection, http, self._preprocessor.most_renderings(http, account))
         parsed = partial(self._preprocessor.parse, http, account, chat)
         body = await work(partial(self._preprocessor.to_render, http, chat, account.cache_domain))
         if body is None:
@@ -243,9 +248,9 @@ class EngineRendering:
         return await work(partial(self._preprocessor.preview, http, cache_domain, rendered))
 
     def _worker(
-        self, connection: HttpConnection, http: HttpRequest
+        self, connection: HttpConnection, http: HttpRequest, renderings: int = 1
     ) -> Callable[[Callable[[], T]], Awaitable[T]]:
-        return partial(self._task_pool.work, connection, len(http.body))
+        return partial(self._task_pool.work, connection, weigh_body(http, renderings))
 
     async def _render(
         self,

@@ -116,7 +116,7 @@ class SettingsFollower:
         self._mark = SerialMark(self._copy, setup)
         fleet, serial = setup.layout.fleet, 0 if setup.layout.nodes else setup.settings_serial
         self._status = SettingsStatus(serial)
-        # The newest that it has taken up, and the last that it found in the store.
+        # The newest that it has taken up, and the last that it found in the store or that follows those.
         self._newest = Settings(serial, "", fleet.tenants, fleet.objectives, setup.config.model_digest)
         self._stored: Settings | None = None
         self._content = msgspec.msgpack.encode(self._newest)
@@ -285,6 +285,7 @@ class SettingsFollower:
                     self._content = content if newest is settings else msgspec.msgpack.encode(newest)
                     self._checksum = zlib.crc32(self._content)
                     self._has_changed.set()
+                self._stored = self._stored and newest
         except (msgspec.DecodeError, InputError) as error:
             log.error("refused the published settings, and kept the old ones: %s", error)
             self._status = SettingsStatus(self._status.serial, serial or 0, str(error))
