@@ -8,14 +8,17 @@ after it stops, so that a client can resume it through another scheduler.
 from bisect import bisect_left, insort
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from itertools import islice
+from itertools import chain, islice
 from math import inf
 from operator import attrgetter
+
+from msgspec.structs import replace
 
 from lanternfall.engine.interface import Progress, Sequence
 from lanternfall.native.decoding import Frames
 from lanternfall.pod.admission import OUTPUT_AHEAD_TOKENS
 from lanternfall.pod.kv_replication import Replicas
+from lanternfall.pod.replay_sender import ReplaySender
 from lanternfall.pod.state import DecodeStream, Job, PodNode
 from lanternfall.protocol.messages import (
     Attach,
@@ -27,6 +30,7 @@ from lanternfall.protocol.messages import (
     Keep,
     KeepWanted,
     Listening,
+    Message,
     Migrate,
     PassthroughDeltas,
     Replay,
@@ -288,6 +292,7 @@ class DecodeStreams:
     def __init__(self, pod: PodNode, on_frames_sent: Callable[[], None]) -> None:
         self.by_attempt: dict[int, DecodeStream] = {}
         self.replay_buffer = ReplayBuffer()
+        self._replays = ReplaySender(pod)
         self._pod, self._io, self._engine, self._prefills = pod, pod.io, pod.engine, pod.prefills
         self.owners = OwningSchedulers(pod)
         self.replicas = Replicas(pod, pod.engine.replication) if pod.engine.replication else None
@@ -330,6 +335,7 @@ class DecodeStreams:
         return decline_reason
 
     def cancel(self, attempt: int) -> None:
+        self._replays.cancel(attempt)
         if stream := self.by_attempt.get(attempt):
             self._stop(stream, GOES_ON)
             self._prefills.on_decode_changed()
@@ -429,7 +435,9 @@ class DecodeStreams:
     def _send_tokens(self, progress: Progress[Sequence]) -> None:
         frames, starved, ended, news = progress
         for sequence, message in news:
-            self._io.send(self.by_attempt[sequence.attempt].scheduler, message)
+            # Deltas that overtook the reply's replay would make the scheduler ask for all of it again.
+            if not (isinstance(message, PassthroughDeltas) and sequence.attempt in self._replays.unfinished):
+                self._io.send(self.by_attempt[sequence.attempt].scheduler, message)
         self.owners.send_frames(frames)
         self._ask_to_migrate([self.by_attempt[sequence.attempt] for sequence in starved], len(starved))
         for sequence, end in ended:
@@ -544,9 +552,9 @@ class DecodeStreams:
             del self._by_request[request_id]
         if self.replicas:
             self.replicas.stop(stream)
-        self.replay_buffer.keep(
-            request_id, reply, end, self._io.now_s(), self._engine.deltas_of(stream.sequence)
-        )
+        deltas = self._engine.deltas_of(stream.sequence)
+        stream.stopped_at = reply, deltas or [], end
+        self.replay_buffer.keep(request_id, reply, end, self._io.now_s(), deltas)
         if stream.hit_tokens is not None:
             self.replay_buffer.hit_tokens[request_id] = stream.hit_tokens
         self._prefills.release_step(stream.sequence)
@@ -566,23 +574,35 @@ class DecodeStreams:
         # Two attempts of one request may be running here, and on a real engine their tokens may differ.
         stream = self.by_attempt.get(attach.attempt) or self._by_request.get(attach.request_id)
         if stream is None:
-            for message in (
-                *self.replay_buffer.pass_through_again(attach),
-                *self.replay_buffer.replay(attach),
-            ):
-                self._io.send(scheduler, message)
+            pieces = chain(self.replay_buffer.pass_through_again(attach), self.replay_buffer.replay(attach))
+            self._replays.send(scheduler, attach.attempt, pieces)
             return
         if attach.claim and attach.attempt not in self.by_attempt:
             self._io.send(stream.scheduler, Claimed(stream.attempt))
             self.by_attempt[attach.attempt] = self.by_attempt.pop(stream.attempt)
             stream.scheduler = scheduler
             self._engine.reassign(stream.sequence, attach.attempt, self.owners.number_of(scheduler))
-        for message in passthrough_messages(
-            attach.attempt, self._engine.deltas_of(stream.sequence) or [], GOES_ON
-        ):
-            self._io.send(scheduler, message)
-        reply, running = self._engine.reply_of(stream.sequence), stream.attempt == attach.attempt
-        for piece in replay_of(
-            attach, reply, GOES_ON, stream.hit_tokens, running=running, replica_holder=stream.replica_holder
-        ):
-            self._io.send(scheduler, piece)
+        self._replays.send(scheduler, attach.attempt, self._replay_running(stream, attach))
+
+    def _replay_running(self, stream: DecodeStream, attach: Attach) -> Iterator[Message]:
+        """The reply may grow or end while its pieces wait for a link, so this goes on until it has caught up."""
+        sent_deltas = sent_tokens = 0
+        sent = None
+        while (now := self._so_far(stream)) != sent:
+            sent = reply, deltas, end = now
+            yield from passthrough_messages(
+                attach.attempt, deltas[sent_deltas:], end, sent_deltas, sent_tokens
+            )
+            running = self.by_attempt.get(attach.attempt) is stream
+            yield from replay_of(
+                attach, reply, end, stream.hit_tokens, running=running, replica_holder=stream.replica_holder
+            )
+            sent_deltas, sent_tokens = (
+                len(deltas),
+                sum([len(delta.tokens) for delta in deltas]) // TOKEN_BYTES,
+            )
+            attach = replace(attach, position=len(reply) // TOKEN_BYTES)
+
+    def _so_far(self, stream: DecodeStream) -> tuple[bytes, list[Delta], int]:
+        engine, sequence = self._engine, stream.sequence
+        return stream.stopped_at or (engine.reply_of(sequence), engine.deltas_of(sequence) or [], GOES_ON)

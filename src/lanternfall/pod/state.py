@@ -21,7 +21,7 @@ from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.protocol.control_messages import PodRole
 from lanternfall.protocol.messages import Granted, KvChunk, Offer, Reply
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
-from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES
+from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, Delta
 
 
 @dataclass(slots=True, eq=False)
@@ -140,6 +140,7 @@ class DecodeStream:
     asked_to_migrate_s: float = float("-inf")
     replica_holder: str = ""
     replica: int = 0  # The id by which its replica holder knows it.
+    stopped_at: tuple[bytes, list[Delta], int] | None = None  # Its tokens, its deltas and how it ended.
 
     @property
     def attempt(self) -> int:

@@ -156,6 +156,22 @@ async def test_a_tool_call_is_resumed_at_another_scheduler(rig, pod):
     assert changed.response.json()["error"]["code"] == "invalid_event_id"
 
 
+@pytest.mark.parametrize("bytes_per_s", [3000, 30_000], ids=["it ends meanwhile", "it is caught up with"])
+async def test_a_reply_that_grows_while_it_is_replayed_over_a_slow_link_is_whole(
+    rig, monkeypatch, bytes_per_s
+):
+    monkeypatch.setattr("lanternfall.pod.replay_sender.ReplaySender._bytes_per_s", lambda *_: bytes_per_s)
+    monkeypatch.setattr("lanternfall.pod.replay_sender._QUEUED_S", 0.0)
+    monkeypatch.setattr("lanternfall.protocol.messages._DELTAS_PER_MESSAGE", 2)
+    first = await rig.start()
+    rig.set_all(token_s=0.01)
+    heard = await (await first.open(AGENT)).until(lambda heard: len(heard.tokens) > 20)
+    (call,), (events, event_id) = rig.calls, up_to_last_id(heard)
+    del rig.nodes[first.core.io.me.name]
+    resumed = await rig.sites[1].run(AGENT, last_event_id=event_id)
+    assert (added_up(events + resumed.events), len(rig.calls)) == ({0: own_answer(call)}, 1)
+
+
 @pytest.mark.parametrize("which", ["first", "middle", "last"])
 async def test_deltas_that_are_lost_on_the_way_leave_no_hole(rig, monkeypatch, which):
     site, send, lost = await rig.start(), LoopIO.send, []
