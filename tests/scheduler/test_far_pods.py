@@ -40,12 +40,7 @@ def ask(stage, max_tokens):
     return stage.clients.send(Ask(0.0, "b", "default", text(100), max_tokens, deadline_s=600.0))
 
 
-TOO_LONG_TO_QUEUE = pytest.mark.xfail(
-    strict=True, reason="a link's pacer queues two seconds of a pod's quota"
-)
-
-
-@pytest.mark.parametrize("tokens", [34_000, pytest.param(120_000, marks=TOO_LONG_TO_QUEUE)])
+@pytest.mark.parametrize("tokens", [34_000, 120_000])
 def test_a_reply_larger_than_its_pods_burst_on_the_link_is_resumed_at_once(tokens):
     stage = far_pod(FAST, max_pods=2880, decode_d_ms=2.0)
     client = ask(stage, tokens + 1000)
@@ -60,14 +55,21 @@ def test_a_reply_larger_than_its_pods_burst_on_the_link_is_resumed_at_once(token
     assert stall_s(client) < 3 * tokens / 34_000
 
 
-FROZEN_WITH_NO_STORE = pytest.mark.xfail(
-    strict=True, reason="only the store or a broken connection tells a pod that its schedulers have gone"
-)
+def test_a_reply_that_runs_on_while_it_is_replayed_is_not_made_again():
+    stage = far_pod(FAST, max_pods=2880, decode_d_ms=2.0)
+    client = ask(stage, 127_000)
+    while len(client.tokens) < 120_000:
+        stage.run_for(0.5)
+    client.connection = None  # Its scheduler does not notice.
+    del client.tokens[120_000:]
+    stage.clients._connect(client)
+    stage.run_for(35)
+    assert (client.outcome, len(client.placements), stage.clients.breaches) == ("length", 1, [])
 
 
 @pytest.mark.parametrize(
     ("is_frozen", "has_store"),
-    [(False, True), (False, False), (True, True), pytest.param(True, False, marks=FROZEN_WITH_NO_STORE)],
+    [(False, True), (False, False), (True, True), (True, False)],
 )
 def test_a_region_whose_schedulers_are_all_down_lends_its_pods(is_frozen, has_store):
     stage = far_pod()

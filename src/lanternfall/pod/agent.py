@@ -55,6 +55,7 @@ from lanternfall.protocol.messages import (
     Render,
     Replicate,
     ReplicaWanted,
+    TokenFrame,
 )
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, NodeIO
 
@@ -62,6 +63,8 @@ USAGE_INTERVAL_S = 1.0
 _SMOOTHING, _FABRIC_SMOOTHING = 0.2, 0.15
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
 _DOWN_S = 10.0  # Longer than the wait before a refused connection is tried again.
+# In seconds that the pod has been running without an answer. One scheduler is asked first, and then all.
+_ASK_AFTER_S, _GONE_AFTER_S = 5, 10
 
 
 class StatusReporter:
@@ -75,6 +78,7 @@ class StatusReporter:
         self._turned_away = self._fabric_fill = self._receiving_s = 0.0
         self._schedulers: list[str] = []
         self._down_s: dict[str, float] = {}  # When the connection to each of those last broke or was refused.
+        self._unheard_s = 0  # Since any of them last showed that it listens.
         self._controllers: list[str] = []
         self._members: Mapping[str, Member] = {}
         self._all_keys, self._all_keys_s = (b"", b""), float("-inf")
@@ -181,8 +185,23 @@ class StatusReporter:
         if name in self._schedulers:
             self._down_s[name] = self._io.now_s()
 
+    def on_listening(self, scheduler: str) -> None:
+        if scheduler in self._schedulers:
+            self._unheard_s = 0
+
+    def check_schedulers(self) -> None:
+        """Called each second. A frozen scheduler breaks no connection, so only its silence can show it."""
+        self._unheard_s += 1
+        if self._unheard_s == _ASK_AFTER_S and self._schedulers:
+            asked = self._schedulers[self._number % len(self._schedulers)]
+            self._io.send(asked, TokenFrame(b"", wants_answer=True))
+        elif self._unheard_s > _ASK_AFTER_S:
+            self._io.broadcast(self._schedulers, TokenFrame(b"", wants_answer=True))
+
     def _listeners(self) -> list[str]:
         """The dead stay listed for a while, or for as long as the store is away."""
+        if self._unheard_s >= _GONE_AFTER_S:
+            return self._pod.names_of("scheduler")
         since_s = self._io.now_s() - _DOWN_S
         if self._down_s and all(self._down_s.get(name, since_s) > since_s for name in self._schedulers):
             return self._pod.names_of("scheduler")
@@ -239,7 +258,7 @@ class Pod(PodNode):
             RemoteBlocks: jobs.on_remote_blocks,
             # From a scheduler.
             Attach: jobs.on_attach,
-            Listening: streams.owners.on_listening,
+            Listening: self._on_listening,
             DrainStreams: streams.on_drain_streams,
             ChangeReplicaHolder: streams.on_change_replica_holder,
             CacheTargets: self._cache_handover.on_targets,
@@ -297,7 +316,12 @@ class Pod(PodNode):
         self.jobs.on_peer_down(name)
         self.reporter.on_peer_down(name)
 
+    def _on_listening(self, scheduler: str, listening: Listening) -> None:
+        self.streams.owners.on_listening(scheduler, listening)
+        self.reporter.on_listening(scheduler)
+
     def _each_second(self) -> None:
+        self.reporter.check_schedulers()
         self.jobs.expire()
         self.streams.expire()
         for task in self.prefills.queue.tasks:
