@@ -26,9 +26,12 @@ each), the good share went from 99.51% to 99.47% on racks and from 99.99% to 99.
 hold all their memory from the start, so fewer run at once, and one with a tight deadline lowers its whole pod's capacity while it runs.
 `Reply` has five new last fields.
 One request could so have kept a pod from every other tenant. So in a fleet of several tenants a promise takes at most half of a pod's
-decode time, and holds in full only against its own tenant's streams: a tighter deadline can still be missed beside prefills, or other
-tenants' streams. Memory that is reserved counts against its tenant's share. One test of that file is expected to fail, and shows
-this miss.
+decode time from the others. It holds in full against its own tenant's streams and prefills, which are declined there. Memory that is
+reserved counts against its tenant's share.
+
+What is left cannot be fixed on one pod. A reply that needs over half of it, and another tenant that comes later, cannot both be served. To
+keep the promise would let one request shut the others out, and to make none would refuse it on an idle fleet, where it nearly always ends in
+time. One case of `test_among_several_tenants_later_prefills_do_not_make_a_very_tight_deadline_be_missed` is expected to fail, and shows the miss.
 
 **Known issue.** In a fleet of several tenants, a reply whose deadline needs much quicker tokens than `tpot_ms` can be accepted and still miss
-it beside other work, so allow `tpot_ms` for each token.
+it beside other tenants' work, so allow `tpot_ms` for each token.

@@ -109,12 +109,17 @@ def test_a_tight_deadline_cannot_keep_a_pod_from_other_tenants(engine):
     assert len(burst(rig, 80, 50, 300, tenant="small")) == 80
 
 
-@pytest.mark.xfail(strict=True, reason="Among several tenants, a promise takes at most half of a pod")
-def test_among_several_tenants_later_prefills_do_not_make_a_very_tight_deadline_be_missed():
+FROM_OTHERS = pytest.mark.xfail(
+    strict=True, reason="A promise takes at most half of a pod from other tenants"
+)
+
+
+@pytest.mark.parametrize("tenant", ["large", pytest.param("small", marks=FROM_OTHERS)])
+def test_among_several_tenants_later_prefills_do_not_make_a_very_tight_deadline_be_missed(tenant):
     rig = Rig(decode=1, decode_d_ms=5, decode_e_ms=2, **SERVER)
     hurried = rig.ask(50, 500, deadline_s=8.5)
     rig.run_for(0.3)
-    burst(rig, 40, 4000, 2, gap_s=0.2)
+    burst(rig, 40, 4000, 2, gap_s=0.2, tenant=tenant)
     assert hurried.outcome == "length"
 
 

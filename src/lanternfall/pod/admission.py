@@ -321,6 +321,8 @@ class Admission:
             is_idle = not (prefills.running or any(each.ready for each in prefills.queue.tasks))
             starts_now = is_idle and job.sequence.cached_blocks * BLOCK_TOKENS >= task.done_tokens
             return (starts_now or queue_s <= _RECOVERY_WAIT_S + saved_s) and not is_beaten
+        if prefills.would_break_own_promise(task, job.tenant):
+            return False
         lanes = prefills.prefill_lanes()
         is_in_the_way = prefills.queued_s() / max(lanes, 1) > _BEST_EFFORT_WAIT_S or (
             task.work_s > _LONG_PREFILL_S and 1 < lanes <= len(prefills.queue.tasks) + 1

@@ -15,7 +15,7 @@ and follow each other at once.
 
 A long reply with a near deadline may need quicker steps than the TPOT SLO gives. It is then promised them, and
 for as long as it is here, all of the above works to that shorter target. Where there are other tenants, such a
-promise takes at most half of the pod from them, and holds in full only against its own tenant's streams.
+promise takes at most half of the pod from them, and holds in full only against its own tenant's work.
 """
 
 import math
@@ -193,6 +193,12 @@ class PrefillScheduler:
         load_s = max((self._load_s + self.promised_s + extra_decode_s) / self.profile.lanes, extra_decode_s)
         own_s = [step_s for step_s, owner in self._promised_steps_s.values() if owner == tenant]
         return self.slowdown * (self.profile.step_s(0, 0) + load_s) <= min([self.step_target_s, *own_s])
+
+    def would_break_own_promise(self, task: Prefill, tenant: str) -> bool:
+        """Steps are slower than promised only for other tenants' sake, and not for prefills of the same one's."""
+        own_s = [step_s for step_s, owner in self._promised_steps_s.values() if owner == tenant]
+        is_tighter = min(own_s, default=math.inf) < self.step_target_s
+        return is_tighter and task.work_s > self.step_target_s and not self.prefill_lanes()
 
     @property
     def is_empty(self) -> bool:
