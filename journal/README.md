@@ -241,7 +241,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A17: A resume got `503` at every scheduler until its deadline](bug-a17-resume-refused-everywhere.md)
 - [A18: Hundreds of streams that broke together ended after their deadline](bug-a18-many-streams-end-late.md)
 - [A19: A long reply that lost its scheduler and its pod was decoded again](bug-a19-long-reply-decoded-again.md)
-- [A20: A long reply could not be resumed across a link](bug-a20-a-long-reply-cannot-resume-across-a-link.md) (**partly fixed**)
+- [A20: A long reply could not be resumed across a link](bug-a20-a-long-reply-cannot-resume-across-a-link.md)
 - [A21: A recovery crawled on a full server, beside an idle one](bug-a21-recovery-crawls-beside-an-idle-server.md)
 - [A22: New requests took the memory that a recovery waited for](bug-a22-new-requests-starve-a-recovery.md)
 - [A23: An idle pod declined a recovery for ever](bug-a23-idle-pod-declines-a-recovery.md)
@@ -276,7 +276,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [O16: The load shedder divided by zero](bug-o16-shedder-divides-by-zero.md)
 - [O17: A scheduler hung at the 16,384th pod](bug-o17-scheduler-hangs-at-the-16384th-pod.md)
 - [O18: Values passed the fleet file's checks, and then broke the cluster](bug-o18-fleet-values-pass-and-then-break.md)
-- [O19: While a region's schedulers were all down, its pods got no work](bug-o19-pods-idle-without-their-schedulers.md) (**partly fixed**)
+- [O19: While a region's schedulers were all down, its pods got no work](bug-o19-pods-idle-without-their-schedulers.md)
 
 ### Untrue reports
 
@@ -314,7 +314,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
 - [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
 - [Numbers such as 1e308 froze a scheduler](bug-new-large-exponents-freeze-a-scheduler.md)
-- [A region whose pods stall for seconds at a time accepts requests that it cannot finish](bug-new-long-stalls-are-noticed-late.md) (**open**)
+- [A region whose pods stalled for seconds at a time accepted requests that it could not finish](bug-new-long-stalls-are-noticed-late.md)
 - [A store disk that had lost its `floors` passed for one of 0.2.0](bug-new-lost-floors-hide-a-vanished-file.md)
 - [A call whose `200` was lost became two requests](bug-new-lost-status-line.md) (**partly fixed**)
 - [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)

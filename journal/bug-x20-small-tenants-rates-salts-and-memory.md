@@ -8,8 +8,8 @@ routes had no rate limit. A scheduler's quotas came to more than its container. 
 **Cause.** A small tenant's request that was late became best effort, and so came behind the flood. Nothing counted the
 second, or added up the third. The tokenizers cache every word: one that they have seen is 5 to 12 times as quick.
 
-**Fix.** Beside a flood, a request is offered for longer, and stays ordinary work when late: 99.5% are accepted, from
-97.9%. Some of those are late, and the first second of a flood is as before. Callers with no key get 5% of any node's
+**Fix.** Beside a flood, a request is offered until its first token is due, and stays ordinary work when late: all are accepted, from
+97.9%, and 98% are on time. Some of those are late, and the first second of a flood is as before. Callers with no key get 5% of any node's
 time. All that a stream keeps is charged, and the containers are sized from the quotas and the kernel's socket buffers.
 One upload had let those grow to 4 MB. They are now fixed at 128 KiB each way, and a connection that is dropped with
 an unread answer is reset, so that the kernel forgets it. Review found that at other nodes a probe's or operator's first
@@ -22,15 +22,15 @@ had seen, and 3.4 otherwise. Nothing in a request selects a tokenizer there, and
 tenant whose work is only deferred still counts as active, which cost another 0.1%, within the promise.
 
 **Test.** `tests/scheduler/test_admission.py::test_a_small_tenant_is_served_while_a_large_one_floods_the_fleet`, which
-now asks for 99%;
+now asks for its first limit of 95% on each of 64 seeds, and for 99% on average;
 `tests/api/test_strangers.py::test_strangers_keep_to_their_share_of_the_cpu_and_delay_no_probe_or_operator`;
 `tests/deploy/test_exposure.py`; `tests/api/test_kernel_buffers.py`.
 `tests/api/test_cache_domains.py::test_two_salts_share_no_engine` is expected to fail, as is
 `tests/engine/vllm/test_what_engines_are_sent.py::test_no_real_engine_tokenises_the_texts_of_two_cache_domains`.
-The review has no script. On 320 seeds that the flood's test does not use, the small tenant had 99.6% and the flood
-10.09%. With the small one served in full, the pod has room for 11%, so that test's floor of 10% can have little slack.
+The review has no script. On 64 seeds that the flood's test does not use, the small tenant had 100% and the flood
+10.5%, against a floor of 10% and room for 11%. The flood had had 10.05%, since the planner kept best-effort work from a pod for a wait that had passed since its report.
 
-**Cost.** The flood has 10.05% of its requests accepted, from 10.2%. A scheduler's memory limit is 27 GiB, of which 17 are for
+**Cost.** The flood's larger share makes 0.7% more of the small tenant's first tokens late. A scheduler's memory limit is 27 GiB, of which 17 are for
 50,000 stalled connections' buffers, and a gate's or controller's is 1.25 GiB. One connection carries about 100 KB for each round trip.
 
 **Known issue.** Timing can tell which words another `cache_salt` of one cache domain has sent, and with real engines which words any other tenant has, so give users who must not learn that a domain each, and with real engines have them send token ids.

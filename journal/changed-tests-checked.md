@@ -50,6 +50,7 @@ The list of members can still be doubted falsely, after a departure has expired 
 | **The part of a flood that is not held back keeps its retries** | 1.8% | 7 | 0.102 |
 
 So half of the regression remains. The first seed must again reach 0.95, no seed may fall under 0.85, and the mean must reach 0.975.
+It has since been cured, and every seed must now reach 0.95.
 
 The old floor of 0.1 for the large tenant was a coin's toss: it is the baseline's mean. With the fix, the mean of the 16 seeds was exactly 0.100, and failed it. The floor is kept, on the mean of 64 seeds, which can
 tell 0.102 from 0.100. That change is the checker's own.

@@ -115,9 +115,9 @@ def served_in_a_flood(seed):
 
 def test_a_small_tenant_is_served_while_a_large_one_floods_the_fleet():
     # One run scores only twenty of the small one's requests, and can pass by the luck of its timers' phases.
-    # The large one's share is within 0.002 of its floor and varies by 0.005, so it takes this many runs to tell.
+    # The large one's share is 0.005 over its floor and varies by as much, so it takes many runs to tell.
     small, large = np.array([served_in_a_flood(seed) for seed in range(64)]).T
-    assert small[0] >= 0.95 and small.mean() >= 0.99 and small.min() >= 0.85
+    assert small.min() >= 0.95 and small.mean() >= 0.99
     assert 0.1 < large.mean() < 0.3
 
 

@@ -129,7 +129,6 @@ def test_a_pod_that_wakes_just_often_enough_to_win_each_race_loses_its_streams(s
     assert client.outcome == "length"
 
 
-@pytest.mark.xfail(strict=True, reason="A region counts as starved only once its pods have stalled twice")
 def test_requests_that_come_early_in_a_starvation_of_long_stalls_are_refused_or_finish():
     rig, late = Rig(decode=6, prefill=2), []
     for _ in range(40):

@@ -144,6 +144,8 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     # Set by a scheduler of its region: how long its stalls last, while it stands still for more time than it runs.
     stall_s: Quantity = 0.0
     model: EngineModel | None = None  # A real engine's, once it has shown it.
+    # Set by a scheduler of its region: it has only just woken from a long stall, and may be about to stall again.
+    is_waking: bool = False
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):

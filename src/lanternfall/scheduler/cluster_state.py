@@ -313,6 +313,7 @@ class ClusterState:
         self.local = self.regions[local]
         self.pods: dict[str, PodState] = {}
         self.by_number: dict[int, PodState] = {}
+        self.waking: set[str] = set()  # As in `Load`.
         self.current_roles: Callable[[list[Load], float], dict[str, CurrentRole]] = current_roles
         self.delay_factor = self.unit_factor = 1.0
         self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
@@ -339,6 +340,10 @@ class ClusterState:
         pod.load_for_others = load if pod.is_deaf else None
         if pod.is_deaf:
             load = replace(load, open=False, fault=load.fault or "it reports, but cannot be reached")
+        if load.is_waking:
+            self.waking.add(pod.name)
+        elif pod.load.is_waking:
+            self.waking.discard(pod.name)
         pod.load, pod.heard_s, pod.up = load, now_s, True
         queue_s = load.queued_s * load.slowdown / max(load.prefill_lanes, 1)
         pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
@@ -383,6 +388,7 @@ class ClusterState:
     def drop(self, pod: PodState) -> None:
         """Forgets a pod. Its entries in the prefix index no longer match any pod's number."""
         pod.up = False
+        self.waking.discard(pod.name)
         self._pods_by_window[pod.load.window_tokens] -= 1
         del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]
         if pod.number < _INDEXED_NUMBERS:

@@ -197,7 +197,7 @@ class Dispatcher:
             )
         elif stream.is_deferred:
             return  # Its queue asks again.
-        elif self._awaits_news():
+        elif self._awaits_news() or self._awaits_waking_pods(stream):
             self._wait(stream, now_s + 0.2)
         elif self._is_patient(stream):
             self._wait_patiently(stream)
@@ -392,6 +392,8 @@ class Dispatcher:
             routing.room_tokens |= dict.fromkeys(self.flex.busy_regions(), -1.0)
         if not stream.accepted:
             routing.room_tokens |= dict.fromkeys(self._cluster_state.starved_regions(), -1.0)
+            if self._cluster_state.waking:
+                routing.avoid = stream.avoid | self._cluster_state.waking
         if not request.sampling:  # Or it would spend all of its offers on pods that can never hold it.
             least_tokens = max(length + 1, len(request.tokens) // TOKEN_BYTES + request.known_tokens)
             for name, blocks in self._memory_blocks.items():
@@ -649,6 +651,9 @@ class Dispatcher:
     def _settle_for_less(self, stream: Stream) -> None:
         """It cannot meet its TTFT SLO. It may still run late where that harms nobody; otherwise it is refused."""
         is_first_time, stream.missed_slo = not stream.missed_slo, True
+        request = stream.request
+        if is_first_time and not request.flex and self.fairness.is_beside_a_flood(request.tenant):
+            stream.wait_until_s = max(stream.wait_until_s, stream.limit_s)  # The flood will leave a gap soon.
         if is_first_time and not self._is_in_debt(stream):
             stream.avoid.clear()
             self.place(stream)
@@ -719,6 +724,15 @@ class Dispatcher:
         now_s = self._io.now_s()
         has_lost_all = not self.has_pods() and now_s < self.had_pods_s + _AWAIT_NEWS_S
         return has_lost_all or not self._cluster_state.fleet_model.is_settled(now_s)
+
+    def _awaits_waking_pods(self, stream: Stream) -> bool:
+        """Usually they have had one freeze, and will keep running. A starved region is refused at once."""
+        cluster_state = self._cluster_state
+        if not cluster_state.waking or self._io.now_s() > stream.request.arrived_s + _AWAIT_NEWS_S:
+            return False
+        regions = [region for region in cluster_state.regions.values() if not region.is_starved]
+        is_waking = [pod.load.is_waking for region in regions for pod in region.decoders if pod.up]
+        return 2 * sum(is_waking) > len(is_waking)
 
     def on_migrate(self, sender: str, migrate: Migrate) -> None:
         now_s = self._io.now_s()

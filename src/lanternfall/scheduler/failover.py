@@ -262,6 +262,7 @@ _STUTTER_WINDOW_S, _MAX_LATE_IN_WINDOW_S = 1.5, 0.45
 _MAX_COUNTED_LATE_S = 0.4  # So that one stall alone is never a stutter.
 
 _MIN_STALL_S, _MAX_STALL_S = 0.3, 10.0
+_LONG_STALL_S, _WAKING_SHARE = 2.0, 0.25  # After such a stall a pod must run this long, for new requests.
 STALLS_ALLOWED = 2  # In a starved region a pod may be silent for this many times the usual stall.
 
 _SLOW_OVER_OBJECTIVE = 1.4  # A pod that is merely overfull stays well under this.
@@ -302,6 +303,9 @@ class HealthRecord:
         elif ran_s > self.stall_s + MAX_STATUS_GAP_S:
             self.stall_s = 0.0
 
+    def is_waking(self, now_s: float) -> bool:
+        return self.last_stall_s > _LONG_STALL_S and now_s < self.woke_s + _WAKING_SHARE * self.last_stall_s
+
     def late_s(self, now_s: float) -> float:
         recent = [late_s for at_s, late_s in self.late if now_s - at_s < _STUTTER_WINDOW_S]
         return sum([min(late_s, _MAX_COUNTED_LATE_S) for late_s in recent])
@@ -324,7 +328,8 @@ class PodHealth:
     for as long as the region cannot spare it.
 
     When most pods keep standing still, the region is *starved*. Their stalls are then waited out, and new
-    requests are kept away, so that what time they get goes to the streams that they have.
+    requests are kept away, so that what time they get goes to the streams that they have. That takes two
+    stalls to tell, so after one long stall a pod gets no new requests until it has kept running for a moment.
     """
 
     def __init__(
@@ -377,6 +382,8 @@ class PodHealth:
             record.fault = ""
         if record.fault and self._can_spare(name):
             load = replace(load, open=False, ejected=True, fault=record.fault)
+        if record.is_waking(now_s):
+            load = replace(load, is_waking=True)
         return replace(load, stall_s=record.stall_s) if record.stall_s else load
 
     def on_frame(self, sender: str, rows: bytes) -> None:

@@ -183,7 +183,7 @@ _BLOCKED_SHARE = 0.5  # Of a server's wait for a prefix. Other work arrives to f
 _SERVER_QUEUE_AHEAD = 0.8  # A prefill that cannot go first still overtakes some of the queue.
 _QUEUE_JUMPED = 0.7  # Pods order by slack, so a request in a hurry overtakes about this share of a queue.
 _QUEUE_MET = 0.5  # One that is in no hurry waits for at least about this share.
-_BEST_EFFORT_WAIT_S = 0.1
+_BEST_EFFORT_WAIT_S = 0.2  # A wait this long may have passed since the pod reported it.
 # A pod's fixed quota on a link cannot carry a longer prompt.
 _MAX_FORWARDED_TOKENS = 100_000 // TOKEN_BYTES
 _NOTICED_ON_FABRIC_TOKENS = 16_000  # Less crosses a fabric too quickly to matter.
