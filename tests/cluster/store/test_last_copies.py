@@ -10,7 +10,7 @@ import sys
 import urllib.error
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
-from itertools import product
+from itertools import chain, product
 from pathlib import Path
 
 import psutil
@@ -45,7 +45,7 @@ class Store:
             yield table.connection
 
     async def append(self, numbers: Sequence[int], size_bytes: int = 0, node: int = 0) -> None:
-        config = {"name": "log", "subjects": ["log.*"], "num_replicas": 3, "allow_direct": True}
+        config = {"name": "log", "subjects": ["log.*"], "num_replicas": len(self.disks), "allow_direct": True}
         async with self.at(node) as connection:
             for n in numbers:
                 while "error" in await patiently(
@@ -256,6 +256,17 @@ async def test_a_stream_that_one_node_never_saw_survives_a_wipe_and_its_holders_
     store.until_all_hold(range(3))
 
 
+async def test_a_stream_that_two_of_five_never_saw_survives_a_wipe_and_a_restart_of_all(start_cluster):
+    store = Store(start_cluster(replace(small_fleet(regions=1), stores=5)))
+    for disk in store.disks:
+        eventually(lambda disk=disk: len(list(disk.glob("jetstream/$G/streams/outcomes-*"))) == 5)
+    await store.freeze(3, 4)
+    await store.append(range(3))
+    with store.stopped(signal.SIGKILL, *range(5)):
+        store.erase(1)
+    store.until_all_hold(range(3))
+
+
 async def test_five_nodes_each_have_everything_and_any_two_may_restart(start_cluster):
     store = Store(start_cluster(replace(small_fleet(regions=1), stores=5)))
     for disk in store.disks:
@@ -358,21 +369,39 @@ async def test_a_table_gets_a_copy_on_every_node_though_the_fleet_counts_one_sto
     assert info["config"]["num_replicas"] == 3
 
 
+async def make_with_one_copy(store: Store) -> list[psutil.Process]:
+    """As 0.2.0 did. It had no keepers, so they are frozen, and returned."""
+    children = (psutil.Process(named(store.cluster, name).pid).children() for name in store.names)
+    keepers = [each for each in chain(*children) if "-I" not in each.cmdline()]
+    for keeper in keepers:
+        keeper.suspend()
+    config = json.dumps(
+        {"name": "log", "subjects": ["log.*"], "num_replicas": 1, "allow_direct": True}
+    ).encode()
+    async with store.at(0) as connection, asyncio.timeout(60):
+        while "error" in await patiently(connection.ask, "$JS.API.STREAM.CREATE.log", config):
+            await asyncio.sleep(0.1)
+    return keepers
+
+
+async def test_the_only_holder_of_a_stream_may_restart_while_the_others_copy_it(store):
+    keepers = await make_with_one_copy(store)
+    await store.append([0] * 20 + [1], size_bytes=2_000_000)
+    (holder,) = (node for node in range(3) if store.files(node))
+    for keeper in keepers:
+        keeper.resume()
+    async with asyncio.timeout(60):
+        while not store.files(holder - 1):
+            await asyncio.sleep(0.003)
+    store.signal(signal.SIGKILL, holder)
+    store.until_all_hold(range(2))
+
+
 @pytest.mark.parametrize("restarted", [(0,), (0, 1, 2)], ids=["its holder", "every node"])
 async def test_a_stream_that_was_made_with_one_copy_outlasts_a_restart_and_gets_three(
     store, tmp_path, restarted
 ):
-    keepers = [
-        each for name in store.names for each in psutil.Process(named(store.cluster, name).pid).children()
-    ]
-    for keeper in (keepers := [each for each in keepers if "-I" not in each.cmdline()]):
-        keeper.suspend()  # 0.2.0 had none.
-    config = {"name": "log", "subjects": ["log.*"], "num_replicas": 1, "allow_direct": True}
-    async with store.at(0) as connection, asyncio.timeout(60):
-        while "error" in await patiently(
-            connection.ask, "$JS.API.STREAM.CREATE.log", json.dumps(config).encode()
-        ):
-            await asyncio.sleep(0.1)
+    keepers = await make_with_one_copy(store)
     await store.append(range(3))
     (holder,) = (node for node in range(3) if store.files(node))
     await store.freeze(holder)

@@ -23,12 +23,14 @@ from lanternfall.cluster.store.peers import (
     PeerStatus,
     ask_status,
     awaits_leftovers,
+    groups_that_need,
     groups_to_join,
     holds_all,
     keeps_out,
     may_learn_first,
     must_start_again,
     restarts_before,
+    stranded_groups,
 )
 from lanternfall.cluster.store.queries import until_level
 from lanternfall.cluster.store.rejoin import Admission
@@ -170,6 +172,20 @@ def test_a_running_node_makes_way_only_for_a_later_term_that_is_kept_out():
     assert not keeps_out({"a": LogPosition(True, 2, 1)}, waiting)
     assert not keeps_out({"a": WHOLE}, replace(waiting, joined={"a"}))
     assert not keeps_out({"a": WHOLE}, replace(waiting, has_compared=False))
+
+
+def test_a_node_joins_running_peers_only_if_they_cannot_lead_and_have_nothing_that_it_lacks():
+    mine, copying = {"a": LogPosition(True, 2, 5)}, {"a": LogPosition(False, 2, 5)}
+    assert groups_that_need(mine, [copying, {}]) == {"a"}
+    assert not groups_that_need(mine, [mine, mine])
+    assert not groups_that_need(mine, [{"a": LogPosition(False, 2, 6)}, {}])
+    assert not groups_that_need(copying, [{}, {}])
+
+
+def test_a_vote_is_lent_only_to_the_latest_log_of_a_group_that_no_majority_has():
+    earlier, later = LogPosition(True, 1, 3), LogPosition(True, 1, 4)
+    logs = {"w": {"a": later, "b": later}, "x": {"a": earlier, "b": later}, "y": {"b": later}, "z": {}}
+    assert stranded_groups(logs) == {"a": "w"}
 
 
 def test_restricted_servers_take_turns_to_restart_only_if_they_need_each_other():

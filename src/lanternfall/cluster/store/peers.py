@@ -107,6 +107,39 @@ def groups_to_join(me: PeerStatus, peers: Sequence[PeerStatus]) -> set[str]:
     }
 
 
+def groups_that_need(mine: dict[str, LogPosition], running: Sequence[dict[str, LogPosition]]) -> set[str]:
+    """Where too few of its peers, which all run, have a whole replica, and none has a write that this node lacks.
+
+    That happens while a stream that had one copy is being given more.
+    """
+
+    def is_needed(group: str) -> bool:
+        theirs = [logs.get(group, LogPosition()) for logs in running]
+        are_few = 2 * sum(each.looks_whole for each in theirs) <= len(theirs)
+        return are_few and not any(each.is_past(mine[group]) for each in theirs)
+
+    return {group for group, position in mine.items() if position.looks_whole and is_needed(group)}
+
+
+def may_need_a_lender(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
+    """Whether most nodes are open, the logs of the rest are known, and one is blank."""
+    return (
+        2 * sum(bool(peer.server_name) for peer in peers) > len(peers)
+        and all(each.has_compared for each in (me, *peers) if each.disk_status == DiskStatus.OLD)
+        and any(each.disk_status == DiskStatus.BLANK for each in (me, *peers))
+    )
+
+
+def stranded_groups(logs: dict[str, dict[str, LogPosition]]) -> dict[str, str]:
+    """Those of which no majority has any log, each with the peer that has the latest. `logs` are every peer's."""
+    holders: dict[str, list[tuple[LogPosition, str]]] = {}
+    for peer, positions in logs.items():
+        for group, position in positions.items():
+            if position.last_index:
+                holders.setdefault(group, []).append((position, peer))
+    return {group: max(each)[1] for group, each in holders.items() if 2 * len(each) <= len(logs)}
+
+
 def restarts_before(peer: PeerStatus, me: PeerStatus) -> bool:
     """Of two restricted servers that need each other's votes, whether the peer's is the first to be replaced."""
     return peer.rank < me.rank and bool(peer.joined & me.joined) and peer.joined < known_groups(peer, me)

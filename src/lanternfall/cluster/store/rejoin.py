@@ -8,6 +8,8 @@ Raft group, a node stays out until one of two things is true:
 - Every node has answered, and one that is still out has a log no later than its own. The two that are in then
   hold whatever the third does, and neither can be elected without the other.
 
+(A node also joins where its peers all run, have too few whole replicas to commit, and have nothing that it lacks.)
+
 The second rule lets in all but one node of each group, so the first soon holds for that one. Five nodes work alike,
 with two left out. A node that is in only some groups runs a restricted server, which is deaf to the rest (its
 routes drop their messages), and which no client can find. A node with a blank disk, or with one that lacks messages
@@ -20,7 +22,8 @@ import logging
 import os
 import signal
 import sys
-from collections.abc import Coroutine, Sequence
+import time
+from collections.abc import Collection, Coroutine, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
@@ -38,13 +41,16 @@ from lanternfall.cluster.store.peers import (
     any_waits_with_data,
     ask_status,
     awaits_leftovers,
+    groups_that_need,
     groups_to_join,
     holds_all,
     known_groups,
     may_learn_first,
+    may_need_a_lender,
     must_start_again,
     need_a_damaged_vote,
     restarts_before,
+    stranded_groups,
 )
 from lanternfall.cluster.store.queries import commit_to_all, list_streams, others_have_any, until_level
 from lanternfall.cluster.store.replicas import Reader, Replicas, sole_copies, streams_lacking
@@ -192,13 +198,23 @@ class Admission:
 
         async def until_more_to_join() -> None:
             nonlocal makes_way
+            ask_at_s = time.monotonic() + _STRANDED_S
             while True:
                 peers = await self._hear_all()
                 if not me.has_compared:
                     me.has_compared = await self._compare(dict(zip(site.peers, peers, strict=True)))
-                    if me.has_compared:
-                        continue
-                elif more := groups_to_join(me, peers) - me.joined:
+                    await rest(0 if me.has_compared else _POLL_S)
+                    continue
+                more = groups_to_join(me, peers)
+                if (
+                    time.monotonic() > ask_at_s
+                    and all(peer.server_name for peer in peers)
+                    and not self._has_lost
+                ):
+                    if len(logs := await self._logs_of_open_peers()) == len(peers):
+                        more |= groups_that_need(me.positions, list(logs.values()))
+                    ask_at_s = time.monotonic() + _STRANDED_S
+                if more := more - me.joined:
                     # If it joined, it might lead, and deny what it has lost.
                     if self._has_lost and not me.joined and await self._is_superfluous(peers):
                         makes_way = True
@@ -229,7 +245,10 @@ class Admission:
 
         while not makes_way and (groups - me.joined or self._has_lost):
             if not (me.joined or empty):
-                if await _first_of(commit_and_compare(None), until_more_to_join()) == 0:
+                if (
+                    await _first_of(commit_and_compare(None), until_more_to_join(), self._rescue_stranded())
+                    == 0
+                ):
                     break
                 continue
             deaf_to = groups - me.joined - empty
@@ -381,13 +400,13 @@ class Admission:
                 await self._hear_all()
 
     async def _rescue_stranded(self) -> None:
-        """Lends a vote where the others cannot commit because only one of them has any log. It never returns.
+        """Lends a vote where the others cannot commit because too few of them have any log. It never returns.
 
         That happens to a node that was away when a stream was made, and NATS then wants every vote. Two empty logs
         could elect each other, so this node first learns of the stream while it is deaf to all streams, and then
-        votes with a route to the holder alone.
+        votes with a route to the holder of the latest log alone.
         """
-        site = self.site
+        site, me, is_blank = self.site, self.me, self.me.disk_status == DiskStatus.BLANK
 
         async def lend(holder: str, stranded: set[str], groups: set[str]) -> None:
             connection = site.connection_to(site.peers)
@@ -401,26 +420,36 @@ class Admission:
                 ):
                     await rest(_LENDING_S)
 
-        async def until_a_peer_restarts() -> None:
-            while all(peer.server_name for peer in (await self._ask_peers()).values()):
+        async def until_one_restarts(addresses: Collection[str]) -> None:
+            while all(peer.server_name for at, peer in (await self._ask_peers()).items() if at in addresses):
                 await rest(_POLL_S)
 
         while True:
             await rest(_STRANDED_S)
-            logs = {address: set(each) for address, each in (await self._logs_of_open_peers()).items()}
-            if len(logs) < len(site.peers):
+            peers = await self._ask_peers()
+            if len(peers) < len(site.peers) or not may_need_a_lender(me, list(peers.values())):
                 continue
-            for holder, held in logs.items():
-                if stranded := held.difference(*(logs[other] for other in logs.keys() - {holder})):
-                    log.warning("only one node has these Raft groups", extra={"groups": sorted(stranded)})
-                    disk.note_learning(site.disk)
-                    self.me.is_learning = True
-                    try:
-                        lending = lend(holder, stranded, set().union(*logs.values()))
-                        await _first_of(lending, until_a_peer_restarts())
-                    finally:
-                        self.me.is_learning = False
-                    break
+            running = await self._logs_of_open_peers()
+            logs = {at: peer.positions for at, peer in peers.items() if not peer.server_name} | running
+            holders = {
+                group: holder
+                for group, holder in stranded_groups(logs).items()
+                if holder in running and (is_blank or not me.positions.get(group, LogPosition()).last_index)
+            }
+            if holders and len(logs) == len(peers):
+                holder = holders[min(holders)]
+                stranded = {group for group in holders if holders[group] == holder}
+                log.warning("too few nodes have these Raft groups", extra={"groups": sorted(stranded)})
+                disk.note_learning(site.disk)
+                me.is_learning = True
+                try:
+                    lending = lend(holder, stranded, known_groups(me).union(*logs.values()))
+                    await _first_of(lending, until_one_restarts(running))
+                finally:
+                    if not is_blank:
+                        now = self._read_positions(self.replicas or {})
+                        me.positions |= {group: now[group] for group in now.keys() & {META_GROUP, *stranded}}
+                    me.is_learning = False
 
     async def _logs_of_open_peers(self) -> dict[str, dict[str, LogPosition]]:
         """By address, and then for each group in which it has any. It leaves out a peer that does not say."""
