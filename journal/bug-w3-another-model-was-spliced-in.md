@@ -13,9 +13,12 @@ the model that has been served for longest, and each offer carries that model an
 restarts. A pod that differs gets no work, and `status` says why.
 
 Behind a proxy an engine can be replaced with no failed call. So no answer is used until the pod has read, after that
-answer came, the engine's start time and its count of calls that load adapters or weights. No connection is kept, since an old
+answer came, the engine's start time and its count of calls that load weights. No connection is kept, since an old
 one may still lead to the old engine. Adapters are identified and
-remembered as the model is. One that differs fails only its own requests, and changes the cache salts.
+remembered as the model is. One that differs fails only its own requests, and changes the cache salts. vLLM's
+metrics leave out the route that loads an adapter, so an engine that has it is asked for the adapter's logprobs again at each
+answer and ending. That costs a step each time. A stream that is running during such a load has the new adapter's tokens
+until that is noticed, and then fails.
 
 Logprobs may differ by four times the engine's own noise, and no longer by a fixed 0.3. Noise is measured by scoring
 decoded tokens again as a prompt. In bfloat16 on a CPU that gave exactly 0, though the engine does not repeat itself, so
@@ -39,4 +42,4 @@ examination takes 0.4 s on a CPU. The limit for noise has not been tried on a GP
 
 **Known issue.** Give each version of a model its own path: new weights at the same path are taken for the original if
 they move its logprobs by little more than its own rounding does, or if a proxy swaps their engine in without one failed
-call and its metrics show no start time.
+call and its metrics show no start time. Likewise never overwrite an adapter's files.

@@ -12,7 +12,7 @@ import pytest
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall_lab.studies.peers.processes import kill
 from tests.cluster.live import eventually
-from tests.engine.vllm.rig import Reply, ask, await_engines, counted, plan_of, wrapping
+from tests.engine.vllm.rig import Reply, ask, await_engines, counted, counted_in, pages_of, plan_of, wrapping
 from tests.real.servers import CONNECTOR, CPU_ENGINE, prompt_of, vllm_servers
 
 pytestmark = pytest.mark.timeout(900)
@@ -30,9 +30,10 @@ def engines(tools, model, tmp_path_factory) -> Iterator[dict[str, int]]:
 
 def computed_tokens(engines: dict[str, int]) -> float:
     """By the engines' counters, less the pods' probes. Their hits would include slices hitting earlier slices."""
-    looked_up = counted(engines, "vllm:prefix_cache_queries_total")
-    probes = counted(engines, "vllm:request_prompt_tokens_bucket", le="1.0")
-    return looked_up - counted(engines, "vllm:prefix_cache_hits_total") - probes
+    pages = pages_of(engines)  # Once, or a probe might come between two readings.
+    looked_up = counted_in(pages, "vllm:prefix_cache_queries_total")
+    probes = counted_in(pages, "vllm:request_prompt_tokens_bucket", le="1.0")
+    return looked_up - counted_in(pages, "vllm:prefix_cache_hits_total") - probes
 
 
 def test_each_turn_goes_to_the_engine_that_has_its_conversation(engines, start_cluster):

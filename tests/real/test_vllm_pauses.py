@@ -14,7 +14,7 @@ from tests.real.servers import CPU_ENGINE, prompt_of, vllm_servers
 
 pytestmark = pytest.mark.timeout(900)
 
-TOKENS = 400
+TOKENS, MADE = 400, "vllm:generation_tokens_total"
 KINDS = [{"stream": stream} | more for stream in (True, False) for more in ({}, {"logprobs": 0})]
 
 
@@ -23,6 +23,7 @@ def test_a_pause_ends_no_sampled_request_and_none_is_made_twice(tools, model, tm
         ((engine, pid),) = pids.items()
         cluster = start_cluster(wrapping([engine], CPU_ENGINE))
         await_engines(cluster)
+        before = counted([engine], MADE)  # For the pod's examination.
 
         def tokens_of(seed: int) -> list[int]:
             body = {"prompt": prompt_of(seed, 100), "max_tokens": TOKENS, "seed": seed, "ignore_eos": True}
@@ -39,7 +40,7 @@ def test_a_pause_ends_no_sampled_request_and_none_is_made_twice(tools, model, tm
 
         with ThreadPoolExecutor(len(KINDS)) as threads:
             running = [threads.submit(tokens_of, seed) for seed in range(len(KINDS))]
-            while counted([engine], "vllm:generation_tokens_total") < TOKENS and not running[0].done():
+            while counted([engine], MADE) - before < TOKENS and not running[0].done():
                 time.sleep(0.02)
             processes = [psutil.Process(pid), *psutil.Process(pid).children(recursive=True)]
             for process in processes:
@@ -53,4 +54,4 @@ def test_a_pause_ends_no_sampled_request_and_none_is_made_twice(tools, model, tm
                 True,
             )
         # The rest are the one-token requests of probes and prefills.
-        assert counted([engine], "vllm:generation_tokens_total") < len(KINDS) * TOKENS + 30
+        assert counted([engine], MADE) - before < len(KINDS) * TOKENS + 27

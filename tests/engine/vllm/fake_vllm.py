@@ -135,7 +135,7 @@ class FakeVllm:
         self.renderer = asyncio.Lock()  # It has one thread for chats.
         self.spell: Callable[[list[int]], str] = lambda tokens: " word" * len(tokens)
         self.weights = 0  # Engines with different weights say different things, even greedily.
-        self.adapter_weights, self.adapter_source, self.adapter_loads = 0, "maker/adapter", 0
+        self.adapter_weights, self.adapter_source, self.reloads_adapters = 0, "maker/adapter", False
         self.compiled: asyncio.Event | None = None  # If there is one, a new grammar takes until it is set.
         self.compiling, self._grammars = 0, set[str]()
         self.boots = 0  # When this rises, what it was doing stops without a word, as at a power cut.
@@ -190,12 +190,13 @@ class FakeVllm:
             http.transport.close()
         if self.is_dead:
             return web.Response(status=503)
+        if http.path == "/v1/load_lora_adapter":
+            return web.Response(status=405 if self.reloads_adapters else 404)
         if http.path.rstrip("/") == "/metrics":
             config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
             lines = (
                 f"process_start_time_seconds {self.started_s}",
                 f"vllm:cache_config_info{{{self.cache_config},{config}}} 1.0",
-                f'http_requests_total{{handler="/v1/load_lora_adapter"}} {self.adapter_loads}',
                 f"vllm:kv_cache_usage_perc {self.used}",
                 f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',
             )

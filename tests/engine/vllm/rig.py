@@ -75,7 +75,14 @@ def plan_of(cluster: Cluster, reply: Reply, scheduler: int = 0) -> dict[str, Any
 
 def counted(urls: Sequence[str], name: str, **labels: str) -> float:
     """A metric, summed over those servers."""
-    pages = [urllib.request.urlopen(f"{url}/metrics").read().decode() for url in urls]
+    return counted_in(pages_of(urls), name, **labels)
+
+
+def pages_of(urls: Sequence[str]) -> list[str]:
+    return [urllib.request.urlopen(f"{url}/metrics").read().decode() for url in urls]
+
+
+def counted_in(pages: list[str], name: str, **labels: str) -> float:
     families = [family for page in pages for family in text_string_to_metric_families(page)]
     samples = [sample for family in families for sample in family.samples if sample.name == name]
     return sum(sample.value for sample in samples if labels.items() <= sample.labels.items())

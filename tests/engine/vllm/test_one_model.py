@@ -155,14 +155,15 @@ OTHER_ADAPTERS = {"at another path": {"adapter_source": "maker/other"}, "at the 
 @pytest.mark.parametrize("other", OTHER_ADAPTERS.values(), ids=OTHER_ADAPTERS)
 async def test_an_adapter_that_is_loaded_over_another_serves_nothing_and_the_base_model_goes_on(rig, other):
     del rig.engines[1]
+    rig.set_all(reloads_adapters=True)
     site = await rig.start(adapters=("adapter",))
     assert outcome(await site.run(ADAPTED)) == reply_to(ADAPTED)
     salt = rig.calls[0]["cache_salt"]
-    rig.set_all(adapter_weights=1, adapter_loads=1, **other)
+    rig.set_all(adapter_weights=1, **other)
     response = (await site.open(ADAPTED | {"stream": False})).response
     assert "another adapter" in (await response.aread()).decode()
     assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
-    rig.set_all(adapter_weights=0, adapter_loads=2, adapter_source="maker/adapter")
+    rig.set_all(adapter_weights=0, adapter_source="maker/adapter")
     assert outcome(await site.run(ADAPTED)) == reply_to(ADAPTED)
     assert rig.calls[-1]["cache_salt"] != salt  # The other one has left KV cache under that.
 
@@ -177,10 +178,11 @@ async def test_engines_with_different_adapters_under_one_name_give_one_reply(rig
 
 async def test_a_reply_does_not_complete_if_its_adapter_was_replaced_while_it_ran(rig):
     del rig.engines[1]
+    rig.set_all(reloads_adapters=True)
     site, body = await rig.start(adapters=("adapter",)), ADAPTED | {"max_tokens": 200}
     rig.set_all(token_s=0.01)
     heard = await (await site.open(body)).until(lambda heard: heard.tokens)
-    rig.set_all(adapter_weights=1, adapter_loads=1, token_s=0.0)
+    rig.set_all(adapter_weights=1, token_s=0.0)
     assert (await heard.until()).ending == "engine_error"
 
 

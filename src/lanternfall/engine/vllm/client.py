@@ -177,8 +177,8 @@ class VllmClient:
         self.caches_prefixes = True
         self.model = self.model_source = ""  # The name that it serves, and what it was started with.
         self.adapters: dict[str, str] = {}  # Where each was loaded from, by its name.
-        # Awaited when a call that is not a probe has been answered, before any of the answer is used.
-        self.on_answer: Callable[[], Awaitable[None]] | None = None
+        # Awaited when a call that is not a probe has been answered, before any of it is used. It is given the adapter.
+        self.on_answer: Callable[[str], Awaitable[None]] | None = None
         self._adapter_slots = self._max_reply_tokens = 0  # Both are looked up when first needed.
         self.leases = Leases()
         self._aborting: set[asyncio.Task[None]] = set()
@@ -433,6 +433,16 @@ class VllmClient:
         delta = ending.delta and replace(ending.delta, reasoning_tokens=last.reasoning_tokens)
         yield ending._replace(cached_tokens=cached_tokens, delta=delta)
 
+    async def can_reload_adapters(self) -> bool:
+        """Whether it has the route for that, which takes no `GET`."""
+        try:
+            await self._get("/v1/load_lora_adapter")
+        except EngineAway:
+            raise
+        except EngineError as error:
+            return error.status != 404
+        return True
+
     async def check_adapters_are_safe(self) -> None:
         if self._guard:
             self._adapter_slots = self._adapter_slots or adapter_slots(await self.metrics())
@@ -508,7 +518,7 @@ class VllmClient:
         try:
             async with self._call("POST", path, data=data, headers=headers) as response:
                 if self.on_answer and salt != PROBE_SALT:
-                    await self.on_answer()
+                    await self.on_answer(options.get("model", ""))
                 yield response, vouch
         finally:
             if self.leases.is_unfinished(fetch) and not self._session.closed:

@@ -172,7 +172,7 @@ class VllmEngine(Engine[VllmSequence]):
             sequence.failure = DeclineReason.CLOSED
         elif error := window_failure(offer.context_tokens, self.window_tokens):
             sequence.failure, sequence.error = DeclineReason.BROKEN, error
-        elif self._health.has_other_adapter(offer.model):
+        elif not self._health.reloads_adapters and self._health.has_other_adapter(offer.model):
             sequence.failure, sequence.error = DeclineReason.BROKEN, OTHER_ADAPTER
         return sequence
 
@@ -453,7 +453,7 @@ class VllmEngine(Engine[VllmSequence]):
                 async for output in outputs:
                     sequence.accept()
                     if offer.adapter and output.end != GOES_ON:  # It can be replaced under a running reply.
-                        await self._health.confirm_model()
+                        await self._health.confirm_model(offer.adapter)
                     self._check_adapter(offer)
                     if output.end != GOES_ON:
                         # A decode engine counts what it fetched as cached, though another has just computed it.

@@ -5,8 +5,9 @@ serve is a token: one that it made lately for anybody, or else one that it is as
 after each start also shows whether it has a KV connector, whatever the fleet file claims, and which model it
 serves. Once the pod has had work for the fleet's model, an engine that comes back with another cannot serve.
 
-Behind a proxy an engine can be replaced without one failed call, and an adapter can be loaded over another. So no
-answer is used until a look at the engine's *stamp*, begun after that answer came, shows that neither has happened.
+Behind a proxy an engine can be replaced without one failed call. So no answer is used until a look at the engine's
+*stamp*, begun after that answer came, shows that it has not been. Loading an adapter over another leaves no trace,
+so where the engine allows that, the adapter is examined again too.
 """
 
 import asyncio
@@ -31,7 +32,7 @@ log = logging.getLogger(__name__)
 
 _WANTED = re.compile(r"^vllm:(?:cache_config_info|kv_cache_usage_perc)\b.*$", re.M)
 _STARTED = re.compile(r"^process_start_time_seconds (.*)$", re.M)
-_LOADS = re.compile(r'^http_requests_total\{.*handler="[^"]*(?:lora|weight).*$', re.M)
+_LOADS = re.compile(r'^http_requests_total\{.*handler="[^"]*weight.*$', re.M)
 _STAMP_METRICS = "process_start_time_seconds", "http_requests_total"
 
 
@@ -116,6 +117,7 @@ class EngineHealth:
         self._since_s: dict[
             str, float
         ] = {}  # When each adapter was first served, and with no name the model.
+        self.reloads_adapters = False
         self._stamp: object = None
         self._looking, self._looked_s = asyncio.Lock(), float("-inf")
         self._is_pinned = False  # Whether `_model` is the fleet's, and so is kept whatever the engine does.
@@ -147,7 +149,7 @@ class EngineHealth:
             if name in self._client.adapters
         )
 
-    async def confirm_model(self) -> None:
+    async def confirm_model(self, adapter: str) -> None:
         """Returns once the engine that has just answered a call is known to have the model that was examined."""
         stamp = None
         try:
@@ -161,6 +163,9 @@ class EngineHealth:
             await asyncio.sleep(CHECK_INTERVAL_S / 10)
         if stamp not in (None, self._stamp):
             raise EngineError("it was replaced while it was being examined")
+        if adapter and self.reloads_adapters:
+            await self._client.check()
+            await self._examine_adapter(adapter)
 
     async def _look(self) -> None:
         """Reads its stamp, and doubts its model if that is new. Callers that wait together share one look."""
@@ -263,6 +268,7 @@ class EngineHealth:
         )
         if self._has_connector:
             self.lease.start()
+        self.reloads_adapters = bool(self._adapter_names) and await self._client.can_reload_adapters()
         model = await identify(self._client, self._alphabet)
         difference = model.difference_from(self._model) if self._model else ""
         if difference:  # A call that it took may still be answered, after the right engine is back.

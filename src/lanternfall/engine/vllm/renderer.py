@@ -82,7 +82,7 @@ class Renderer:
             async with asyncio.timeout(_TIMEOUT_S):
                 answer = Rendered(ask.id, await self._render(ask), None)
                 if self._client.on_answer:
-                    await self._client.on_answer()
+                    await self._client.on_answer("")
         except TimeoutError:
             return
         except EngineError as error:
