@@ -20,10 +20,13 @@ metrics leave out the route that loads an adapter, so an engine that has it is a
 answer and ending. That costs a step each time. A stream that is running during such a load has the new adapter's tokens
 until that is noticed, and then fails.
 
-Logprobs may differ by four times the engine's own noise, and no longer by a fixed 0.3. Noise is measured by scoring
-decoded tokens again as a prompt. In bfloat16 on a CPU that gave exactly 0, though the engine does not repeat itself, so
+Logprobs may differ by four times the engine's own noise, and no longer by a fixed 0.3. Noise is measured by comparing
+a decode step with a prefill. In bfloat16 on a CPU that gave exactly 0, though the engine does not repeat itself, so
 half precision is also detected by the grid on which its logits lie. The limit is then 0.06, and 0.0004 in float32. The
 same weights in the two precisions differed by 0.02, and are now told apart.
+
+The logprobs were at first asked for with `prompt_logprobs`. Beside any other request, that killed a CPU engine that had
+LoRA enabled. They are now those of fixed tokens at the next step.
 
 What is left cannot be seen from outside. Only vLLM's development routes show the weights, a change that is smaller than
 the rounding moves no answer more than the rounding does, and an engine with no start time in its metrics leaves no

@@ -186,6 +186,7 @@ class PassthroughStream(ResponseStream):
         if waiting and connection.congested and not self.parsed.account.quota.buffered_bytes.has_room():
             self.fail(UNREAD, "cancelled")
         elif self.end and not waiting:
+            last = last or self._ending_again()
             if self.parsed.with_usage:
                 last += self._formatter.usage_event(self._usage(self.sse_encoder.position))
             ending = partial(self._end_events, last + DONE)
@@ -201,14 +202,24 @@ class PassthroughStream(ResponseStream):
         if not (new or tokens):
             return b""
         del self._backlog[: len(tokens)]
-        blank: Choice = {"delta": {}} if self.parsed.chat else {"text": ""}
-        new = {"index": choice["index"], **blank, "logprobs": None, "finish_reason": None} | new
+        new = self._choice(choice["index"], new)
         if self.parsed.with_token_ids:
             new["token_ids"] = tokens.tolist()
         stem = self._sign()
         self.sse_encoder.pattern = b"%bdata: %b\n\n" % (id_line(stem), HOLE)
         event = self.sse_encoder.event(tokens, self._formatter.of([new]), end, time.monotonic())
         return self._with_preamble(self._with_running_usage(event))
+
+    def _ending_again(self) -> bytes:
+        """A resume from the last event has had its `finish_reason`, but no stream may end without one."""
+        sampling = self.parsed.request.sampling
+        assert sampling is not None
+        choice = self._choice(sampling.choices - 1, {"finish_reason": self._transcript.finish_reason})
+        return self._with_preamble(b"data: %b\n\n" % self._formatter.of([choice]))
+
+    def _choice(self, index: int, new: Choice) -> Choice:
+        blank: Choice = {"delta": {}} if self.parsed.chat else {"text": ""}
+        return {"index": index, **blank, "logprobs": None, "finish_reason": None} | new
 
     def _answer_whole(self) -> None:
         deltas = [delta for _, delta in self._waiting]

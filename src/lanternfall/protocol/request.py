@@ -226,7 +226,7 @@ class EngineModel(Struct, frozen=True, array_like=True, gc=False):
     """What is known of the model that a real engine serves."""
 
     source: str  # The folder or name that the engine was started with.
-    logprobs: tuple[float, ...]  # Of a fixed prompt's tokens, if the engine gives them.
+    logprobs: tuple[float, ...]  # Of fixed tokens after a fixed prompt, if the engine gives them.
     defaults: SamplingDefaults | None  # If the engine shows them.
     age_s: float = 0.0  # How long the fleet is known to have served it.
     noise: float = MOST_NOISE  # How far the engine's own rounding moves a logprob.

@@ -257,11 +257,13 @@ class FakeVllm:
         if self.bad_gateways and body.get("stream"):
             self.bad_gateways -= 1
             return web.Response(status=502, text="Bad Gateway")
-        if "prompt_logprobs" in body:
+        self.is_dead |= "prompt_logprobs" in body and bool(self.running_blocks)  # As with LoRA on a CPU.
+        is_examined = "return_tokens_as_token_ids" in body and body["cache_salt"].startswith(b"probe".hex())
+        if is_examined and "logprob_token_ids" in body and "allowed_token_ids" not in body:
             scoring_s, self.first_scoring_s = self.first_scoring_s, 0.0
             await asyncio.sleep(scoring_s)
             return web.json_response({"choices": [self._scores_for(body, -10.0 - weights)]})
-        if body.get("cache_salt") == b"probe".hex() and "return_tokens_as_token_ids" in body:
+        if is_examined:
             return web.json_response({"choices": [_race_of_two_tokens(body)]})
         if http.match_info["chat"] and "kv_transfer_params" not in body:
             return self._answer_greeting(body)
@@ -313,17 +315,15 @@ class FakeVllm:
 
     def _scores_for(self, body: dict[str, Any], logprob: float) -> dict[str, Any]:
         """As on a CPU, only its coarse logits show that it does not repeat itself."""
-        best = (
-            {0: {"logprob": logprob + (6.1 if self.repeats_itself else 6.125)}}
-            if body["prompt_logprobs"]
-            else {}
-        )
-        scores = [{token: {"logprob": logprob}} | best for token in body["prompt"][1:]]
-        drawn = {
-            "token_ids": [5] * body["max_tokens"],
-            "logprobs": {"token_logprobs": [logprob] * body["max_tokens"]},
+        step = 0.0137 if self.repeats_itself else 2**-5
+        top = {
+            f"token_id:{token}": logprob - rank * step for rank, token in enumerate(body["logprob_token_ids"])
         }
-        return {"prompt_logprobs": [None, *scores]} | drawn
+        count = body["max_tokens"]
+        return {
+            "token_ids": [5] * count,
+            "logprobs": {"token_logprobs": [-1] * count, "top_logprobs": [top] * count},
+        }
 
     async def _fetch(self, body: dict[str, Any]) -> None:
         """Like NIXL it does not check the lease, and caches what it read."""

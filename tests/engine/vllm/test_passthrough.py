@@ -76,6 +76,13 @@ async def test_a_whole_reply_is_resumed_as_the_same_request(rig, lost):
     assert (answer["id"], answer["usage"]["completion_tokens"]) == (first.id, 60)
 
 
+async def test_a_resume_from_the_last_event_is_told_again_why_the_reply_ended(rig):
+    site, body = await rig.start(), completion(5, logprobs=1)
+    again = await site.run(body, last_event_id=(await site.run(body)).marks[-1][0])
+    reasons = [choice["finish_reason"] for event in again.events[:-1] for choice in event["choices"]]
+    assert (again.tokens, list(filter(None, reasons))) == ([], ["length"])
+
+
 async def test_a_whole_reply_may_take_longer_than_a_scheduler_waits_for_a_token(rig):
     site = await rig.start()
     rig.set_all(token_s=0.04)
@@ -151,7 +158,10 @@ async def test_a_tool_call_is_resumed_at_another_scheduler(rig, pod):
     resumed = await rig.sites[1].run(AGENT, last_event_id=event_id)
     assert (added_up(events + resumed.events), len(rig.calls)) == ({0: own_answer(call)}, 1 + (pod == "lost"))
     after_the_end = await rig.sites[1].run(AGENT, last_event_id=resumed.marks[-1][0])
-    assert (added_up(after_the_end.events), after_the_end.events[-1]) == ({0: {}}, "[DONE]")
+    assert (added_up(after_the_end.events), after_the_end.events[-1]) == (
+        {0: {"finish_reason": "tool_calls"}},
+        "[DONE]",
+    )
     changed = await rig.sites[1].open(AGENT | {"tool_choice": "required"}, last_event_id=event_id)
     assert changed.response.json()["error"]["code"] == "invalid_event_id"
 

@@ -177,7 +177,7 @@ class VllmClient:
         self.caches_prefixes = True
         self.model = self.model_source = ""  # The name that it serves, and what it was started with.
         self.adapters: dict[str, str] = {}  # Where each was loaded from, by its name.
-        # Awaited when a call that is not a probe has been answered, before any of it is used. It is given the adapter.
+        # Awaited, with the adapter's name, before the answer to a call that is not a probe is used.
         self.on_answer: Callable[[str], Awaitable[None]] | None = None
         self._adapter_slots = self._max_reply_tokens = 0  # Both are looked up when first needed.
         self.leases = Leases()

@@ -1,13 +1,14 @@
 """Finds out which model an engine really serves.
 
 Its name says little: operators give each new model the old name, so that clients need not change. So a model is
-known by what the engine was started with, by how likely it finds a fixed prompt, and by its defaults for sampling.
+known by what the engine was started with, by its logprobs after a fixed prompt, and by its defaults for sampling.
 An engine that cannot show one of the last two is judged without it. Logprobs may differ by a few times the noise
 that the engine's own rounding makes.
 """
 
+import os
 import re
-from itertools import product
+from itertools import pairwise, product
 from random import Random
 from statistics import fmean
 from typing import Any, NamedTuple, TypeVar
@@ -21,11 +22,8 @@ from lanternfall.protocol.request import MOST_NOISE, EngineModel, SamplingDefaul
 
 T = TypeVar("T")
 
-_PROMPT_TOKENS, _ADAPTER_LOGPROBS = 32, 8
+_PROMPT_TOKENS, _ADAPTER_LOGPROBS, _DECODED_TOKENS = 32, 8, 4
 _HALF_PRECISION_GRID, _HALF_PRECISION_NOISE = 2**-12, 0.015
-# With no seed, which a CPU engine could die of.
-_ANY_TOKENS = {"max_tokens": 16, "temperature": 2, "top_k": 0, "top_p": 1, "min_p": 0, "ignore_eos": True}
-_ANY_TOKENS |= {"logprobs": 0, "return_token_ids": True}
 _NO_PENALTIES, _LEAST_PENALTY = {"presence_penalty": 0, "frequency_penalty": 0}, 1e-4
 _WORD = re.compile("[a-z]{3,}")  # What each token of the alphabet spells, after a space.
 
@@ -38,23 +36,22 @@ class _Detokenized(Struct):
     prompt: str
 
 
-class _Logprob(Struct):
-    logprob: float
-
-
 class _Drawn(Struct):
     token_logprobs: list[float]
     top_logprobs: list[dict[str, float]] = []
 
 
 class _Choice(Struct):
-    prompt_logprobs: list[dict[int, _Logprob] | None] | None = None
     token_ids: list[int] | None = None
     logprobs: _Drawn | None = None
 
-    def scores_of(self, prompt: list[int]) -> list[float]:
-        pairs = zip(prompt, self.prompt_logprobs or (), strict=False)
-        return [each[token].logprob for token, each in pairs if each and token in each]
+    def last_scores(self, tokens: list[int]) -> list[float]:
+        """Their logprobs at its last step, or none if any is missing."""
+        steps = self.logprobs.top_logprobs if self.logprobs else []
+        try:
+            return [steps[-1][f"token_id:{token}"] for token in tokens]
+        except LookupError:
+            return []
 
 
 class _Scored(Struct):
@@ -71,7 +68,7 @@ async def identify(client: VllmClient, alphabet: Tokens) -> EngineModel:
         words = spelled.prompt.split()
         if len(words) != len(prompt) or not all(map(_WORD.fullmatch, words)):
             raise OtherModel("its vocabulary is not that of the fleet's tokenizer")
-    logprobs = (await _score(client, prompt)).scores_of(prompt)
+    logprobs = (await _score(client, prompt, prompt)).last_scores(prompt)
     body = {"prompt": prompt, "max_tokens": 1}
     rendered = await _if_offered(client, f"{COMPLETIONS}/render", body, list[_Rendered])
     defaults = rendered[0].sampling_params if rendered else None
@@ -80,26 +77,23 @@ async def identify(client: VllmClient, alphabet: Tokens) -> EngineModel:
 
 async def identify_adapter(client: VllmClient, alphabet: Tokens, name: str, noise: float) -> EngineModel:
     prompt, source = _prompt_in(alphabet), client.adapters.get(name, "")
-    logprobs = (await _score(client, prompt, model=name)).scores_of(prompt)
+    logprobs = (await _score(client, prompt, prompt, model=name)).last_scores(prompt)
     return EngineModel(source, tuple(logprobs[-_ADAPTER_LOGPROBS:]), None, noise=noise)
 
 
 async def _noise_of(client: VllmClient, prompt: list[int]) -> float:
-    """Compares the logprobs of some tokens as they were decoded with those of the same tokens in a prompt.
+    """Compares the logprobs of a decode step with those of a prefill that ends at the same place.
 
     In half precision they may agree and still differ in another batch. Its logits give it away, since they lie on
     a coarse grid, and so do the gaps between two logprobs.
     """
-    drawn = await _score(client, prompt, **_ANY_TOKENS)
-    longer = prompt + (drawn.token_ids or [])
-    again = await _score(client, longer, prompt_logprobs=1)
-    decoded = drawn.logprobs.token_logprobs if drawn.logprobs else []
-    prefilled = again.scores_of(longer)[len(prompt) - 1 :]
-    if not decoded or len(decoded) != len(prefilled):
+    drawn = await _score(client, prompt, prompt, max_tokens=_DECODED_TOKENS)
+    again = await _score(client, prompt + (drawn.token_ids or [])[:-1], prompt)
+    decoded, prefilled = drawn.last_scores(prompt), again.last_scores(prompt)
+    if not (decoded and prefilled):
         return MOST_NOISE
     noise = fmean([abs(one - other) for one, other in zip(decoded, prefilled, strict=True)])
-    pairs = [list(each.values()) for each in again.prompt_logprobs or () if each and len(each) == 2]
-    steps = [(one.logprob - other.logprob) / _HALF_PRECISION_GRID for one, other in pairs]
+    steps = [(one - other) / _HALF_PRECISION_GRID for one, other in pairwise(prefilled)]
     is_half = 2 * sum([abs(step - round(step)) < 0.02 for step in steps]) > len(steps)
     return min(max(noise, is_half * _HALF_PRECISION_NOISE), MOST_NOISE)
 
@@ -155,17 +149,17 @@ def _prompt_in(alphabet: Tokens) -> list[int]:
     return [int(token) for token in Random(0).choices(alphabet, k=_PROMPT_TOKENS)]
 
 
-async def _score(client: VllmClient, prompt: list[int], **options: Any) -> _Choice:
-    return await _ask(client, prompt, {"max_tokens": 1, "temperature": 0, "prompt_logprobs": 0} | options)
+async def _score(client: VllmClient, prompt: list[int], tokens: list[int], **options: Any) -> _Choice:
+    """Not by `prompt_logprobs`: beside any other request, that kills a CPU engine that has LoRA enabled."""
+    wanted = {"logprobs": 0, "logprob_token_ids": sorted(set(tokens))}
+    greedy = {"max_tokens": 1, "temperature": 0, "ignore_eos": True}
+    return await _draw(client, prompt, **wanted | greedy | options)
 
 
 async def _draw(client: VllmClient, prompt: list[int], **options: Any) -> _Choice:
-    as_ids = {"return_token_ids": True, "return_tokens_as_token_ids": True}
-    return await _ask(client, prompt, as_ids | {"repetition_penalty": 1} | options)
-
-
-async def _ask(client: VllmClient, prompt: list[int], options: dict[str, Any]) -> _Choice:
-    body = {"prompt": prompt, "cache_salt": PROBE_SALT.hex()} | options
+    """Its salt is new, since what is cached may have come from other weights."""
+    body = {"prompt": prompt, "cache_salt": (PROBE_SALT + os.urandom(8)).hex(), "repetition_penalty": 1}
+    body |= {"return_token_ids": True, "return_tokens_as_token_ids": True} | options
     scored = await _if_offered(client, COMPLETIONS, body, _Scored)
     return scored.choices[0] if scored and scored.choices else _Choice()
 
