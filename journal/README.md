@@ -313,6 +313,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A small body became a huge prompt](bug-new-deep-json-grows-in-a-template.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
 - [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
+- [Slow or cut-off servers kept all work from one that was well](bug-new-hindered-servers-hide-one-that-is-well.md)
 - [Numbers such as 1e308 froze a scheduler](bug-new-large-exponents-freeze-a-scheduler.md)
 - [The reported latency left out the wait of an ending](bug-new-latency-leaves-out-a-held-ending.md)
 - [A region whose pods stalled for seconds at a time accepted requests that it could not finish](bug-new-long-stalls-are-noticed-late.md)
@@ -321,7 +322,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)
 - [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md) (**partly fixed**)
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
-- [Slow servers kept all work from one that was well](bug-new-slow-servers-hide-one-that-is-well.md)
 - [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**open**)
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)

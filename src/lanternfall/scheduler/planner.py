@@ -139,8 +139,8 @@ class JointPlanner(Planner):
                 untried = region.light_pods
                 if region in tried_in:  # Only then, since the list grows with the fleet.
                     untried = [pod for pod in untried if pod.name not in routing.avoid]
-                if untried and all(pod.load.slowdown > _SLOW for pod in untried):  # So they look idle.
-                    untried = [pod for pod in region.pods if pod.load.slowdown <= _SLOW] or untried
+                if untried and all(_is_hindered(pod, routing.now_s) for pod in untried):  # So they look idle.
+                    untried = [pod for pod in region.pods if not _is_hindered(pod, routing.now_s)]
                 pods += self._some(untried or region.pods)
             across = routing.may_pay_egress or self.pricing.links_are_cheap
             options = self._options(routing, overlap, pods, across=across)
@@ -300,6 +300,11 @@ class JointPlanner(Planner):
         ):
             return self.rng.choice(first) if len(first) > 1 else first[0]
         return next((pod for pod in chain(drawn, line) if _decodes(routing, pod)), None)
+
+
+def _is_hindered(pod: PodState, now_s: float) -> bool:
+    """Whether it may be in no plan, however idle it is."""
+    return pod.load.slowdown > _SLOW or any(now_s < until_s for until_s, _ in pod.cuts.values())
 
 
 def _holder_to_wait_for(overlap: OverlapScores, options: list[Option]) -> PodState | None:
