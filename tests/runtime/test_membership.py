@@ -113,6 +113,18 @@ async def test_a_dead_member_of_a_region_that_the_fleet_no_longer_has_is_expired
     assert records.state_of(stranger) == "expired"
 
 
+@pytest.mark.parametrize(("refusal", "state"), [(None, "expired"), (StoreAway, "joined")])
+async def test_silence_counts_through_a_long_election_of_one_table_if_the_other_commits(
+    run_for, refusal, state
+):
+    records, electing = Records(), SimpleNamespace(put=AsyncMock(side_effect=StoreAway))
+    records.commit_nothing = AsyncMock(side_effect=refusal)
+    detector = records.follower(ME)
+    await records.list(POD)
+    await run_for(20, detector.detect_failures(electing))
+    assert records.state_of(POD) == state
+
+
 async def test_a_pod_that_loses_only_the_store_stays_listed_for_as_long_as_a_scheduler_hears_it(run_for):
     records, heard = Records(), [POD]
     scheduler = records.follower(ME, [POD], heard)

@@ -267,7 +267,16 @@ class Membership:
     async def detect_failures(self, proof: Table) -> None:
         """Expires silent members. Silence counts only while this node's own writes reach a majority."""
         heard_at_s: dict[str, float] = {}
-        listening_on, proven_at_s = 0, 0.0
+        listening_on, proven_at_s, is_other_table = 0, 0.0, False
+
+        async def prove() -> None:
+            """Any write will do. One table's election can take several rounds, so it then turns to the other."""
+            nonlocal is_other_table
+            try:
+                await (self._table.commit_nothing() if is_other_table else proof.put("warden", b""))
+            except StoreAway:
+                is_other_table = not is_other_table
+                raise
 
         async def on_beat(beat: Msg) -> None:
             heard_at_s[beat.data.decode()] = monotonic()
@@ -279,7 +288,7 @@ class Membership:
                     await self._connection.client.subscribe(_BEATS, cb=on_beat, pending_msgs_limit=10_000)
                     listening_on = count
                     heard_at_s.clear()
-                await proof.put("warden", b"")  # Any write will do, and nothing reads this key.
+                await prove()
                 now_s = monotonic()
                 if now_s - proven_at_s > _BEAT_S + TIMEOUT_S:  # The store, or this process, was away.
                     heard_at_s.clear()

@@ -353,6 +353,11 @@ class Table:
             await self.create()
         raise StoreAway
 
+    async def commit_nothing(self) -> None:
+        """Returns once a majority has confirmed an empty write."""
+        if "error" in await self.connection.ask(f"$JS.API.STREAM.PURGE.{self.name}", PURGE_NOTHING):
+            raise StoreAway
+
     async def create(self) -> None:
         """Harmless if the stream exists."""
         config = {
