@@ -138,6 +138,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [audit-seventh](audit-seventh.md): real SDKs behind real proxies, on real engines and in an overload; five faults, and what stays `unknown`.
 - [audit-eighth](audit-eighth.md): real machines, and flex work that waits; four faults, of which one made every live server look busy.
 - [changed-tests-checked](changed-tests-checked.md): whether each changed test is as strict as before, a write that the store lost, and a small tenant that was refused more.
+- [checkers-tightened](checkers-tightened.md): what the audit used to let pass, and what it still cannot see.
 - [unstreamed-replies](unstreamed-replies.md): vLLM's two kinds of parser disagree, and a last token that left without its ending.
 - [an-attempt-that-is-only-slow](an-attempt-that-is-only-slow.md): failover on engines that do not repeat themselves.
 

@@ -22,5 +22,5 @@ eight. A paused pod could read that before the resume's claim. A request for whi
 
 **Cost.** `Pong` has a new field. While the fleet has no pod and a scheduler is silent, resumable streams reconnect
 every 1 to 8 s. A client that sends `X-Resumable` and then does not resume sees a broken connection there, where it used to
-get an ending. The audit has such clients, and failed on one. Those now resume if they are broken off while all of that region's
-decode pods are down, or within 10 s of that, and must then get an ending in time. A break at any other time is still a breach.
+get an ending. The audit has such clients, and failed on one. Those now resume, and must then get an ending in time. A break
+while the scheduler has a pod in reach is [still a breach](checkers-tightened.md#broken-connections).
