@@ -112,6 +112,11 @@ LETTING_GO = {
     "the pods only lost their caches": ([Fault("evict", 1, 1, EVERY_POD)], True),
     "it is cut off, but has a pod": ([Fault("partition", 0, 15, [])], True),
     "the pods came back long ago": ([Fault("kill decode", -20, -15, EVERY_POD)], True),
+    "the store is away": ([Fault("kill store", -60, 0, [])], True),
+    "it was wiped meanwhile": (
+        [Fault("kill store", -60, 0, []), Fault("wipe scheduler", -30, -27, ["a"])],
+        False,
+    ),
     "every pod is down": ([Fault("kill decode", 0, 5, EVERY_POD)], False),
     "it is cut off from the rest": (
         [Fault("kill decode", 0, 5, ["near"]), Fault("partition", 0, 15, [])],
@@ -131,6 +136,17 @@ def test_a_running_scheduler_lets_a_stream_go_only_if_it_has_no_pod(faults, is_n
     assert broken(record) == ({streams.holds_on.__doc__} if is_named else set())
     record.exchanges[0].asks_for_ids = False
     assert streams.holds_on.__doc__ in broken(record)
+
+
+@pytest.mark.parametrize(("rival_s", "is_named"), [(1.9, False), (0.5, True)])
+def test_or_if_another_resume_of_the_same_client_may_just_have_taken_it_over(rival_s, is_named):
+    record = honest()
+    attempts = record.exchanges[0].attempts
+    rival = Attempt("b", rival_s, attempts[1].after, 200, request_id="r", closed="left", closed_s=rival_s)
+    attempts[1:1] = rival, replace(rival, scheduler="a", sent_s=1.95, closed="broken", closed_s=2)
+    record.memory = [Reading(at_s, "near", "decode", 0, 200) for at_s in (-10, 20)]
+    assert broken(record) == ({streams.holds_on.__doc__} if is_named else set())
+    assert judge.findings(record)[streams.holds_on.__doc__]
 
 
 @pytest.mark.parametrize("code", ["scheduler_busy", "scheduler_draining"])

@@ -12,6 +12,7 @@ from tools.audit.record import Fault, Record
 
 PULSE_GAP_S = 0.6
 POD_START_S = 10  # From the end of a fault until a scheduler is sure to have the pod again.
+STORE_RETURN_S = 25  # Likewise, until it is sure to reach the store.
 _HARMLESS = ("slow", "evict")  # Their victims keep running.
 _CUTS = ("partition", "world", "scheduler")  # Any may hide one region's pods from another.
 
@@ -70,6 +71,9 @@ def hindered(record: Record, scheduler: str, from_s: float, until_s: float) -> b
 
 def has_a_pod(record: Record, scheduler: str, at_s: float) -> bool:
     """Whether some decode pod ran all around that time, with nothing done to it or to the way there."""
+    for outage in faults_during(record, at_s - STORE_RETURN_S, at_s, "store"):
+        if any("wipe" in fault.what for fault in strikes(record, scheduler, outage.from_s, at_s)):
+            return False  # With an empty disk, it learns of the pods only from the store.
     from_s = at_s - POD_START_S
     lately = [f for f in faults_during(record, from_s, at_s) if not any(w in f.what for w in _HARMLESS)]
     struck = {victim for fault in lately for victim in fault.victims}

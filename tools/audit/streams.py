@@ -5,14 +5,14 @@ A line that begins with `EXCUSED` is a case that the documents name as a limit. 
 
 from collections.abc import Iterator
 
-from tools.audit.causes import PULSE_GAP_S, faults_during, has_a_pod, hindered, strikes
+from tools.audit.causes import PULSE_GAP_S, STORE_RETURN_S, faults_during, has_a_pod, hindered, strikes
 from tools.audit.client import bookmarks
 from tools.audit.record import Attempt, Exchange, Record
 
 EXCUSED = "(a documented limit) "
 MIN_DEADLINE_S = 2  # From here up, an ending is owed as long as any scheduler runs.
 FAILOVER_S = 30  # A deadline that leaves time for any of the audit's faults.
-_STORE_RETURN_S = 25  # After a fault, until every scheduler is sure to reach the store again.
+_CLAIM_S = 1  # For a resume to reach its pod, and word of that to reach another scheduler.
 
 
 def delivered(made: Attempt) -> tuple[slice, list[int], slice, str]:
@@ -113,13 +113,21 @@ def answers_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
 
 def holds_on(record: Record, exchange: Exchange) -> Iterator[str]:
     """A running scheduler breaks a stream's connection only if it can be resumed, and there is no pod in reach."""
-    for made in exchange.attempts:
+    for number, made in enumerate(exchange.attempts):
         if made.status != 200 or made.closed != "broken" or made.ended:
             continue
         if hindered(record, made.scheduler, made.closed_s - 2, made.closed_s + PULSE_GAP_S):
             continue
         if not exchange.asks_for_ids or has_a_pod(record, made.scheduler, made.closed_s):
-            yield f"{made.scheduler} broke it off at {made.closed_s - record.from_s:.1f} s"
+            # A resume that its client has just left may reach the pod after this one, and so take the stream over.
+            is_taken_over = any(
+                other.after and other.scheduler != made.scheduler and made.closed_s - other.sent_s < _CLAIM_S
+                for other in exchange.attempts[:number]
+            )
+            yield (
+                EXCUSED * is_taken_over
+                + f"{made.scheduler} broke it off at {made.closed_s - record.from_s:.1f} s"
+            )
 
 
 def never_closes_quietly(record: Record, exchange: Exchange) -> Iterator[str]:
@@ -152,7 +160,7 @@ def _may_put_off(record: Record, made: Attempt) -> bool:
     if any(fault.until_s >= made.sent_s for fault in stops):
         return code in ("scheduler_draining", "ledger_unavailable")
     is_alone = faults_during(
-        record, made.sent_s - _STORE_RETURN_S, made.closed_s, "store", "partition", "world"
+        record, made.sent_s - STORE_RETURN_S, made.closed_s, "store", "partition", "world"
     )
     return bool(stops and is_alone) and code == "ledger_unavailable"
 
