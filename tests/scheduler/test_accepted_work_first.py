@@ -68,6 +68,30 @@ def test_an_idle_pod_takes_a_recovery_whose_prefix_is_slow_to_load(bytes_per_s):
     assert (other.outcome, client.outcome) == ("length", "length")
 
 
+def test_stalled_servers_leave_the_decode_pool_to_those_that_work():
+    rig, clients = Rig(decode=8, engine="server", lanes=1), []
+    for tick in range(150):
+        if tick == 30:
+            for number in (0, 2, 4, 6):
+                rig.pod(f"r0-pod-{number}").hardware.set_slowdown(1000)
+        clients.append(rig.ask(2000, 60, deadline_s=40))
+        rig.run_for(0.2)
+    rig.finish()
+    assert {client.outcome for client in clients if client.accepted} == {"length"}
+    assert sum([client.accepted for client in clients]) > 120
+
+
+def test_an_ejected_server_keeps_the_streams_that_no_other_has_room_for():
+    rig, clients = Rig(decode=2, memory_bytes=memory_of(64), engine="server", lanes=1), []
+    for _ in range(8):
+        clients.append(rig.ask(100, 1700, deadline_s=100))
+        rig.run_for(0.1)
+    rig.run_for(2)
+    rig.pod(pod_of(clients[0])).hardware.set_slowdown(3.2)
+    rig.finish()
+    assert rig.schedulers()[0].counters.ejections and max(map(stall_s, clients)) < 2
+
+
 def test_stalled_servers_say_so_and_get_no_more_work():
     rig, clients = Rig(decode=4, **SERVER), []
     for number in range(90):

@@ -229,6 +229,12 @@ class PodState:
     def usable(self) -> bool:
         return self.up and self.load.open
 
+    @property
+    def is_too_slow(self) -> bool:
+        """Whether even a stream alone would fall behind there, as the pod itself judges it."""
+        slowdown = self.load.slowdown
+        return slowdown > 1.5 and slowdown * self.profile.step_s(0, 0) > self.objectives.step_target_s
+
     def is_cut_from(self, other: "PodState", now_s: float) -> bool:
         return other.name in self.cuts and now_s < self.cuts[other.name][0]
 
@@ -422,9 +428,13 @@ class ClusterState:
 
     def _assign_roles(self, region: RegionState) -> list[PodState]:
         """Gives each server its role, and lists the decoders. Returns the pods that should prefill."""
-        role_of = self.current_roles(
-            [pod.load for pod in region.decoders if pod.is_server], region.prefill_idle
-        )
+        servers = [pod for pod in region.decoders if pod.is_server]
+        # One that is too slow looks the fullest, and would keep a place in the pool though it takes no stream.
+        able = [pod for pod in servers if not pod.is_too_slow] or servers
+        role_of = self.current_roles([pod.load for pod in able], region.prefill_idle)
+        role_of |= {
+            pod.name: CurrentRole.PREFILL for pod in servers if pod.name not in role_of and pod.is_too_slow
+        }
         servers = [self.pods[name] for name in role_of]
         for pod, current_role in zip(servers, role_of.values(), strict=True):
             pod.current_role = current_role

@@ -61,7 +61,7 @@ from lanternfall.protocol.request import (
     attempt_of,
     unpack_rows,
 )
-from lanternfall.scheduler.cluster_state import ClusterState, PodState
+from lanternfall.scheduler.cluster_state import FULL_MEMORY, ClusterState, PodState
 from lanternfall.scheduler.dispatcher import RESUME_YIELDS_S, Dispatcher
 from lanternfall.scheduler.failover import Hedging, PodHealth, hedge_budget, timeout_budget
 from lanternfall.scheduler.planner import JointPlanner
@@ -311,12 +311,23 @@ class Scheduler(Node):
     def _on_pod_ejected(self, pod: PodState) -> None:
         """A server's fabric takes seconds to carry all its streams, so those with another copy start from that."""
         self.io.send(pod.name, DrainStreams())
-        for stream in list(self.sequencer.by_request.values()) if pod.is_server else ():
-            if (
-                stream.pods[:1] == (pod.name,)
-                and not stream.waiting
-                and self._is_cheap_to_restart(stream, pod)
-            ):
+        if not pod.is_server:
+            return
+        # A slow stream is better than one that waits for memory elsewhere.
+        room = sum(
+            [
+                max(FULL_MEMORY - other.load.memory_fill, 0.0)
+                for other in pod.region.decoders
+                if other is not pod
+            ]
+        )
+        room_tokens = room * pod.profile.memory_bytes / pod.profile.kv_bytes_per_token
+        for stream in list(self.sequencer.by_request.values()):
+            if stream.pods[:1] != (pod.name,) or stream.waiting or not self._is_cheap_to_restart(stream, pod):
+                continue
+            reply_tokens = max(self.sequencer.position(stream), stream.request.known_tokens)
+            if (tokens := len(stream.request.tokens) // TOKEN_BYTES + reply_tokens) <= room_tokens:
+                room_tokens -= tokens
                 self.dispatcher.fail_over(stream, pod.name)
 
     def _is_cheap_to_restart(self, stream: Stream, pod: PodState) -> bool:

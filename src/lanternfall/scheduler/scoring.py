@@ -470,6 +470,8 @@ class Recovery:
     def _score_s(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> float:
         decode = option.decode
         penalty_s = _PREFILL_SERVER_PENALTY_S * (decode.current_role is CurrentRole.PREFILL)
+        late_s = decode.load.slowdown * decode.profile.step_s(0, 0) - decode.objectives.tpot_s
+        penalty_s += max(late_s, 0.0) * routing.expected_output_tokens  # A slow pod delays every token.
         penalty_s += _NO_ROOM_PENALTY_S * (not _has_room(decode))
         return self._pause_s(routing, overlap, option) + _WORK_WEIGHT * option.prefill.work_s + penalty_s
 
