@@ -10,8 +10,8 @@ second stall ends. Until most pods had got that far, each took new work whenever
 
 **Fix.** After a stall of over 2 s, a pod gets no new requests until it has run for a quarter as long, 2.5 s at most.
 Recoveries may use it at once. If most pods are waking, a request waits for them and is not refused, so a single freeze
-of a whole region costs only that wait. A pod that passes has run for a fifth of the time. Nothing can help a request
-that is accepted before the first stall, or before one that follows a longer run.
+of a whole region costs only that wait. Eight patterns with stalls of 2.5 to 14 s now miss nothing. A pod that has run
+for longer than that is taken to be well, so a second stall is then a new fault: with 3 s between stalls of 14 s, 5 of 26 requests ran out of time.
 
 **Test.**
 `tests/scheduler/test_starved_pods.py::test_requests_that_come_early_in_a_starvation_of_long_stalls_are_refused_or_finish`,

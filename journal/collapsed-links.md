@@ -71,4 +71,8 @@ requests was late in 60 seeds; [docs/links.md](../docs/links.md#when-a-link-coll
 (one seed).
 
 One seed in 60 still misses the 2 s for replanning, since a transfer that had nearly arrived was left to finish. Revoking it would have met the
-target and, judging by its neighbours, made its client wait 11 s longer, so we left it. Four times the load misses in all of 12 seeds, and was not traced.
+target and, judging by its neighbours, made its client wait 11 s longer, so we left it. Four times the load misses in all of 12 seeds.
+
+One of those was traced, and shows two choices and no fault. `flex` work whose transfer is revoked gives way for 2 s before it asks as a recovery, and at this
+load no pod takes it sooner, so replanning took 3.4 s. Its recomputing then holds the receiver's lanes for 5 s, and later requests cannot be on time. Ten of 218
+were admitted late, as best effort over the slow link, with true quotes of 3 to 15 s. The rest were good or refused, and nothing was lost.

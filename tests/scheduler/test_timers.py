@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.protocol.messages import Cancel
+from lanternfall.scheduler.admission import shortfalls
 from tests.scheduler.rig import Rig, stall_s
 
 
@@ -94,6 +95,10 @@ def test_a_pod_notices_a_dead_scheduler_even_if_it_has_no_tokens_for_it():
     rig.cluster.kill("r0-scheduler-0", silently=True)
     rig.run_for(12)
     assert pod.jobs_now == 0
+
+
+def test_work_can_be_shared_between_the_largest_weight_and_the_smallest():
+    assert shortfalls({"a": 10, "b": 10}, {"a": 1e9, "b": 1e-9}, 0.5, 0.5) == {"b": 1.0}
 
 
 def test_the_shedder_survives_a_second_burst_that_it_has_not_judged():

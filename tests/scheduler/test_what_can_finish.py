@@ -123,6 +123,10 @@ def test_among_several_tenants_later_prefills_do_not_make_a_very_tight_deadline_
     assert hurried.outcome == "length"
 
 
+def test_flex_work_that_has_time_for_a_token_is_accepted_by_an_idle_fleet():
+    assert burst(Rig(decode=1), 1, 20_000, 50, deadline_s=5, flex=True) == ["length"]
+
+
 def test_memory_that_is_reserved_for_long_replies_counts_against_their_tenants_share():
     rig = Rig(decode=1, memory_bytes=memory_of(2000))
     for _ in range(10):

@@ -123,7 +123,7 @@ def shortfalls(
     served_for_each_weight = sum(asked.values()) * served_share / left_weight
     short = {}
     for tenant in sorted(asked, key=lambda tenant: asked[tenant] / weights[tenant]):
-        share = max(left, 0.0) * weights[tenant] / left_weight
+        share = max(left, 0.0) * weights[tenant] / max(left_weight, weights[tenant])  # Against rounding.
         if asked[tenant] > max(share, served_for_each_weight * weights[tenant]):
             short[tenant] = 1 - share / asked[tenant]
         else:

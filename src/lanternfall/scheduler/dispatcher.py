@@ -318,6 +318,8 @@ class Dispatcher:
         if request.flex or stream.missed_slo:
             longest_s = _MAX_QUEUED_S + stream.limit_s - request.arrived_s
             due_s = now_s + min(max(left_s - reply_s, left_s / 2) * 0.8, longest_s)
+            if request.flex:  # It may be too long for its deadline, and still have time for a first token.
+                due_s = max(due_s, stream.limit_s)
         else:
             lag_margin_s = min(_LAGS_ON_THE_WAY * self.lag_s, _MAX_LAG_MARGIN_S)
             margin_s = self._objectives.delivery_interval_s + _DELIVERY_MARGIN_S + lag_margin_s
