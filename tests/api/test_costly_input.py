@@ -13,7 +13,7 @@ from lanternfall.api.server import LoopSaturation
 from lanternfall.api.tenants import CpuBudget
 from lanternfall.runtime.process import return_free_memory
 from tests.api.rig import TOKENIZER, completion, eventually
-from tests.api.test_quotas import exhaust, head, is_served
+from tests.api.test_quotas import exhaust, head, is_served, status
 from tests.api.test_quotas import send as send
 
 
@@ -62,6 +62,19 @@ async def test_long_work_is_charged_in_full(site, monkeypatch):
     cpu.set_share(1e-3, 1)
     assert await tokenize(site, "bob") == 200
     assert cpu._credit_s < -0.3
+
+
+async def test_a_connection_that_is_spoiled_costs_its_tenant_the_accepting_and_closing_too(
+    site, send, monkeypatch
+):
+    def watched(budget, started_s, unmeasured_s=0.0, **more):
+        charges.append((budget, unmeasured_s))
+
+    charges, cpu = [], site.api_server.quotas.of_tenant["bob"].cpu
+    monkeypatch.setattr(CpuBudget, "charge", watched)
+    sent = head(key="bob", more="Transfer-Encoding: chunked\r\n") + b"1\r\n \r\n" * 2500
+    assert await status(await send(site, sent)) == 400
+    assert max(unmeasured_s for budget, unmeasured_s in charges if budget is cpu) >= 0.001
 
 
 DEEP = json.loads("[" * 200 + "0," * 2000 + "0" + "]" * 200)

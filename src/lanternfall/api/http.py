@@ -50,6 +50,7 @@ _FREE_CHUNKS, _MIN_MEAN_CHUNK_BYTES = 2048, 128
 _CHUNKS_ON_CREDIT = 64  # For a quota that is out of CPU time, since a connection's first read cannot wait.
 # What a system call and its copy cost, roughly. They happen outside the code that is timed.
 _CALL_S, _COPY_S_PER_BYTE = 20e-6, 0.5e-9
+_SPOILED_CONNECTION_S = 0.002  # The same for accepting and closing one, with slack for a starved process.
 
 # A comment, torn inside a character. A proxy that can only close passes a break on as a clean end. OpenAI's Python
 # SDK takes it for one, unless it cannot decode the last line. Other clients get none: some decode each read alone.
@@ -495,6 +496,7 @@ class HttpConnection(asyncio.Protocol):
     def _give_up(self, error: ApiError | None) -> None:
         """Reads nothing more. Requests that came whole are answered first."""
         if error and not self._ignores_input:
+            self.quota.cpu.charge(time.monotonic(), _SPOILED_CONNECTION_S)
             self._waiting.append((HttpRequest(0.0), Routed(self.quota, error)))
         self._ignores_input, self._unparsed_bytes = True, 0
         self._parser = httptools.HttpRequestParser(self)  # The old one holds an unfinished header.
