@@ -216,7 +216,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [X14: `up` let in a key that its fleet file no longer listed](bug-x14-up-revives-a-key.md)
 - [X15: The cluster's first API key could not be revoked](bug-x15-the-first-key-cannot-be-revoked.md)
 - [X16: One long word kept a tokenizer large](bug-x16-a-long-word-stays-in-its-tokenizer.md)
-- [X17: One tenant's costly text got another refused](bug-x17-costly-text-gets-others-refused.md)
+- [X17: One tenant's costly text got another refused](bug-x17-costly-text-gets-others-refused.md) (**partly fixed**)
 - [X18: Deferred work made nginx refuse everybody](bug-x18-deferred-work-makes-nginx-refuse-all.md)
 - [X19: Forged block hashes crashed a pod's prefix cache](bug-x19-forged-hashes-spoil-the-prefix-cache.md)
 - [X20: A small tenant's refusals, open routes, salts and memory limits](bug-x20-small-tenants-rates-salts-and-memory.md) (**partly fixed**)

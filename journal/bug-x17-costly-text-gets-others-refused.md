@@ -1,6 +1,6 @@
 # X17: One tenant's costly text got another refused
 
-**Status:** fixed
+**Status:** partly fixed
 
 **How it showed.** Beside one tenant's `/tokenize` calls, up to 85% of another's requests were refused. Long integers
 stalled every stream for 0.5 s.
@@ -30,4 +30,16 @@ The bar is now a fifth of what the event loop has had in the last second:
 `tests/api/test_saturation.py::test_it_knows_how_much_of_a_core_the_loop_has_had`. One whole run of
 `tools.audit.tenants` since then, on three cores, kept every round.
 
+With the attacked scheduler held to a third of a core, "tiny chunks" gave 86.5%, since accepting and closing each refused
+connection was charged to nobody. A connection that its caller spoils now costs it 2 ms, and two runs gave 100%:
+`tests/api/test_costly_input.py::test_a_connection_that_is_spoiled_costs_its_tenant_the_accepting_and_closing_too`.
+That attempt did not help "all at once", which gave 71.5% there before it, and 64.5% and 57.2% after. It opens about a thousand
+connections a second, which must be accepted before they can show a key. Most of the bad requests were late. Some were
+refused, since after the kill the honest tenant took half as much time as the attacker. The last case of the first test above
+shows that, and is expected to fail. Refusing only the heaviest is no cure: its time goes on work that is refused already, so
+nothing would be shed, and every open stream would fall behind.
+
 **Cost.** Two readings of the thread's clock for each request.
+
+**Known issue.** A scheduler that gets only part of a core, and is flooded with connections, serves honest tenants late or
+refuses some of their requests (`429`), so give each scheduler a core of its own and limit new connections in front of it.

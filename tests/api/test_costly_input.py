@@ -120,9 +120,14 @@ async def test_a_saturated_scheduler_refuses_whoever_uses_its_time_and_not_whoev
     assert await tokenize(site, "bob") == 429
 
 
-@pytest.mark.parametrize("cores", [1.0, 0.2])
+CLOSE = pytest.mark.xfail(strict=True, reason="Whoever uses half as much as the heaviest is refused with it")
+
+
+@pytest.mark.parametrize(
+    ("cores", "light"), [(1.0, 0.01), (0.2, 0.01), pytest.param(0.33, 0.46, marks=CLOSE)]
+)
 async def test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_the_scheduler_gets(
-    rig, monkeypatch, cores
+    rig, monkeypatch, cores, light
 ):
     site = await rig.start(stepping=True)
     await site.open(completion())
@@ -130,7 +135,7 @@ async def test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_t
     monkeypatch.setattr(site.api_server._saturation, "is_saturated", lambda cpu_s: True)
     monkeypatch.setattr(LoopSaturation, "recent_use", lambda loop: cores, raising=False)
     quotas = site.api_server.quotas.of_tenant
-    uses = {quotas["bob"].cpu: 0.9 * cores, quotas["ada"].cpu: 0.01 * cores}
+    uses = {quotas["bob"].cpu: 0.9 * cores, quotas["ada"].cpu: light * cores}
     monkeypatch.setattr(CpuBudget, "recent_use", lambda cpu, now_s: uses.get(cpu, 0.0))
     site.core.stepping = False
     assert (await is_served(site), await tokenize(site, "bob")) == (True, 429)
