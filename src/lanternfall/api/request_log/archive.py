@@ -25,7 +25,7 @@ import msgspec
 from nats.errors import Error as NatsError
 
 from lanternfall.api.request_log.records import Record, find
-from lanternfall.config.fleet import Fleet
+from lanternfall.config.fleet import STORE_COUNTS, Fleet
 from lanternfall.runtime.store import StoreAway, StoreConnection
 
 log = logging.getLogger(__name__)
@@ -276,7 +276,9 @@ class Archive:
     async def _create(self, shard: int) -> bool:
         """Makes the stream, or brings it up to date. False if it remains smaller than this fleet needs."""
         size_bytes = self._shard_bytes if shard < self._shards else self._reserved_shard_bytes
-        copies = await self.connection.ask_copies()
+        copies = self._shards
+        if copies < max(STORE_COUNTS):  # A fleet of 0.2.0 may count fewer stores than there are.
+            copies = await self.connection.ask_copies()
         config: dict[str, Any] = {
             "name": self._stream(shard),
             "subjects": [f"{self._stream(shard)}.*"],
