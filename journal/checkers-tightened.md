@@ -28,7 +28,8 @@ A scheduler with no pod [lets its resumable streams go](bug-a2-cut-off-scheduler
 clients had been made to resume whenever their own region's decode pods had been struck. The case behind that was lawful,
 but the rule was looser than 0.2.0's and than the system's own, which is no pod *anywhere* in reach. An eviction counted
 as a strike too, and the break went unjudged. Now every client's broken connection is judged, and passes only if its
-scheduler was hindered or had no pod in reach.
+scheduler was hindered or had no pod in reach. One case more is shown as a documented limit: a takeover by the same
+client's resume of the second before (see below).
 
 ## A steady run in CI
 
@@ -53,6 +54,23 @@ It takes about 150 s on two cores, and passed in 174 s beside three busy loops.
 | X20's salts and containers | Neither: only by their own tests |
 
 ## What the runs found
+
+On 0.2.0, 20 s of the audit now fails, on a misdated first token and on an ending that could not be fetched. On this code
+`sdks` (1,461 calls) and `doors` passed, the latter on two CPU engines too, with a model that takes no images. One run of 600 s
+(seed 4105: 7,715 requests and 63 faults) gave no wrong reply and no late ending, but failed:
+
+- **An orderly restart left hang-ups `unknown`.** The scheduler served before its first report was in, so the other five left
+  gaps as its witnesses. A restart now waits longer for that report.
+- **So did a wipe while the store was away, for three requests that arrived just after the restart.** That is the same
+  witnessing, and part of [a known issue](bug-l12-a-restart-leaves-outcomes-unknown.md). The audit does not excuse it.
+- **Two schedulers still grew by 1.7 MB a minute after ten minutes.** This is not traced, and the audit does not excuse it.
+  Replies and calls' keys are kept for ten minutes, so a longer run would tell a cache from a leak.
+- **Seven of 1,240 clients that hop had a live connection broken off.** In the three that were read, the client had left a resume
+  at once, and its claim reached the pod after that of the next resume, since claims have no order. All completed by resuming
+  again. The API says that a stream which a resume takes over is broken off, so the audit now shows this and passes it.
+- Three streams were let go by a scheduler that was wiped while the store was away, and so knew of no pod. That is lawful.
+
+Besides:
 
 - Unfinished TLS handshakes added 320 MB to a scheduler. That is bounded, but the guide said 32 KiB each, and OpenSSL
   holds about 200 KB. The guide is corrected.
