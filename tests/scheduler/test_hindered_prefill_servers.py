@@ -1,4 +1,4 @@
-"""A server that is too slow or cut off for any plan is also idle, and so looks like the best place for every prefill."""
+"""A server that is too slow or cut off for any plan is also idle, and so looks like the best for every prefill."""
 
 import pytest
 
