@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.protocol.messages import Attach, CacheHit, Hop, Migrate, Offer, Replay, TokenFrame
+from lanternfall.protocol.messages import Attach, CacheHit, Granted, Hop, Migrate, Offer, Replay, TokenFrame
 from lanternfall.protocol.request import attempt_of
 from tests.scheduler.rig import Rig, pod_of, text
 
@@ -128,3 +128,13 @@ def test_a_stream_that_is_raced_and_at_once_asked_to_move_reports_the_hit_of_its
     rig.tamper = move_in_place_of_the_first_token
     rig.run_for(5)
     assert (client.outcome, client.cached_tokens) == ("length", 0)
+
+
+def test_the_hit_is_that_of_the_kv_cache_that_came_whatever_a_repeated_offer_was_granted():
+    rig = Rig(prefill=1, decode=1, engine="server", lanes=1)
+    rig.tamper = lambda sender, to, message: (
+        replace(message, cached_tokens=256) if (type(message), sender) == (Granted, "r0-pod-0") else message
+    )
+    client = rig.ask(4000, 2)
+    rig.finish()
+    assert (client.placements[0].cached_tokens, client.cached_tokens) == (256, 0)

@@ -278,7 +278,7 @@ class Jobs:
             return
         for kv_chunk in kv_chunks:
             if kv_chunk.cached_tokens is not None:
-                job.corrected_hit_tokens = kv_chunk.cached_tokens
+                job.measured_hit_tokens = kv_chunk.cached_tokens
         if all(self._engine.receive(job.sequence, kv_chunk, fabric_s) for kv_chunk in kv_chunks):
             self._check_received(job)
         else:
@@ -352,12 +352,10 @@ class Jobs:
     def _check_hit(self, job: Job) -> None:
         """Call once its last chunk has begun. A server may have evicted what the grant counted on.
 
-        The correction travels with the KV cache, and then with the first token, so it cannot be lost or overtaken.
+        The true hit travels with the KV cache, and then with the first token, so it cannot be lost or overtaken.
         """
-        cached_tokens = max(job.offer.context_tokens - job.sequence.prefilled_tokens, 0)
-        is_measured = job.offer.route[0].computes and not job.answer.estimated
-        if is_measured and (cached_tokens != job.answer.cached_tokens or job.answer.awaits_prefix):
-            job.corrected_hit_tokens = cached_tokens
+        if job.offer.route[0].computes and not job.answer.estimated:
+            job.measured_hit_tokens = max(job.offer.context_tokens - job.sequence.prefilled_tokens, 0)
 
     def _start_stream(self, job: Job) -> None:
         if (decline_reason := self._streams.start(job)) is None:

@@ -164,8 +164,8 @@ class KvSender:
                 job.sent_blocks = end_block
 
     def send_kv_chunk(self, job: Job, kv_chunk: KvChunk, size_bytes: int) -> None:
-        if job.corrected_hit_tokens is not None:
-            kv_chunk = replace(kv_chunk, cached_tokens=job.corrected_hit_tokens)
+        if job.measured_hit_tokens is not None:
+            kv_chunk = replace(kv_chunk, cached_tokens=job.measured_hit_tokens)
         if job.remote:
             self.remote.add(job.remote, kv_chunk, size_bytes)
         else:

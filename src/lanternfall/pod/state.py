@@ -82,7 +82,7 @@ class Job:
     followers: list["Job"] = field(default_factory=list)
     leads_from: bytes = b""  # The hash of the next block that it is bringing into the prefix cache.
     pending_blocks: bytes = b""
-    corrected_hit_tokens: int | None = None  # Its true cache hit, if `answer` has another or only a hope.
+    measured_hit_tokens: int | None = None  # Its true cache hit, once its prefill has shown that.
 
     def bring_forward(self, by_s: float) -> None:
         """Makes it due sooner, here and upstream. Call before its prefill is queued."""
@@ -109,7 +109,13 @@ class Job:
         is_first = offer.reply and not offer.reply.so_far and not offer.route[-1].takes_over
         if not is_first or answer.estimated:
             return None
-        return answer.cached_tokens if self.corrected_hit_tokens is None else self.corrected_hit_tokens
+        return answer.cached_tokens if self.measured_hit_tokens is None else self.measured_hit_tokens
+
+    @property
+    def corrected_hit_tokens(self) -> int | None:
+        """Its true cache hit, if its grant had another, or only a hope."""
+        was_known = self.measured_hit_tokens == self.answer.cached_tokens and not self.answer.awaits_prefix
+        return None if was_known else self.measured_hit_tokens
 
     @property
     def tenant(self) -> str:

@@ -185,7 +185,7 @@ class KvChunk(Struct, frozen=True, array_like=True, gc=False):
     layer_group: int  # Or -1 for all of them.
     data: bytes
     checksum: int  # Covers the data and the blocks' hashes.
-    cached_tokens: TokenCount | None = None  # The prefill's true cache hit, if its grant had another.
+    cached_tokens: TokenCount | None = None  # The true cache hit of the prefill that made it, once known.
 
 
 class Blocks(Message):
