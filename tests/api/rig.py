@@ -225,12 +225,17 @@ class Rig:
         self._folder, self._sites, self._cores = folder, {}, {}
 
     async def start(
-        self, name: str = "a", stepping: bool = False, ssl: SSLContext | None = None, model: str = ""
+        self,
+        name: str = "a",
+        stepping: bool = False,
+        ssl: SSLContext | None = None,
+        model: str = "",
+        region: str = "us-east",
     ) -> Site:
         core = self._cores[name] = ScriptedCore(
             name, ClusterConfig(FLEET, b"secret", TOKENIZER.alphabet, model), self._cores
         )
-        core.stepping = stepping
+        core.stepping, core.me = stepping, replace(core.me, region=region)
         for each in self._cores.values():
             each.on_members({peer.me.name: peer.me for peer in self._cores.values()})
         api_server = ApiServer(core, self.store, self._folder / name)
@@ -241,11 +246,11 @@ class Rig:
 
     async def start_in_two_regions(self) -> list[Site]:
         """Two neighbours, and one that is far away."""
-        sites = [await self.start(name) for name in "abc"]
-        sites[2].core.me = replace(sites[2].core.me, region=FLEET.regions[1].name)
-        for site in sites:
-            site.core.on_members({each.core.me.name: each.core.me for each in sites})
-        return sites
+        return [
+            await self.start("a"),
+            await self.start("b"),
+            await self.start("c", region=FLEET.regions[1].name),
+        ]
 
     def kill(self, site: Site) -> None:
         """Nothing more is said, shipped or written. Its disk stays."""

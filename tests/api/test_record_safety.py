@@ -124,6 +124,35 @@ async def test_a_completion_outlasts_its_region_while_the_store_is_away(rig, sto
     assert await outcome(far, heard) == COMPLETED
 
 
+@pytest.mark.parametrize("order", ["abc", "cba", "cabca"])
+async def test_it_outlasts_every_disk_if_they_are_lost_in_turn(rig, store, tmp_path, monkeypatch, order):
+    monkeypatch.setattr(copies, "ADOPT_S", 0.1)
+    monkeypatch.setattr(copies, "_ANSWER_S", 60)
+    await store.kill()
+    sites = await rig.start_in_two_regions()
+    heard, size_bytes = await sites[0].run(completion()), log_of(sites[0]).wal.size_bytes
+    for name in order:
+        await eventually(
+            lambda: all(log_of(site).wal.size_bytes >= size_bytes for site in rig._sites.values())
+        )
+        region = rig._sites[name].core.me.region
+        rig.kill(rig._sites[name])
+        shutil.rmtree(tmp_path / name, ignore_errors=True)
+        await rig.start(name, region=region)
+    await store.start()
+    await asyncio.gather(*map(shipped, rig._sites.values()))
+    assert await outcome(rig._sites["a"], heard) == COMPLETED
+
+
+async def test_a_restart_that_keeps_its_disk_is_sent_no_more_copies(rig, store):
+    await store.kill()
+    site, _ = await rig.start("a"), await rig.start("b")
+    await site.run(completion())
+    await eventually(lambda: log_of(site).wal.current.synced_bytes)
+    rig.kill(site)
+    assert not log_of(await rig.start("a"))._refills.is_in_need
+
+
 async def test_no_reply_is_seen_complete_before_another_region_has_its_record(rig, store, patient):
     await store.kill()
     site, _, far = await rig.start_in_two_regions()

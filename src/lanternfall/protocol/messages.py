@@ -423,6 +423,12 @@ class RecordsStored(Message):
     through_s: Quantity
 
 
+class AskForCopies(Message):
+    """The sender has started with an empty log, and cannot reach the store."""
+
+    process: Id
+
+
 class AskCall(Message):
     """Whether a scheduler has accepted a call whose client heard nothing."""
 

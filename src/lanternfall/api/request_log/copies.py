@@ -61,6 +61,10 @@ class CopySender:
         peer = next((name for name in self._peers() if name not in self._silent), None)
         return peer if peer and self._node.members[peer].region == self._node.io.me.region else None
 
+    def prefers(self, peer: str) -> bool:
+        """Whether the copies go there when every peer answers."""
+        return self._peers()[:1] == [peer]
+
     @property
     def has_choice(self) -> bool:
         return len(self._peers()) > 1

@@ -167,6 +167,11 @@ def unpack(packed: bytes) -> list[Record]:
     return [_decode(record[_HEADER.size :]) for _, record in split(packed)]
 
 
+def is_from(record: bytes, schedulers: list[str]) -> bool:
+    """Without decoding it. No other field holds a scheduler's name."""
+    return any(_encode(name) in record for name in schedulers)
+
+
 class LongHistory(Exception):
     """The request has more records than the caller was prepared to read."""
 

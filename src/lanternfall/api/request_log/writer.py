@@ -26,6 +26,7 @@ from lanternfall.api.replies import CompletedReplies
 from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed, Pages
 from lanternfall.api.request_log.copies import CopyHolder, CopySender, FarCopySender
 from lanternfall.api.request_log.records import Record, pack, split, unpack
+from lanternfall.api.request_log.refill import Refills
 from lanternfall.api.request_log.traces import ResumeTraces
 from lanternfall.api.request_log.wal import HOLD_S, Safeguard, WriteAheadLog, read
 from lanternfall.protocol.messages import KeepReply, RecordsKept
@@ -478,6 +479,7 @@ class Writer:
         self._copies = CopySender(node, self._on_copied)
         self._senders = self._copies, FarCopySender(node, self._on_copied)
         self._traces = ResumeTraces(*self._senders, lambda: self._caught_up_s)
+        self._refills = Refills(node, self.wal, lambda peer: any(s.prefers(peer) for s in self._senders))
         node.handlers[RecordsKept] = self._on_kept
         self.calls, self.replies = Calls(node), CompletedReplies(node)
         self._others_copies = CopyHolder(
@@ -488,6 +490,7 @@ class Writer:
         self.safekeeping = (
             self.wal.keep_writing,
             self.wal.keep_syncing,
+            self._refills.keep_refilling,
             *(s.keep_sending for s in self._senders),
         )
         self.pages = Pages(node.config.fleet, archive)
@@ -570,12 +573,13 @@ class Writer:
                     await self._archive.prepare()
                     prepared = True
                 await self._ship()
-                self._is_shipping = True
+                self._is_shipping, self._refills.is_in_need = True, False
                 if self.pages.needs_reserve and not self._archive.has_reserve:
                     with suppress(StoreAway):  # Until there is one, every request takes the common space.
                         await self._archive.prepare_reserve()
             except StoreAway:
                 self._is_shipping = False
+                self._refills.ask()
             except OSError as error:
                 log.error("the write-ahead log cannot be read just now: %s", error)
             await rest(SHIP_S)
@@ -654,7 +658,7 @@ class Writer:
         self._traces.review()
 
     def _on_kept(self, sender: str, kept: RecordsKept) -> None:
-        for copies in self._senders:
+        for copies in (*self._senders, self._refills):
             copies.on_kept(sender, kept)
 
     def _remember(self, request_id: str, packed: bytes) -> None:

@@ -1,0 +1,87 @@
+"""Gives a scheduler that has lost its disk its copies again, while the store is away.
+
+Otherwise disks that were lost one after another, in one long outage, would take every copy of a record. So a
+process that starts with an empty log, and cannot ship, asks the others. Each sends what its own log has of that
+scheduler's records, and its own records too if it copies them to that scheduler. They arrive as ordinary copies,
+which their holder adopts. A process that starts with a log does not ask, so restarts cannot multiply records.
+"""
+
+import asyncio
+import random
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from itertools import count
+
+from lanternfall.api.request_log import copies
+from lanternfall.api.request_log.records import is_from, split
+from lanternfall.api.request_log.wal import Segment, WriteAheadLog
+from lanternfall.protocol.messages import AskForCopies, RecordsKept
+from lanternfall.protocol.node import Node
+
+_GATHER_S = 0.05  # So that the copies which endings wait for have most of a link's quota.
+
+
+class _RefillSender(copies.CopySender):
+    """Sends to one peer. It numbers its records, where others date them."""
+
+    _gather_s = _GATHER_S
+
+    def __init__(self, node: Node, peer: str) -> None:
+        super().__init__(node, lambda: None)
+        self._peer, self._numbers = peer, count(1)
+
+    async def send_all(self, records: list[bytes], is_wanted: Callable[[], bool]) -> None:
+        for record in records:
+            self.add(record, next(self._numbers))
+        while self._unsent and is_wanted():
+            await self._send()
+            await asyncio.sleep(self._gather_s)
+
+    def _rank(self, me: str, others: list[str]) -> list[str]:
+        return [name for name in others if name == self._peer]
+
+
+class Refills:
+    def __init__(self, node: Node, wal: WriteAheadLog, copies_to: Callable[[str], bool]) -> None:
+        self._node, self._wal, self._copies_to = node, wal, copies_to
+        self._process, self.is_in_need = random.getrandbits(63), not wal.closed
+        self._askers: dict[str, int] = {}  # The latest process of each.
+        self._due: asyncio.Queue[tuple[str, int]] = asyncio.Queue()
+        self._senders: dict[str, _RefillSender] = {}
+        node.handlers[AskForCopies] = self._on_ask
+
+    def ask(self) -> None:
+        """Call until the store is there. Each peer acts only on the first that it hears."""
+        if self.is_in_need:
+            others = [name for name in self._node.names_of("scheduler") if name != self._node.io.me.name]
+            self._node.io.broadcast(others, AskForCopies(self._process))
+
+    def on_kept(self, sender: str, kept: RecordsKept) -> None:
+        if refill := self._senders.get(sender):
+            refill.on_kept(sender, kept)
+
+    async def keep_refilling(self) -> None:
+        async with asyncio.TaskGroup() as refills:
+            while True:
+                refills.create_task(self._refill(*await self._due.get()))
+
+    def _on_ask(self, sender: str, ask: AskForCopies) -> None:
+        if self._askers.get(sender) != ask.process:
+            self._askers[sender] = ask.process
+            self._due.put_nowait((sender, ask.process))
+
+    async def _refill(self, peer: str, process: int) -> None:
+        def is_wanted(segment: Segment) -> bool:
+            return self._askers[peer] == process and segment in self._wal.closed
+
+        await asyncio.sleep(1.5 * copies.ADOPT_S)  # Until the last that its predecessor sent are in the log.
+        sender = self._senders[peer] = _RefillSender(self._node, peer)
+        authors = [peer, *[self._node.io.me.name] * self._copies_to(peer)]
+        self._wal.roll()
+        for segment in list(self._wal.closed):
+            with suppress(OSError):
+                packed = await self._wal.read(segment) if is_wanted(segment) else b""
+                records = dict.fromkeys(record for _, record in split(packed))
+                wanted = [record for record in records if is_from(record, authors)]
+                await sender.send_all(wanted, partial(is_wanted, segment))
