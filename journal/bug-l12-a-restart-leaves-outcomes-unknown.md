@@ -38,3 +38,4 @@ with `503`. After a crash it holds them for up to 10 s. Watermarks and copies ha
 
 **Known issue.** Requests that hung up or failed stay `unknown`, with their usage only under `last_known`, if they were open at a scheduler when it was killed, or if during
 their lifetime a scheduler was down for over 9 s (after a kill, about 6 s), or was killed while the store was away, beside another restart, or with no neighbour or third scheduler.
+A scheduler that starts without the store counts as down until it reaches it, for up to 10 s.

@@ -19,7 +19,7 @@ from lanternfall.protocol.node import Node
 
 _ASK_S = 0.75
 _JUST_IN_TIME_S = 0.5
-_KEPT_S = 600.0  # As long as a request has by default.
+_KEPT_S = 120.0  # A resume with longer than this to go has time for a pod.
 _MAX_KEPT_BYTES, _MAX_REPLY_BYTES = 32 * 1024 * 1024, 64 * 1024
 _OVERHEAD_BYTES = 400  # Of the Python objects around a reply's tokens.
 
