@@ -64,13 +64,13 @@ On 0.2.0, 20 s of the audit now fails, on a misdated first token and on an endin
 - **So did a wipe while the store was away, for three requests that arrived just after the restart.** That is the same
   witnessing, and part of [a known issue](bug-l12-a-restart-leaves-outcomes-unknown.md). The audit does not excuse it.
 - **Two schedulers still grew by 1.7 MB a minute after ten minutes.** This is not traced, and the audit does not excuse it.
-  Replies and calls' keys are kept for ten minutes, so a longer run would tell a cache from a leak.
+  Replies were then kept for ten minutes, and are now kept for two. It was not measured again.
 - **Seven of 1,240 clients that hop had a live connection broken off.** In the three that were read, the client had left a resume
   at once, and its claim reached the pod after that of the next resume, since claims have no order. All completed by resuming
   again. The API says that a stream which a resume takes over is broken off, so the audit now shows this and passes it.
 - Three streams were let go by a scheduler that was wiped while the store was away, and so knew of no pod. That is lawful.
 
-Besides:
+A later run of 230 s (2,832 requests, 34 faults) passed. Besides:
 
 - Unfinished TLS handshakes added 320 MB to a scheduler. That is bounded, but the guide said 32 KiB each, and OpenSSL
   holds about 200 KB. The guide is corrected.
