@@ -310,6 +310,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md)
 - [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
+- [A resume that its client had left took the stream from the next one](bug-new-an-older-resume-takes-a-stream.md)
 - [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
 - [A small body became a huge prompt](bug-new-deep-json-grows-in-a-template.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)

@@ -578,6 +578,11 @@ class DecodeStreams:
             self._replays.send(scheduler, attach.attempt, pieces)
             return
         if attach.claim and attach.attempt not in self.by_attempt:
+            resumed_s = self._io.now_s() - self._pod.delay_to_s(scheduler) - attach.age_s
+            if resumed_s < stream.resumed_s:
+                self._io.send(scheduler, Claimed(attach.attempt))
+                return
+            stream.resumed_s = resumed_s
             self._io.send(stream.scheduler, Claimed(stream.attempt))
             self.by_attempt[attach.attempt] = self.by_attempt.pop(stream.attempt)
             stream.scheduler = scheduler

@@ -144,6 +144,7 @@ class DecodeStream:
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
     asked_to_migrate_s: float = float("-inf")
+    resumed_s: float = float("-inf")  # About when the resume that last claimed it reached its scheduler.
     replica_holder: str = ""
     replica: int = 0  # The id by which its replica holder knows it.
     stopped_at: tuple[bytes, list[Delta], int] | None = None  # Its tokens, its deltas and how it ended.

@@ -275,6 +275,7 @@ class Attach(Message):
     request_id: str
     position: TokenCount
     claim: bool  # If it is running, it becomes this attempt of this scheduler.
+    age_s: Seconds = 0.0  # For a claim: since its resume arrived. An older resume's claim loses to a newer's.
 
 
 class Replay(Message):

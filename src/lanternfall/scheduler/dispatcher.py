@@ -244,7 +244,8 @@ class Dispatcher:
             self.place(stream)
             return
         stream.live, stream.pods = self._next_attempt(stream), (decode_pod,)
-        self._io.send(decode_pod, Attach(stream.live, stream.request.id, 0, claim=True))
+        age_s = self._io.now_s() - stream.request.arrived_s
+        self._io.send(decode_pod, Attach(stream.live, stream.request.id, 0, claim=True, age_s=age_s))
         self._sequencer.listen_to(stream, stream.live, _TIMEOUT_S)
         self._sequencer.expect_by(stream, self._io.now_s() + pod.up * (_ANSWER_S / 2 + pod.region.rtt_s))
 

@@ -1,0 +1,27 @@
+"""A stream belongs to the newest of its client's connections, whichever claim comes last."""
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.protocol.messages import Attach, Claimed
+from tests.scheduler.rig import Rig, pod_of
+
+
+@pytest.mark.parametrize(
+    ("sender", "age_s", "is_newer"),
+    [("r1-scheduler-0", 0.0, False), ("r0-scheduler-1", 0.5, False), ("r0-scheduler-1", 0.0, True)],
+    ids=["it has crossed a link", "it waited at its scheduler", "it is the newer"],
+)
+def test_a_claim_that_comes_second_wins_only_if_its_resume_did(sender, age_s, is_newer):
+    rig, told = Rig(decode=1, regions=2, schedulers=2, rtt_ms=80), []
+    client = rig.ask(100, 500)
+    rig.run_for(1)
+    streams, first = rig.pod(pod_of(client)).streams, Attach(1 << 32, client.id, 0, claim=True)
+    assert pod_of(client) == "r0-pod-0"
+    rig.tamper = lambda _, to, message: told.append(message.attempt) if isinstance(message, Claimed) else None
+    streams.attach("r0-scheduler-0", first)
+    rig.run_for(0.01)
+    second = replace(first, attempt=2 << 32, age_s=age_s)
+    streams.attach(sender, second)
+    winner, loser = (second, first) if is_newer else (first, second)
+    assert (list(streams.by_attempt), told[-1]) == ([winner.attempt], loser.attempt)
