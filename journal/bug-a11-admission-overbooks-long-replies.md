@@ -20,9 +20,17 @@ of 8) exit with 0. Two tests of replies that outgrow memory, and one of what a w
 since known ones no longer can.
 The shared guess: `tests/scheduler/test_other_tenants.py`, its first test.
 
-**Cost.** Simulated near goodput, with this and the other fixes to admission together (`--scale 0.025`, seed 11, 40 s after 100 s, one run
-each), the good share went from 99.51% to 99.47% on racks and from 99.99% to 99.97% on servers for `peak` (loads 1.0 and 0.85), and from
-98.50% to 98.42% and from 98.22% to 98.64% for `tool-loops` (loads 1.2 and 1.0). Those workloads state no lengths. Replies of known length
+**Cost.** None was seen near goodput, for this and all other fixes to admission and recovery together (`lanternfall sim --scale 0.025 --seed 11
+--warmup 150 --seconds 60`, one run each):
+
+| Good share | Load | Requests a second | `09c286b` | After |
+|---|--:|--:|--:|--:|
+| `peak`, racks | 1.0 | 637 | 99.67% | 99.67% |
+| `tool-loops`, racks | 1.2 | 1,079 | 99.99% | 99.99% |
+| `peak`, servers | 0.85 | 544 | 99.01% | 99.22% |
+| `tool-loops`, servers | 1.0 | 877 | 99.61% | 99.93% |
+
+Those workloads state no lengths. Replies of known length
 hold all their memory from the start, so fewer run at once, and one with a tight deadline lowers its whole pod's capacity while it runs.
 `Reply` has five new last fields.
 One request could so have kept a pod from every other tenant. So in a fleet of several tenants a promise takes at most half of a pod's

@@ -29,14 +29,14 @@ streams in 1,000 missed a deadline of 40 s. Live, one stood at 117 of 120 tokens
 7. It asks that pod each second.
 
 The second and last apply to simulated engines only. Simulated misses fell from 16 of 28,392 to 2 of 37,011, and streams that took over 30 s
-from 3.6% to 1.4%. Keeping recoveries' streams off prefill servers, and having the waiters of a cancelled job choose a new one, did not help.
+from 3.6% to 1.4%. Seeds that nothing was tuned on had 1 of 32,708. Keeping recoveries' streams off prefill servers, and having the waiters of a cancelled job choose a new one, did not help.
 
-Both misses that remain had waited 12 s for a first token, as their objective allows, then lost their pod, and then the next with its region. The
+The two that were traced had waited 12 s for a first token, as their objective allows, then lost their pod, and then the next with its region. The
 other way to miss has no fix in the servers: if pod and scheduler are lost together, only the client has the tokens, and making them again may
 take longer than is left.
 
 **Test.** `tests/scheduler/test_mass_failure.py`, whose last test is expected to fail. `overloaded_servers_miss_deadline` is a matter of
-chance, and exited with 0: none of 1,639 timed out. A live check of the promises with one tenant had none of 1,752, where it had had 3 of 1,549.
+chance, and exited with 0: none of 1,639 timed out. Two live checks of the promises had none of 1,752 and none of 1,350, where they had had 3 of 1,549 and 6 of 1,366.
 
 **Cost.** Running streams with time to spare slow to a third or a half of their speed while their server recovers others, and it refuses new
 requests meanwhile. A hedged recovery holds memory on two pods, and counts as a failover.
