@@ -130,8 +130,9 @@ def test_a_stream_that_is_raced_and_at_once_asked_to_move_reports_the_hit_of_its
     assert (client.outcome, client.cached_tokens) == ("length", 0)
 
 
-def test_the_hit_is_that_of_the_kv_cache_that_came_whatever_a_repeated_offer_was_granted():
-    rig = Rig(prefill=1, decode=1, engine="server", lanes=1)
+@pytest.mark.parametrize("prefill", [0, 1], ids=["on one server", "handed off"])
+def test_the_hit_is_that_of_the_kv_cache_that_came_whatever_a_repeated_offer_was_granted(prefill):
+    rig = Rig(prefill=prefill, decode=1, engine="server", lanes=1)
     rig.tamper = lambda sender, to, message: (
         replace(message, cached_tokens=256) if (type(message), sender) == (Granted, "r0-pod-0") else message
     )

@@ -325,7 +325,7 @@ class DecodeStreams:
                 deadline_s,
                 inf if offer.reply.slo_in_s is None else job.offered_s + offer.reply.slo_in_s,
                 job.prompt_hit_tokens,
-                job.corrected_hit_tokens,
+                job.measured_hit_tokens,
             )
             self.by_attempt[offer.attempt] = self._by_request[offer.reply.request_id] = stream
             if offer.context_tokens >= _WORTH_RETURNING_TOKENS:  # Its next turn may not wait for the reply.
@@ -376,7 +376,7 @@ class DecodeStreams:
     def _on_first_token(self, sequence: Sequence, row: bytes, end: int) -> None:
         stream = self.by_attempt[sequence.attempt]
         if row:
-            self._io.send(stream.scheduler, TokenFrame(row, cached_tokens=stream.corrected_hit_tokens))
+            self._io.send(stream.scheduler, TokenFrame(row, cached_tokens=stream.measured_hit_tokens))
         if end != GOES_ON:
             self._stop(stream, end)
             self._prefills.on_decode_changed()

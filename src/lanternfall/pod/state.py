@@ -112,12 +112,6 @@ class Job:
         return answer.cached_tokens if self.measured_hit_tokens is None else self.measured_hit_tokens
 
     @property
-    def corrected_hit_tokens(self) -> int | None:
-        """Its true cache hit, if its grant had another, or only a hope."""
-        was_known = self.measured_hit_tokens == self.answer.cached_tokens and not self.answer.awaits_prefix
-        return None if was_known else self.measured_hit_tokens
-
-    @property
     def tenant(self) -> str:
         return self.offer.reply.tenant if self.offer.reply else ""
 
@@ -140,7 +134,7 @@ class DecodeStream:
     slo_s: float  # Token `i` meets the SLO if it leaves by this time, plus `i` times the TPOT SLO.
     # The request's cache hit, for a client that resumes from an event id which has an earlier figure.
     hit_tokens: int | None = None
-    corrected_hit_tokens: int | None = None  # As in `Job`.
+    measured_hit_tokens: int | None = None  # As in `Job`.
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
     asked_to_migrate_s: float = float("-inf")

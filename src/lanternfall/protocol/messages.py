@@ -260,7 +260,7 @@ class TokenFrame(Message):
 
     rows: bytes
     wants_answer: bool = False  # A pod stops the streams of a scheduler that stays silent.
-    # With a first token: its attempt's true cache hit, if its grant had another.
+    # With a first token: its attempt's true cache hit, if the engine has shown it.
     cached_tokens: TokenCount | None = None
 
 

@@ -501,6 +501,8 @@ class Dispatcher:
         due_s = now_s if pending.urgency is Urgency.RECOVERY else pending.due_s
         self._sequencer.expect_by(stream, max(due_s, now_s + 1.5 * granted.ready_in_s) + timeout_s)
         placement = placement_of(pending, granted, stream.offers)
+        if placement.is_hit_known:
+            stream.granted_hit = pending.attempt, granted.cached_tokens
         if not stream.was_granted:  # A failover or a migration is not its tenant's doing.
             self.fair_share.note_granted(stream, pending.context_tokens, granted.cached_tokens)
         stream.was_granted = True

@@ -484,6 +484,8 @@ class Scheduler(Node):
 
     def _on_cache_hit(self, sender: str, hit: CacheHit) -> None:
         stream = self.sequencer.find(hit.attempt)
+        if stream and stream.granted_hit == (hit.attempt, hit.cached_tokens):
+            return
         if (
             stream and stream.hedge and stream.hedge.attempt == hit.attempt
         ):  # The record still names its plan.

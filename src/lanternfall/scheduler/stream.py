@@ -227,6 +227,9 @@ class Stream:
     pending: PendingOffer | None = None
     hedge: Hedge | None = None
     replica_holder: str = ""  # The pod that should have a replica of its KV cache.
+    granted_hit: tuple[int, int] | None = (
+        None  # The last attempt that was sure of its cache hit, and that hit.
+    )
     rewound_s: float = -inf
     # The attempt whose deltas the API server has, and how many it has.
     passthrough_at: tuple[int, int] = (0, 0)
