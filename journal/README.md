@@ -138,6 +138,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [audit-seventh](audit-seventh.md): real SDKs behind real proxies, on real engines and in an overload; five faults, and what stays `unknown`.
 - [audit-eighth](audit-eighth.md): real machines, and flex work that waits; four faults, of which one made every live server look busy.
 - [changed-tests-checked](changed-tests-checked.md): whether each changed test is as strict as before, a write that the store lost, and a small tenant that was refused more.
+- [checkers-tightened](checkers-tightened.md): what the audit used to let pass, and what it still cannot see.
 - [unstreamed-replies](unstreamed-replies.md): vLLM's two kinds of parser disagree, and a last token that left without its ending.
 - [an-attempt-that-is-only-slow](an-attempt-that-is-only-slow.md): failover on engines that do not repeat themselves.
 
@@ -215,7 +216,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [X14: `up` let in a key that its fleet file no longer listed](bug-x14-up-revives-a-key.md)
 - [X15: The cluster's first API key could not be revoked](bug-x15-the-first-key-cannot-be-revoked.md)
 - [X16: One long word kept a tokenizer large](bug-x16-a-long-word-stays-in-its-tokenizer.md)
-- [X17: One tenant's costly text got another refused](bug-x17-costly-text-gets-others-refused.md)
+- [X17: One tenant's costly text got another refused](bug-x17-costly-text-gets-others-refused.md) (**partly fixed**)
 - [X18: Deferred work made nginx refuse everybody](bug-x18-deferred-work-makes-nginx-refuse-all.md)
 - [X19: Forged block hashes crashed a pod's prefix cache](bug-x19-forged-hashes-spoil-the-prefix-cache.md)
 - [X20: A small tenant's refusals, open routes, salts and memory limits](bug-x20-small-tenants-rates-salts-and-memory.md) (**partly fixed**)
@@ -310,19 +311,21 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A passthrough stream that was resumed from its last event had no `finish_reason`](bug-new-a-resumed-passthrough-has-no-finish-reason.md)
 - [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
+- [A resume that its client had left took the stream from the next one](bug-new-an-older-resume-takes-a-stream.md)
 - [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
 - [A small body became a huge prompt](bug-new-deep-json-grows-in-a-template.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
 - [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
+- [Slow or cut-off servers kept all work from one that was well](bug-new-hindered-servers-hide-one-that-is-well.md)
 - [Numbers such as 1e308 froze a scheduler](bug-new-large-exponents-freeze-a-scheduler.md)
 - [The reported latency left out the wait of an ending](bug-new-latency-leaves-out-a-held-ending.md)
 - [A region whose pods stalled for seconds at a time accepted requests that it could not finish](bug-new-long-stalls-are-noticed-late.md)
 - [A store disk that had lost its `floors` passed for one of 0.2.0](bug-new-lost-floors-hide-a-vanished-file.md)
 - [A call whose `200` was lost became two requests](bug-new-lost-status-line.md) (**partly fixed**)
+- [One table's long election kept a cut-off region listed](bug-new-one-election-delays-every-expiry.md)
 - [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)
 - [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md) (**partly fixed**)
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
-- [Slow servers kept all work from one that was well](bug-new-slow-servers-hide-one-that-is-well.md)
 - [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**open**)
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)

@@ -13,7 +13,7 @@ from lanternfall.api.server import LoopSaturation
 from lanternfall.api.tenants import CpuBudget
 from lanternfall.runtime.process import return_free_memory
 from tests.api.rig import TOKENIZER, completion, eventually
-from tests.api.test_quotas import exhaust, head, is_served
+from tests.api.test_quotas import exhaust, head, is_served, status
 from tests.api.test_quotas import send as send
 
 
@@ -64,6 +64,19 @@ async def test_long_work_is_charged_in_full(site, monkeypatch):
     assert cpu._credit_s < -0.3
 
 
+async def test_a_connection_that_is_spoiled_costs_its_tenant_the_accepting_and_closing_too(
+    site, send, monkeypatch
+):
+    def watched(budget, started_s, unmeasured_s=0.0, **more):
+        charges.append((budget, unmeasured_s))
+
+    charges, cpu = [], site.api_server.quotas.of_tenant["bob"].cpu
+    monkeypatch.setattr(CpuBudget, "charge", watched)
+    sent = head(key="bob", more="Transfer-Encoding: chunked\r\n") + b"1\r\n \r\n" * 2500
+    assert await status(await send(site, sent)) == 400
+    assert max(unmeasured_s for budget, unmeasured_s in charges if budget is cpu) >= 0.001
+
+
 DEEP = json.loads("[" * 200 + "0," * 2000 + "0" + "]" * 200)
 PLACES = {
     "tools": lambda value: {"tools": [{"function": {"name": "f", "parameters": {"a": value}}}]},
@@ -107,9 +120,14 @@ async def test_a_saturated_scheduler_refuses_whoever_uses_its_time_and_not_whoev
     assert await tokenize(site, "bob") == 429
 
 
-@pytest.mark.parametrize("cores", [1.0, 0.2])
+CLOSE = pytest.mark.xfail(strict=True, reason="Whoever uses half as much as the heaviest is refused with it")
+
+
+@pytest.mark.parametrize(
+    ("cores", "light"), [(1.0, 0.01), (0.2, 0.01), pytest.param(0.33, 0.46, marks=CLOSE)]
+)
 async def test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_the_scheduler_gets(
-    rig, monkeypatch, cores
+    rig, monkeypatch, cores, light
 ):
     site = await rig.start(stepping=True)
     await site.open(completion())
@@ -117,7 +135,7 @@ async def test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_t
     monkeypatch.setattr(site.api_server._saturation, "is_saturated", lambda cpu_s: True)
     monkeypatch.setattr(LoopSaturation, "recent_use", lambda loop: cores, raising=False)
     quotas = site.api_server.quotas.of_tenant
-    uses = {quotas["bob"].cpu: 0.9 * cores, quotas["ada"].cpu: 0.01 * cores}
+    uses = {quotas["bob"].cpu: 0.9 * cores, quotas["ada"].cpu: light * cores}
     monkeypatch.setattr(CpuBudget, "recent_use", lambda cpu, now_s: uses.get(cpu, 0.0))
     site.core.stepping = False
     assert (await is_served(site), await tokenize(site, "bob")) == (True, 429)

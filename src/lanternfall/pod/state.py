@@ -82,7 +82,7 @@ class Job:
     followers: list["Job"] = field(default_factory=list)
     leads_from: bytes = b""  # The hash of the next block that it is bringing into the prefix cache.
     pending_blocks: bytes = b""
-    corrected_hit_tokens: int | None = None  # Its true cache hit, if `answer` has another or only a hope.
+    measured_hit_tokens: int | None = None  # Its true cache hit, once its prefill has shown that.
 
     def bring_forward(self, by_s: float) -> None:
         """Makes it due sooner, here and upstream. Call before its prefill is queued."""
@@ -109,7 +109,7 @@ class Job:
         is_first = offer.reply and not offer.reply.so_far and not offer.route[-1].takes_over
         if not is_first or answer.estimated:
             return None
-        return answer.cached_tokens if self.corrected_hit_tokens is None else self.corrected_hit_tokens
+        return answer.cached_tokens if self.measured_hit_tokens is None else self.measured_hit_tokens
 
     @property
     def tenant(self) -> str:
@@ -134,10 +134,11 @@ class DecodeStream:
     slo_s: float  # Token `i` meets the SLO if it leaves by this time, plus `i` times the TPOT SLO.
     # The request's cache hit, for a client that resumes from an event id which has an earlier figure.
     hit_tokens: int | None = None
-    corrected_hit_tokens: int | None = None  # As in `Job`.
+    measured_hit_tokens: int | None = None  # As in `Job`.
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
     asked_to_migrate_s: float = float("-inf")
+    resumed_s: float = float("-inf")  # About when the resume that last claimed it reached its scheduler.
     replica_holder: str = ""
     replica: int = 0  # The id by which its replica holder knows it.
     stopped_at: tuple[bytes, list[Delta], int] | None = None  # Its tokens, its deltas and how it ended.

@@ -185,7 +185,7 @@ class KvChunk(Struct, frozen=True, array_like=True, gc=False):
     layer_group: int  # Or -1 for all of them.
     data: bytes
     checksum: int  # Covers the data and the blocks' hashes.
-    cached_tokens: TokenCount | None = None  # The prefill's true cache hit, if its grant had another.
+    cached_tokens: TokenCount | None = None  # The true cache hit of the prefill that made it, once known.
 
 
 class Blocks(Message):
@@ -260,7 +260,7 @@ class TokenFrame(Message):
 
     rows: bytes
     wants_answer: bool = False  # A pod stops the streams of a scheduler that stays silent.
-    # With a first token: its attempt's true cache hit, if its grant had another.
+    # With a first token: its attempt's true cache hit, if the engine has shown it.
     cached_tokens: TokenCount | None = None
 
 
@@ -275,6 +275,7 @@ class Attach(Message):
     request_id: str
     position: TokenCount
     claim: bool  # If it is running, it becomes this attempt of this scheduler.
+    age_s: Seconds = 0.0  # For a claim: since its resume arrived. An older resume's claim loses to a newer's.
 
 
 class Replay(Message):
@@ -421,6 +422,12 @@ class RecordsStored(Message):
 
     process: Id
     through_s: Quantity
+
+
+class AskForCopies(Message):
+    """The sender has started with an empty log, and cannot reach the store."""
+
+    process: Id
 
 
 class AskCall(Message):

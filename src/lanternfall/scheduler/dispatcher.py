@@ -244,7 +244,8 @@ class Dispatcher:
             self.place(stream)
             return
         stream.live, stream.pods = self._next_attempt(stream), (decode_pod,)
-        self._io.send(decode_pod, Attach(stream.live, stream.request.id, 0, claim=True))
+        age_s = self._io.now_s() - stream.request.arrived_s
+        self._io.send(decode_pod, Attach(stream.live, stream.request.id, 0, claim=True, age_s=age_s))
         self._sequencer.listen_to(stream, stream.live, _TIMEOUT_S)
         self._sequencer.expect_by(stream, self._io.now_s() + pod.up * (_ANSWER_S / 2 + pod.region.rtt_s))
 
@@ -318,6 +319,8 @@ class Dispatcher:
         if request.flex or stream.missed_slo:
             longest_s = _MAX_QUEUED_S + stream.limit_s - request.arrived_s
             due_s = now_s + min(max(left_s - reply_s, left_s / 2) * 0.8, longest_s)
+            if request.flex:  # It may be too long for its deadline, and still have time for a first token.
+                due_s = max(due_s, stream.limit_s)
         else:
             lag_margin_s = min(_LAGS_ON_THE_WAY * self.lag_s, _MAX_LAG_MARGIN_S)
             margin_s = self._objectives.delivery_interval_s + _DELIVERY_MARGIN_S + lag_margin_s
@@ -498,6 +501,8 @@ class Dispatcher:
         due_s = now_s if pending.urgency is Urgency.RECOVERY else pending.due_s
         self._sequencer.expect_by(stream, max(due_s, now_s + 1.5 * granted.ready_in_s) + timeout_s)
         placement = placement_of(pending, granted, stream.offers)
+        if placement.is_hit_known:
+            stream.granted_hit = pending.attempt, granted.cached_tokens
         if not stream.was_granted:  # A failover or a migration is not its tenant's doing.
             self.fair_share.note_granted(stream, pending.context_tokens, granted.cached_tokens)
         stream.was_granted = True
