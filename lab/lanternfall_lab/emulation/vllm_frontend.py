@@ -265,7 +265,12 @@ class VllmFrontend:
             web.post("/v1/completions", _with_errors(partial(self._complete, chat=False))),
             web.post("/tokenize", _with_errors(self._tokenize)),
             web.get("/v1/models", self._list_models),
+            web.get("/metrics/", self._count_expired_leases),
         ]
+
+    async def _count_expired_leases(self, _: web.Request) -> web.Response:
+        """None ever expires: a simulated pod is asked for its blocks, and never read behind its back."""
+        return web.Response(text="vllm:nixl_num_kv_expired_reqs_total 0.0\n")
 
     async def _list_models(self, _: web.Request) -> web.Response:
         # Routers choose their dialect by the owner.

@@ -315,9 +315,10 @@ class FakeVllm:
 
     def _scores_for(self, body: dict[str, Any], logprob: float) -> dict[str, Any]:
         """As on a CPU, only its coarse logits show that it does not repeat itself."""
-        step = 0.0137 if self.repeats_itself else 2**-5
+        step = 2**-13 * self.repeats_itself
         top = {
-            f"token_id:{token}": logprob - rank * step for rank, token in enumerate(body["logprob_token_ids"])
+            f"token_id:{token}": logprob - rank % 2 * step
+            for rank, token in enumerate(body["logprob_token_ids"])
         }
         count = body["max_tokens"]
         return {
