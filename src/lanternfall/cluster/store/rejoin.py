@@ -256,7 +256,8 @@ class Admission:
                 waits = [commit_and_compare(server), until_more_to_join(), server.raise_on_exit()]
                 if META_GROUP in deaf_to and me.joined:
                     waits.append(server.until_it_obstructs())
-                if is_done := await _first_of(*waits) == 0:
+                is_done = await _first_of(*waits) == 0
+                if is_done and not self._has_lost:  # A damaged node may be leading, so it does not linger.
                     await self._until_its_turn()
                 if me.joined:
                     await server.hand_over()
