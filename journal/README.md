@@ -196,7 +196,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [L17: One vanished snapshot stopped the store](bug-l17-lost-snapshot.md)
 - [L18: Two nodes waited for ever on a teacher that was rolled back](bug-l18-teacher-rolled-back.md)
 - [L19: An old store node opened its port before it had caught up](bug-l19-answers-before-catching-up.md)
-- [L20: A stream that one node had never seen needed an operator](bug-l20-stream-that-a-node-never-saw.md)
+- [L20: A stream that one node had never seen needed an operator](bug-l20-stream-that-a-node-never-saw.md) (**partly fixed**)
 
 ### Security
 

@@ -21,4 +21,4 @@ streams refuses reads after ten seconds, which would stop those checks, so if it
 `test_a_node_that_leads_a_table_but_is_deaf_to_the_list_of_streams_does_not_stop_the_store`. Of 12 restarts under the audit's load, on busy cores, the last node took writes after 13 to 24 s, and after 16 s at the median.
 
 **Cost.** A node that was let in before it had caught up serves direct reads only to its own clients, until its next start. NATS's elections are random, so
-the time has no hard bound.
+the time has no hard bound. With five nodes, on overloaded cores, the first took writes after 12 to 20 s, and the last after 15 to 30, in 6 restarts.

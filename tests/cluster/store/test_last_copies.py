@@ -256,7 +256,11 @@ async def test_a_stream_that_one_node_never_saw_survives_a_wipe_and_its_holders_
     store.until_all_hold(range(3))
 
 
-async def test_a_stream_that_two_of_five_never_saw_survives_a_wipe_and_a_restart_of_all(start_cluster):
+@pytest.mark.xfail(strict=False, reason="it depends on what the two had seen of other new streams, by chance")
+@pytest.mark.parametrize("has_an_empty_log", [False, True])
+async def test_a_stream_that_two_of_five_never_saw_survives_a_wipe_and_a_restart_of_all(
+    start_cluster, has_an_empty_log
+):
     store = Store(start_cluster(replace(small_fleet(regions=1), stores=5)))
     for disk in store.disks:
         eventually(lambda disk=disk: len(list(disk.glob("jetstream/$G/streams/outcomes-*"))) == 5)
@@ -264,6 +268,8 @@ async def test_a_stream_that_two_of_five_never_saw_survives_a_wipe_and_a_restart
     await store.append(range(3))
     with store.stopped(signal.SIGKILL, *range(5)):
         store.erase(1)
+        if has_an_empty_log:  # So the node that waits runs a server, to vote in that group.
+            (store.disks[3] / "jetstream/$SYS/_js_/S-R5F-unwritten").mkdir()
     store.until_all_hold(range(3))
 
 

@@ -67,7 +67,7 @@ from lanternfall.cluster.store.server import (
 from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.config.fleet import STORE_COUNTS, Fleet, InputError
 from lanternfall.runtime.process import log_to, rest
-from lanternfall.runtime.store import TIMEOUT_S, StoreAway
+from lanternfall.runtime.store import TIMEOUT_S, StoreAway, StoreConnection
 from lanternfall.runtime.tls import Tls, key_for
 
 log = logging.getLogger(__name__)
@@ -75,7 +75,7 @@ log = logging.getLogger(__name__)
 _POLL_S = 0.2
 MAX_CALLERS = 64
 _COMPARING_S = 15.0  # To fetch a peer's replicas across a slow link.
-_STRANDED_S, _LENDING_S, _DECIDING_S = 3.0, 30.0, 2.0
+_STRANDED_S, _LENDING_S, _DECIDING_S, _ELECTING_S = 3.0, 30.0, 2.0, 6.0
 _TURN_S, _REDIAL_S = 5.0, 1.5  # NATS dials a peer that has restarted within about a second.
 _IS_DAMAGED = "this disk is damaged; it will be replaced by a copy of the others"
 _ROUTES_ABOVE = 2000  # As NATS's usual 6222 is above its 4222.
@@ -225,10 +225,28 @@ class Admission:
                     return
                 await rest(_POLL_S)
 
+        async def until_asked_to_lend() -> None:
+            """Its server votes in the groups that it has, but cannot learn of others."""
+            await rest(_ELECTING_S)
+            while (await self._find_stranded())[2].keys() <= empty:
+                pass
+
+        async def commit_where_needed(connection: StoreConnection) -> set[str]:
+            """A group in which it votes already may be waiting for a blank node, which needs this one open."""
+            spared = sole_copies(replicas)
+            if not self._has_lost and any(peer.disk_status == DiskStatus.BLANK for peer in self._peers):
+                with suppress(TimeoutError):
+                    return await asyncio.wait_for(
+                        commit_to_all(connection, me.wait_for, spared), 2 * _ELECTING_S
+                    )
+                groups_here = disk.groups_in(site.disk).items()
+                spared |= {stream for group, stream in groups_here if stream and group.name in me.joined}
+            return await commit_to_all(connection, me.wait_for, spared)
+
         async def commit_and_compare(server: RestrictedServer | None) -> None:
             connection = server.connection() if server else site.connection_to(site.peers)
             async with connection.kept():
-                streams = await commit_to_all(connection, me.wait_for, but=sole_copies(replicas))
+                streams = await commit_where_needed(connection)
                 while not await self._compare(await self._ask_peers()):
                     await rest(_POLL_S)
             # In a table, comparing cannot tell a key that was lost from one whose successor has expired.
@@ -243,20 +261,23 @@ class Admission:
             if self._has_lost and groups <= me.joined:
                 await self._until_superfluous()
 
+        lends = False
         while not makes_way and (groups - me.joined or self._has_lost):
-            if not (me.joined or empty):
-                if (
-                    await _first_of(commit_and_compare(None), until_more_to_join(), self._rescue_stranded())
-                    == 0
-                ):
+            if lends or not (me.joined or empty):
+                waits = [commit_and_compare(None), until_more_to_join(), self._rescue_stranded()]
+                if lends:  # For one turn, since its own groups may need it again.
+                    waits.append(rest(_LENDING_S))
+                if await _first_of(*waits) == 0:
                     break
+                lends = False
                 continue
             deaf_to = groups - me.joined - empty
             async with restricted_server(site, can_be_dialled=True, deaf_to=deaf_to) as server:
-                waits = [commit_and_compare(server), until_more_to_join(), server.raise_on_exit()]
+                waits = [commit_and_compare(server), until_asked_to_lend(), until_more_to_join()]
                 if META_GROUP in deaf_to and me.joined:
                     waits.append(server.until_it_obstructs())
-                is_done = await _first_of(*waits) == 0
+                ending = await _first_of(*waits, server.raise_on_exit())
+                is_done, lends = ending == 0, ending == 1
                 if is_done and not self._has_lost:  # A damaged node may be leading, so it does not linger.
                     await self._until_its_turn()
                 if me.joined:
@@ -407,7 +428,7 @@ class Admission:
         could elect each other, so this node first learns of the stream while it is deaf to all streams, and then
         votes with a route to the holder of the latest log alone.
         """
-        site, me, is_blank = self.site, self.me, self.me.disk_status == DiskStatus.BLANK
+        site, me = self.site, self.me
 
         async def lend(holder: str, stranded: set[str], groups: set[str]) -> None:
             connection = site.connection_to(site.peers)
@@ -426,31 +447,38 @@ class Admission:
                 await rest(_POLL_S)
 
         while True:
+            groups, running, holders = await self._find_stranded()
+            holder = holders[min(holders)]
+            stranded = {group for group in holders if holders[group] == holder}
+            log.warning("too few nodes have these Raft groups", extra={"groups": sorted(stranded)})
+            disk.note_learning(site.disk)
+            me.is_learning = True
+            try:
+                await _first_of(lend(holder, stranded, groups), until_one_restarts(running))
+            finally:
+                if me.disk_status == DiskStatus.OLD:
+                    now = self._read_positions(self.replicas or {})
+                    me.positions |= {group: now[group] for group in now.keys() & {META_GROUP, *stranded}}
+                me.is_learning = False
+
+    async def _find_stranded(self) -> tuple[set[str], set[str], dict[str, str]]:
+        """Waits until it can lend a vote. Gives all groups, the open peers, and whom to vote for in which group."""
+        me = self.me
+        while True:
             await rest(_STRANDED_S)
             peers = await self._ask_peers()
-            if len(peers) < len(site.peers) or not may_need_a_lender(me, list(peers.values())):
+            if len(peers) < len(self.site.peers) or not may_need_a_lender(me, list(peers.values())):
                 continue
             running = await self._logs_of_open_peers()
             logs = {at: peer.positions for at, peer in peers.items() if not peer.server_name} | running
+            mine = me.positions if me.disk_status == DiskStatus.OLD else {}
             holders = {
                 group: holder
                 for group, holder in stranded_groups(logs).items()
-                if holder in running and (is_blank or not me.positions.get(group, LogPosition()).last_index)
+                if holder in running and not mine.get(group, LogPosition()).last_index
             }
             if holders and len(logs) == len(peers):
-                holder = holders[min(holders)]
-                stranded = {group for group in holders if holders[group] == holder}
-                log.warning("too few nodes have these Raft groups", extra={"groups": sorted(stranded)})
-                disk.note_learning(site.disk)
-                me.is_learning = True
-                try:
-                    lending = lend(holder, stranded, known_groups(me).union(*logs.values()))
-                    await _first_of(lending, until_one_restarts(running))
-                finally:
-                    if not is_blank:
-                        now = self._read_positions(self.replicas or {})
-                        me.positions |= {group: now[group] for group in now.keys() & {META_GROUP, *stranded}}
-                    me.is_learning = False
+                return known_groups(me).union(*logs.values()), set(running), holders
 
     async def _logs_of_open_peers(self) -> dict[str, dict[str, LogPosition]]:
         """By address, and then for each group in which it has any. It leaves out a peer that does not say."""
