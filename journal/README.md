@@ -317,6 +317,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
 - [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
 - [Slow or cut-off servers kept all work from one that was well](bug-new-hindered-servers-hide-one-that-is-well.md)
+- [KV chunks that overlapped were counted twice](bug-new-kv-chunks-that-overlap-are-counted-twice.md)
 - [Numbers such as 1e308 froze a scheduler](bug-new-large-exponents-freeze-a-scheduler.md)
 - [The reported latency left out the wait of an ending](bug-new-latency-leaves-out-a-held-ending.md)
 - [A region whose pods stalled for seconds at a time accepted requests that it could not finish](bug-new-long-stalls-are-noticed-late.md)

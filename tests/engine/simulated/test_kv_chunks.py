@@ -50,6 +50,13 @@ def test_layers_may_come_in_any_order_and_twice_but_must_all_come(layers):
     assert kv_receiver.rows_if_complete(4) == ROWS
 
 
+def test_blocks_that_come_again_in_other_chunks_are_counted_once():
+    kv_receiver = KvReceiver(HASHES, 0, 4)
+    for kv_chunk in (cut(ROWS[: 3 * ROW_BYTES], HASHES, 0), *LAYERS[: LAYER_GROUPS + 1]):
+        assert kv_receiver.take(kv_chunk, 0.0)
+    assert kv_receiver.arrived_blocks == 3 + 1 / LAYER_GROUPS
+
+
 SPOILT = {
     "a flipped bit": replace(LAYERS[0], data=b"\1" + LAYERS[0].data[1:]),
     "called another layer": replace(LAYERS[0], layer_group=1),

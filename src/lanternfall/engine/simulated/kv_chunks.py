@@ -91,8 +91,13 @@ class KvReceiver:
         self._earliest_s = 0.0
         self._hashes, self._max_blocks = hashes, max_blocks
         self._kv_chunks: dict[tuple[int, int], KvChunk] = {}
-        self.arrived_blocks = 0.0
+        # A bit for each block, since the chunks of an offer that was repeated may overlap.
+        self._arrived = [0] * LAYER_GROUPS
         self.is_by_layer = False
+
+    @property
+    def arrived_blocks(self) -> float:
+        return sum([blocks.bit_count() for blocks in self._arrived]) / LAYER_GROUPS
 
     @property
     def lands_s(self) -> float:
@@ -108,7 +113,9 @@ class KvReceiver:
             return False
         if (kv_chunk.first_block, kv_chunk.layer_group) not in self._kv_chunks:
             self._kv_chunks[kv_chunk.first_block, kv_chunk.layer_group] = kv_chunk
-            self.arrived_blocks += share_of_blocks(kv_chunk)
+            for group in range(LAYER_GROUPS):
+                if kv_chunk.layer_group in (group, ALL_LAYERS):
+                    self._arrived[group] |= (1 << end_block) - (1 << kv_chunk.first_block)
             self._earliest_s = max(self._earliest_s, earliest_s)
             self._transfers += [transfer] if transfer else []
             self.is_by_layer |= kv_chunk.layer_group != ALL_LAYERS
