@@ -25,7 +25,8 @@ streams in 1,000 missed a deadline of 40 s. Live, one stood at 117 of 120 tokens
    waits for a job whose own prefix is overdue.
 4. A recovery's export goes before all else, even at a server that has just declined its prefill.
 5. Its place allows for its whole reply.
-6. They do so only while every stream can afford it. A recovery is promised quick steps when it starts to decode, and not while it is queued.
+6. They do so only while every stream can afford it. (At first one long reply forbade it, however much time that had, or even if it could
+   never end in time. Now only a reply's next 192 tokens count as slow, and one that must miss does not count.) A recovery is promised quick steps when it starts to decode, and not while it is queued.
 7. It asks that pod each second.
 
 The second and last apply to simulated engines only. Simulated misses fell from 16 of 28,392 to 2 of 37,011, and streams that took over 30 s

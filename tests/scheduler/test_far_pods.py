@@ -55,9 +55,10 @@ def test_a_reply_larger_than_its_pods_burst_on_the_link_is_resumed_at_once(token
     assert stall_s(client) < 3 * tokens / 34_000
 
 
-def test_a_reply_that_runs_on_while_it_is_replayed_is_not_made_again():
+@pytest.mark.parametrize("tokens", [120_800, 127_000], ids=["to its end", "and beyond"])
+def test_a_reply_that_runs_on_while_it_is_replayed_is_not_made_again(tokens):
     stage = far_pod(FAST, max_pods=2880, decode_d_ms=2.0)
-    client = ask(stage, 127_000)
+    client = ask(stage, tokens)
     while len(client.tokens) < 120_000:
         stage.run_for(0.5)
     client.connection = None  # Its scheduler does not notice.

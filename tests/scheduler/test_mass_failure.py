@@ -134,11 +134,38 @@ def test_a_running_stream_is_not_slowed_past_its_deadline_for_recoveries_that_ca
     assert (client.outcome, other.outcome) == ("length", "length")
 
 
+@pytest.mark.parametrize(
+    ("tokens", "deadline_s"),
+    [(3000, 300), (30_000, 100)],
+    ids=["with time to spare", "that cannot end in time"],
+)
+def test_a_long_reply_does_not_keep_its_server_from_a_recovery_that_cannot_wait(tokens, deadline_s):
+    rig = Rig(decode=1, decode_e_ms=0.4, **SLOW_SERVER)
+    for _ in range(60):
+        decoding(rig, 10, 1000, deadline_s=400)
+    decoding(rig, 10, tokens, deadline_s=deadline_s)
+    client = resume(rig, 6000, deadline_s=25)
+    rig.run_for(25)
+    assert client.outcome == "length"
+
+
 def test_the_quick_steps_that_a_recovery_will_need_do_not_slow_its_own_prefill():
-    rig = Rig(decode=1, **SLOW_SERVER)
-    decoding(rig, 10, 1500, deadline_s=100)
-    client = resume(rig, 3000, 500, deadline_s=22)
-    rig.finish()
+    rig = Rig(decode=1, decode_e_ms=0.4, **SLOW_SERVER)
+    for _ in range(5):
+        decoding(rig, 10, 3000, deadline_s=900)
+    client = resume(rig, 6000, 2000, deadline_s=70)
+    rig.run_for(70)
+    assert client.outcome == "length" and client.deliveries_s[0] - client.sent_s < 13
+
+
+def test_a_recovery_that_decodes_keeps_the_quick_steps_that_it_needs_when_new_streams_come():
+    rig = Rig(decode=1, decode_e_ms=0.4, **SLOW_SERVER)
+    client = resume(rig, 1000, 500, deadline_s=20)
+    run_until(rig, lambda: client.tokens)
+    for _ in range(60):
+        rig.ask(10, 1000, deadline_s=900)
+        rig.run_for(0.05)
+    rig.run_for(20)
     assert client.outcome == "length"
 
 

@@ -366,10 +366,14 @@ class DecodeStreams:
         self.owners.ask_the_unheard({stream.scheduler for stream in self.by_attempt.values()})
 
     def _would_miss(self, step_s: float) -> bool:
+        """Only the next steps count as slow, since each asks again. A reply that must miss does not count."""
+        quickest_s = min(self._prefills.slowdown, 1.0) * self._engine.profile.step_s(0, 0)
         for stream in self.by_attempt.values():
             reply, made = stream.reply, len(self._engine.reply_of(stream.sequence)) // TOKEN_BYTES
-            left_tokens = min(max(reply.known_tokens - made, OUTPUT_AHEAD_TOKENS), reply.max_tokens - made)
-            if self._io.now_s() + left_tokens * step_s > stream.deadline_s - _DEADLINE_SLACK_S:
+            known_tokens, left_s = reply.known_tokens - made, stream.deadline_s - self._io.now_s()
+            slow_tokens = min(OUTPUT_AHEAD_TOKENS, reply.max_tokens - made)
+            later_s = max(known_tokens - slow_tokens, 0) * self._pod.objectives.tpot_s
+            if known_tokens * quickest_s < left_s < slow_tokens * step_s + later_s + _DEADLINE_SLACK_S:
                 return True
         return False
 
@@ -584,6 +588,7 @@ class DecodeStreams:
                 return
             stream.resumed_s = resumed_s
             self._io.send(stream.scheduler, Claimed(stream.attempt))
+            self._replays.cancel(stream.attempt)
             self.by_attempt[attach.attempt] = self.by_attempt.pop(stream.attempt)
             stream.scheduler = scheduler
             self._engine.reassign(stream.sequence, attach.attempt, self.owners.number_of(scheduler))
@@ -593,12 +598,11 @@ class DecodeStreams:
         """The reply may grow or end while its pieces wait for a link, so this goes on until it has caught up."""
         sent_deltas = sent_tokens = 0
         sent = None
-        while (now := self._so_far(stream)) != sent:
-            sent = reply, deltas, end = now
+        while (now := (*self._so_far(stream), self.by_attempt.get(attach.attempt) is stream)) != sent:
+            sent = reply, deltas, end, running = now
             yield from passthrough_messages(
                 attach.attempt, deltas[sent_deltas:], end, sent_deltas, sent_tokens
             )
-            running = self.by_attempt.get(attach.attempt) is stream
             yield from replay_of(
                 attach, reply, end, stream.hit_tokens, running=running, replica_holder=stream.replica_holder
             )

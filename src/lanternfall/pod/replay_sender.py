@@ -20,9 +20,8 @@ class ReplaySender:
     def __init__(self, pod: PodNode) -> None:
         self.unfinished: dict[int, Iterator[Message]] = {}  # By attempt.
         self._pod, self._io = pod, pod.io
-        self._sent_by_s: dict[
-            str, float
-        ] = {}  # By region: when the link will have carried what it was given.
+        # By region: when the link will have carried what it was given.
+        self._sent_by_s: dict[str, float] = {}
 
     def send(self, scheduler: str, attempt: int, pieces: Iterator[Message]) -> None:
         """The first piece goes at once, so a short reply never waits for a long one."""

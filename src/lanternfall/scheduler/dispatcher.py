@@ -238,13 +238,15 @@ class Dispatcher:
     def reattach(self, stream: Stream, decode_pod: str) -> None:
         """A resume: asks the pod that was decoding for what it has."""
         self.fair_share.note_asked(stream.request.tenant)
+        self.claim(stream, decode_pod, age_s=self._io.now_s() - stream.request.arrived_s)
+
+    def claim(self, stream: Stream, decode_pod: str, *, age_s: float) -> None:
         pod = self._cluster_state.pods.get(decode_pod)
         # A real engine's reply may never be made again, so even a silent pod is asked, and raced meanwhile.
         if pod is None or not (pod.up or stream.request.sampling):
             self.place(stream)
             return
         stream.live, stream.pods = self._next_attempt(stream), (decode_pod,)
-        age_s = self._io.now_s() - stream.request.arrived_s
         self._io.send(decode_pod, Attach(stream.live, stream.request.id, 0, claim=True, age_s=age_s))
         self._sequencer.listen_to(stream, stream.live, _TIMEOUT_S)
         self._sequencer.expect_by(stream, self._io.now_s() + pod.up * (_ANSWER_S / 2 + pod.region.rtt_s))

@@ -75,6 +75,7 @@ from lanternfall.scheduler.stream import Planner, SchedulerCounters, Stream
 _WATCH_INTERVAL_S = 0.1
 _LAG_DECAY = 0.98  # At each watch.
 _MIN_REWIND_INTERVAL_S = 0.4
+_CLOSE_RESUMES_S = 1.0
 _CATCH_UP_INTERVAL_S = 1.0
 _CHEAP_RESTART_S = 0.3
 _CONFIRM_SILENCE_S = 0.7  # A suspected pod that has said nothing for this much longer is taken to be lost.
@@ -418,12 +419,24 @@ class Scheduler(Node):
         if stream and (hedge := stream.hedge):
             self.hedging.on_tokens(stream, hedge, news.attempt, news.position, tokens, news.end)
         if stream and stream.live == news.attempt:
-            if news.first and stream.passthrough_at != (news.attempt, news.first):
+            if not self._pass_through(stream, news):
                 self._rewind(stream, self.io.now_s())
                 return
-            stream.passthrough_at = news.attempt, news.first + len(news.deltas)
-            self.api_server.pass_through(stream.request, news.deltas, from_start=not news.first)
+            # A replay over a link may take many timeouts to reach the first token that is new.
+            self.sequencer.renew(stream, self.io.now_s(), has_started=False)
+        elif stream and stream.hedge and stream.hedge.attempt == news.attempt:
+            is_reading_the_other = stream.live and stream.passthrough_at[0] == stream.live
+            if not is_reading_the_other:
+                self._pass_through(stream, news)  # So that it can go on from there, if it wins the race.
         self._take(sender, news.attempt, news.position, tokens, news.end)
+
+    def _pass_through(self, stream: Stream, news: PassthroughDeltas) -> bool:
+        """False if some before them are missing."""
+        if news.first and stream.passthrough_at != (news.attempt, news.first):
+            return False
+        stream.passthrough_at = news.attempt, news.first + len(news.deltas)
+        self.api_server.pass_through(stream.request, news.deltas, from_start=not news.first)
+        return True
 
     def _on_replay(self, sender: str, replay: Replay) -> None:
         if replay.attempt == QUESTION.attempt:
@@ -450,12 +463,23 @@ class Scheduler(Node):
             stream.was_hung_up, stream.yields_until_s = True, self.io.now_s() + RESUME_YIELDS_S
             self.dispatcher.fail_over(stream, None)
 
-    def _on_claimed(self, _: str, claimed: Claimed) -> None:
-        """Its client has resumed on another connection. A new attempt would be billed, and read by nobody."""
-        if (stream := self.sequencer.find(claimed.attempt)) and stream.live == claimed.attempt:
-            self.dispatcher.abandon(stream)
-            self.sequencer.expect_by(stream, self.io.now_s() + self.dispatcher.timeout_s(stream))
-            self.api_server.let_go(stream.request, TAKEN_OVER)
+    def _on_claimed(self, sender: str, claimed: Claimed) -> None:
+        """Its client has resumed on another connection. A new attempt would be billed, and read by nobody.
+
+        But of two resumes that came close together, a pod may take the older for the newer. So each claims once
+        more, and one that its client has left does not. A real engine's resume has ended all others already.
+        """
+        if not (stream := self.sequencer.find(claimed.attempt)) or stream.live != claimed.attempt:
+            return
+        request, now_s = stream.request, self.io.now_s()
+        self.dispatcher.abandon(stream)
+        is_fresh = request.resume and now_s < request.arrived_s + _CLOSE_RESUMES_S
+        if is_fresh and not (request.sampling or stream.has_claimed_again):
+            stream.has_claimed_again = True
+            self.dispatcher.claim(stream, sender, age_s=0.0)
+        else:
+            self.sequencer.expect_by(stream, now_s + self.dispatcher.timeout_s(stream))
+            self.api_server.let_go(request, TAKEN_OVER)
 
     def _on_granted(self, sender: str, granted: Granted) -> None:
         stream = self.sequencer.find(granted.attempt)

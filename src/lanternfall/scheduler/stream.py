@@ -227,9 +227,8 @@ class Stream:
     pending: PendingOffer | None = None
     hedge: Hedge | None = None
     replica_holder: str = ""  # The pod that should have a replica of its KV cache.
-    granted_hit: tuple[int, int] | None = (
-        None  # The last attempt that was sure of its cache hit, and that hit.
-    )
+    # The last attempt that was sure of its cache hit, and that hit.
+    granted_hit: tuple[int, int] | None = None
     rewound_s: float = -inf
     # The attempt whose deltas the API server has, and how many it has.
     passthrough_at: tuple[int, int] = (0, 0)
@@ -250,6 +249,7 @@ class Stream:
     was_granted: bool = False  # A pod has taken it on, or kept it, for this connection.
     was_replayed: bool = False  # The pod that was asked has sent all that it has of the reply.
     took_over: bool = False  # And its attempt was still running, so no client can have had more.
+    has_claimed_again: bool = False  # It is a resume that has once taken its stream back from another.
     was_hung_up: bool = False  # It is a resume that a working pod had let go of, as a client can arrange.
     yields_until_s: float = -inf  # Until then, it asks for no more than a new request would.
     missed_slo: bool = False

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.passthrough import Transcript
 from lanternfall.engine.vllm import client
-from lanternfall.protocol.messages import PassthroughDeltas, TokenFrame
+from lanternfall.protocol.messages import Attach, Offer, PassthroughDeltas, TokenFrame
 from tests.api.rig import Heard, completion, eventually
 from tests.engine.vllm.agents import HISTORY, TOOLS, added_up
 from tests.engine.vllm.fake_vllm import choice_for, reply_to, whole_choice_for
@@ -166,20 +166,57 @@ async def test_a_tool_call_is_resumed_at_another_scheduler(rig, pod):
     assert changed.response.json()["error"]["code"] == "invalid_event_id"
 
 
-@pytest.mark.parametrize("bytes_per_s", [3000, 30_000], ids=["it ends meanwhile", "it is caught up with"])
-async def test_a_reply_that_grows_while_it_is_replayed_over_a_slow_link_is_whole(
-    rig, monkeypatch, bytes_per_s
-):
+def slow_down_replays(monkeypatch: pytest.MonkeyPatch, bytes_per_s: float) -> None:
     monkeypatch.setattr("lanternfall.pod.replay_sender.ReplaySender._bytes_per_s", lambda *_: bytes_per_s)
     monkeypatch.setattr("lanternfall.pod.replay_sender._QUEUED_S", 0.0)
     monkeypatch.setattr("lanternfall.protocol.messages._DELTAS_PER_MESSAGE", 2)
-    first = await rig.start()
+
+
+@pytest.mark.parametrize(
+    ("bytes_per_s", "before_s", "meanwhile_s"),
+    [(3000, 0.0, 0.0), (3000, 0.3, 0.0), (30_000, 0.3, 0.03)],
+    ids=["it has ended", "it ends meanwhile", "it is caught up with"],
+)
+async def test_a_reply_that_grows_while_it_is_replayed_over_a_slow_link_is_whole(
+    rig, monkeypatch, bytes_per_s, before_s, meanwhile_s
+):
+    def hurry_once_claimed(io: LoopIO, to: str, message: Any) -> None:
+        if isinstance(message, Attach):
+            rig.set_all(token_s=meanwhile_s)
+        send(io, to, message)
+
+    slow_down_replays(monkeypatch, bytes_per_s)
+    first, send = await rig.start(), LoopIO.send
     rig.set_all(token_s=0.01)
     heard = await (await first.open(AGENT)).until(lambda heard: len(heard.tokens) > 20)
+    rig.set_all(token_s=before_s)
+    monkeypatch.setattr(LoopIO, "send", hurry_once_claimed)
     (call,), (events, event_id) = rig.calls, up_to_last_id(heard)
     del rig.nodes[first.core.io.me.name]
     resumed = await rig.sites[1].run(AGENT, last_event_id=event_id)
     assert (added_up(events + resumed.events), len(rig.calls)) == ({0: own_answer(call)}, 1)
+
+
+@pytest.mark.parametrize("loses_its_end", [False, True], ids=["asked for at once", "asked for once raced"])
+async def test_a_replay_that_takes_longer_than_a_timeout_makes_up_for_lost_deltas(
+    rig, monkeypatch, loses_its_end
+):
+    def lose_some(io: LoopIO, to: str, message: Any) -> None:
+        if isinstance(message, Attach):
+            asked.append(message)
+        if isinstance(message, PassthroughDeltas) and message.first > 40 and not asked:
+            lost.append(message)
+            if loses_its_end or not message.end:
+                return
+        if not (lost and isinstance(message, Offer | TokenFrame)):  # No other pod makes it again.
+            send(io, to, message)
+
+    slow_down_replays(monkeypatch, 3000)
+    site, send, asked, lost = await rig.start(), LoopIO.send, [], []
+    monkeypatch.setattr(LoopIO, "send", lose_some)
+    rig.set_all(token_s=0.01)
+    heard = await asyncio.wait_for(site.run(AGENT), 25)
+    assert lost and added_up(heard.events) == {0: own_answer(rig.calls[0])}
 
 
 @pytest.mark.parametrize("which", ["first", "middle", "last"])
