@@ -5,8 +5,8 @@ An outside review of 0.2.0 listed what `tools/audit` let pass. This is what beca
 
 | What passed | Now |
 |---|---|
-| A scheduler that missed `/live` excused itself | Only a recorded fault excuses, or as much time as the kernel says that it, or the auditor, waited for a core. A stall of a second, or a restart, with no such cause is a breach |
-| CI's run required no failover to complete, and never overloaded | Its deadlines are 40 s, and its burst goes on until requests are refused. A burst that gets no refusal fails |
+| A scheduler that missed `/live` excused itself | Only a recorded fault excuses, or as much time as the kernel says that it, or the auditor, waited for a core. Time in which it was busy never counts. A stall of a second, or a restart, with no such cause is a breach |
+| CI's run required no failover to complete, and never overloaded | Three deadlines in five are 40 s and the rest 15 s, and its burst goes on until requests are refused. A burst that gets no refusal fails |
 | With `--no-faults`, running out of time and overdue outcomes were excused | That mode excuses nothing. Faults from outside are listed in a file, and judged as the audit's own |
 | The deadline of an unstreamed request was not checked | It is, and a third of them have only 4 s |
 | `sdks` sent only streams, always with a deadline, and did not time them | Streamed or not, with 6 s, 40 s or no deadline. Each must end in time, and no proxy may send a waiting stream twice |
@@ -28,8 +28,8 @@ A scheduler with no pod [lets its resumable streams go](bug-a2-cut-off-scheduler
 clients had been made to resume whenever their own region's decode pods had been struck. The case behind that was lawful,
 but the rule was looser than 0.2.0's and than the system's own, which is no pod *anywhere* in reach. An eviction counted
 as a strike too, and the break went unjudged. Now every client's broken connection is judged, and passes only if its
-scheduler was hindered or had no pod in reach. One case more is shown as a documented limit: a takeover by the same
-client's resume of the second before (see below).
+scheduler was hindered or had no pod in reach. One case more is shown as a documented limit: a takeover by a resume
+that the same client left in the second before, which is [a known issue](bug-new-an-older-resume-takes-a-stream.md).
 
 ## A steady run in CI
 
@@ -67,13 +67,25 @@ On 0.2.0, 20 s of the audit now fails, on a misdated first token and on an endin
   Replies were then kept for ten minutes, and are now kept for two. It was not measured again.
 - **Seven of 1,240 clients that hop had a live connection broken off.** In the three that were read, the client had left a resume
   at once, and its claim reached the pod after that of the next resume, since claims have no order. All completed by resuming
-  again. The API says that a stream which a resume takes over is broken off, so the audit now shows this and passes it.
+  again. That is only partly fixed, so the audit shows it and passes it.
 - Three streams were let go by a scheduler that was wiped while the store was away, and so knew of no pod. That is lawful.
 
 A later run of 230 s (2,832 requests, 34 faults) passed. Besides:
 
 - Unfinished TLS handshakes added 320 MB to a scheduler. That is bounded, but the guide said 32 KiB each, and OpenSSL
-  holds about 200 KB. The guide is corrected.
+  holds about 310 KB. The guide is corrected.
 - `tenants` kept all 25 rounds on three cores of its own. Its "tiny chunks" and "all at once" rounds break when the
   scheduler under attack is short of a core and the attacker is not. That scheduler needs 0.6 of a core in the first. Held to
   0.3, it gave 82% and 71% good, and 100% with no attack. The rest were late or refused, and none was wrong.
+
+## A second reading
+
+Three of the new checks had been relaxed after they fired. Each doubt has a spoiled record in `tests/audit/test_excuses.py`.
+
+| What passed | Now |
+|---|---|
+| Any two figures for a cache hit, once a request had been replayed, resumed or moved | They must agree. Only a resume from before the first token may have its own, since it may compute that token again. The plan may be a replay's only if the first plan had not reached the store, which is what had fired. The 600 s record passes |
+| Letting a stream go after a wipe beside any fault of one store node, or beside a fault of any scheduler anywhere | Half of the store must have been away, or the schedulers of the pods' own region struck |
+| A stall in which a scheduler's own threads kept each other from a core | Its time on a core is taken out of what starvation can excuse |
+| 400 MB of unfinished handshakes | 336 MB, which is what containers leave room for. The first bound, of 100 MB, came from the guide's wrong figure |
+| With deadlines of 40 s, only the few hurried requests had one fall during a fault | Two requests in five have 15 s again |

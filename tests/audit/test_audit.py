@@ -15,6 +15,7 @@ from tools.audit.faults import BLACKOUT
 from tools.audit.oracle import Oracle, state_of
 from tools.audit.record import Attempt, Bookmark, Chunk, Exchange, Fault, Lookup, Reading, Record
 from tools.audit.site import Site
+from tools.audit.traffic import TIGHT_S
 
 ORACLE = Oracle({token: f" w{token}" for token in range(1000, 5096)})
 DEADLINE = {"code": "deadline_exceeded"}
@@ -263,7 +264,7 @@ async def test_a_deadline_runs_from_when_the_request_left_and_not_a_moment_later
 
 @pytest.mark.live
 def test_a_real_cluster_keeps_its_promises_under_a_fault_every_three_seconds(tmp_path):
-    """It is overloaded first. Its deadlines are long enough that every failover must complete."""
+    """It is overloaded first. Most deadlines are long enough that every failover must complete."""
     options = [
         "--seconds",
         "20",
@@ -279,7 +280,9 @@ def test_a_real_cluster_keeps_its_promises_under_a_fault_every_three_seconds(tmp
     assert audit.returncode == 0, audit.stdout + audit.stderr
     exchanges = msgspec.json.decode((tmp_path / "record.json").read_bytes(), type=Record).exchanges
     assert {200, 429} <= {each.attempts[0].status for each in exchanges if each.manner == "burst"}
-    outcomes_given = filter(None, map(outcomes.final_outcome, exchanges))
+    assert any(each.allowed_s == TIGHT_S and each.accepted for each in exchanges)
+    owed = [each for each in exchanges if each.allowed_s >= streams.FAILOVER_S]
+    outcomes_given = filter(None, map(outcomes.final_outcome, owed))
     assert any(each["status"] == "completed" and each["earlier_plans"] for each in outcomes_given)
 
 

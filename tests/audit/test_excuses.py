@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from tests.audit.test_audit import DEADLINE, ORACLE, RESUME_TIMED_OUT, ROOT, broken, freeze, honest, step
-from tools.audit import judge, outcomes, sdks, streams, traffic, watch
+from tools.audit import client, judge, outcomes, sdks, streams, traffic, watch
 from tools.audit.faults import BLACKOUT, read_faults
 from tools.audit.record import Attempt, Fault, Lookup, Reading
 
@@ -83,6 +83,22 @@ async def test_the_auditor_measures_its_own_stalls():
     measuring.cancel()
 
 
+STALLS_OF_3_S = {  # The auditor's lag, its threads' waits and their time on a core; and what that excuses.
+    "it had no core": (0, 2.9, 0.1, 2.9),
+    "the auditor had none": (2.9, 0, 2, 2.9),
+    "it slept": (0.1, 0, 0, 0.1),
+    "it spun on half a core, beside the auditor": (1.2, 1.5, 1.5, 1.5),
+    "its own threads crowded its core": (0, 9, 3, 0),
+}
+
+
+@pytest.mark.parametrize(
+    ("lag_s", "waited_s", "busy_s", "excused_s"), STALLS_OF_3_S.values(), ids=STALLS_OF_3_S
+)
+def test_time_in_which_a_scheduler_was_busy_is_not_starvation(lag_s, waited_s, busy_s, excused_s):
+    assert watch.kept_waiting_s(3, lag_s, waited_s, busy_s) == pytest.approx(excused_s)
+
+
 def test_faults_from_outside_excuse_only_what_they_struck(tmp_path):
     record = honest()
     freeze(record, "a", 10, 13, None)
@@ -105,16 +121,28 @@ def test_a_request_that_is_not_streamed_is_answered_by_its_deadline(changes):
     assert streams.answers_in_time.__doc__ not in broken(record)
 
 
-EVERY_POD = ["near", "far"]
+EVERY_POD, STORES = ["near", "far"], ["s0", "s1", "s2"]
 LETTING_GO = {
     "no fault": ([], True),
     "only its own region's pods are down": ([Fault("kill decode", 0, 5, ["near"])], True),
     "the pods only lost their caches": ([Fault("evict", 1, 1, EVERY_POD)], True),
     "it is cut off, but has a pod": ([Fault("partition", 0, 15, [])], True),
     "the pods came back long ago": ([Fault("kill decode", -20, -15, EVERY_POD)], True),
-    "the store is away": ([Fault("kill store", -60, 0, [])], True),
+    "the store is away": ([Fault("kill store", -60, 0, STORES)], True),
     "it was wiped meanwhile": (
-        [Fault("kill store", -60, 0, []), Fault("wipe scheduler", -30, -27, ["a"])],
+        [Fault("kill store", -60, 0, STORES), Fault("wipe scheduler", -30, -27, ["a"])],
+        False,
+    ),
+    "it was wiped while one store node was away": (
+        [Fault("kill store", -60, 0, ["s0"]), Fault("wipe scheduler", -30, -27, ["a"])],
+        True,
+    ),
+    "its own pods are down, and so is its neighbour": (
+        [Fault("kill decode", 0, 5, ["near"]), Fault("SIGKILL scheduler", 0, 5, ["neighbour"])],
+        True,
+    ),
+    "its own pods are down, and so is the others' scheduler": (
+        [Fault("kill decode", 0, 5, ["near"]), Fault("SIGKILL scheduler", 0, 5, ["b"])],
         False,
     ),
     "every pod is down": ([Fault("kill decode", 0, 5, EVERY_POD)], False),
@@ -129,7 +157,12 @@ LETTING_GO = {
 def test_a_running_scheduler_lets_a_stream_go_only_if_it_has_no_pod(faults, is_named):
     record = honest()
     record.exchanges[0].attempts[0].closed, record.faults = "broken", faults
-    nodes = ("a", "scheduler", "home"), ("near", "decode", "home"), ("far", "decode", "away")
+    nodes = [("a", "scheduler", "home"), ("neighbour", "scheduler", "home"), ("b", "scheduler", "away")]
+    nodes += [
+        ("near", "decode", "home"),
+        ("far", "decode", "away"),
+        *((name, "store", "") for name in STORES),
+    ]
     record.memory = [
         Reading(at_s, name, role, 0, 200, region) for at_s in (-10, 20) for name, role, region in nodes
     ]
@@ -138,11 +171,13 @@ def test_a_running_scheduler_lets_a_stream_go_only_if_it_has_no_pod(faults, is_n
     assert streams.holds_on.__doc__ in broken(record)
 
 
-@pytest.mark.parametrize(("rival_s", "is_named"), [(1.9, False), (0.5, True)])
-def test_or_if_another_resume_of_the_same_client_may_just_have_taken_it_over(rival_s, is_named):
+@pytest.mark.parametrize(
+    ("rival_s", "closed", "is_named"), [(1.9, "left", False), (0.5, "left", True), (1.9, "silent", True)]
+)
+def test_or_if_a_resume_that_its_client_has_just_left_may_have_taken_it_over(rival_s, closed, is_named):
     record = honest()
     attempts = record.exchanges[0].attempts
-    rival = Attempt("b", rival_s, attempts[1].after, 200, request_id="r", closed="left", closed_s=rival_s)
+    rival = Attempt("b", rival_s, attempts[1].after, 200, request_id="r", closed=closed, closed_s=rival_s)
     attempts[1:1] = rival, replace(rival, scheduler="a", sent_s=1.95, closed="broken", closed_s=2)
     record.memory = [Reading(at_s, "near", "decode", 0, 200) for at_s in (-10, 20)]
     assert broken(record) == ({streams.holds_on.__doc__} if is_named else set())
@@ -207,6 +242,43 @@ def test_a_hit_on_what_no_other_request_had_is_named():
     exchange.lookups[0].body["plan"]["cached_tokens"] = exchange.shared_tokens = 2
     assert not broken(record)
     exchange.shared_tokens = 1
+    assert broken(record) == {outcomes.hit_is_real.__doc__}
+
+
+def with_hit(usage, tokens):
+    return usage | {"prompt_tokens_details": {"cached_tokens": tokens}}
+
+
+def replayed(from_chunk, hit_tokens):
+    """A reply that completed with no hit, and was then fetched again from one of its events."""
+    record, exchange = alone("replaying")
+    first = exchange.attempts[0]
+    after, chunks = client.bookmarks(first)[from_chunk], first.chunks[from_chunk + 1 :]
+    usage = with_hit(first.usage, hit_tokens)
+    exchange.attempts.append(replace(first, sent_s=3.5, after=after, chunks=chunks, usage=usage, closed_s=4))
+    return record, exchange
+
+
+def test_a_replay_has_a_hit_of_its_own_only_from_before_the_first_token():
+    assert not broken(replayed(0, 2)[0])
+    assert broken(replayed(1, 2)[0]) == {outcomes.hit_is_real.__doc__}
+
+
+@pytest.mark.parametrize("from_chunk", [0, 1])
+@pytest.mark.parametrize("field", ["usage", "plan"])
+def test_a_replay_excuses_no_false_hit_in_the_record(from_chunk, field):
+    record, exchange = replayed(from_chunk, 0)
+    assert not broken(record)
+    outcome = exchange.lookups[0].body
+    false = {"usage": with_hit(outcome["usage"], 2), "plan": outcome["plan"] | {"cached_tokens": 2}}
+    amend(record, **{field: false[field]})
+    assert broken(record) == {outcomes.hit_is_real.__doc__}
+
+
+def test_nor_does_a_move_or_a_resume():
+    record = honest()
+    outcome = record.exchanges[0].lookups[0].body
+    amend(record, usage=with_hit(outcome["usage"], 2), earlier_plans=[outcome["plan"]])
     assert broken(record) == {outcomes.hit_is_real.__doc__}
 
 

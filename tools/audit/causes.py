@@ -14,7 +14,7 @@ PULSE_GAP_S = 0.6
 POD_START_S = 10  # From the end of a fault until a scheduler is sure to have the pod again.
 STORE_RETURN_S = 25  # Likewise, until it is sure to reach the store.
 _HARMLESS = ("slow", "evict")  # Their victims keep running.
-_CUTS = ("partition", "world", "scheduler")  # Any may hide one region's pods from another.
+_CUTS = ("partition", "world")  # Any may hide one region's pods from another.
 
 
 def faults_during(record: Record, from_s: float, until_s: float, *words: str) -> list[Fault]:
@@ -71,14 +71,22 @@ def hindered(record: Record, scheduler: str, from_s: float, until_s: float) -> b
 
 def has_a_pod(record: Record, scheduler: str, at_s: float) -> bool:
     """Whether some decode pod ran all around that time, with nothing done to it or to the way there."""
+    stores = {reading.name for reading in record.memory if reading.role == "store"}
     for outage in faults_during(record, at_s - STORE_RETURN_S, at_s, "store"):
-        if any("wipe" in fault.what for fault in strikes(record, scheduler, outage.from_s, at_s)):
+        is_wiped = any("wipe" in fault.what for fault in strikes(record, scheduler, outage.from_s, at_s))
+        if is_wiped and 2 * len(outage.victims) >= len(stores):
             return False  # With an empty disk, it learns of the pods only from the store.
     from_s = at_s - POD_START_S
     lately = [f for f in faults_during(record, from_s, at_s) if not any(w in f.what for w in _HARMLESS)]
     struck = {victim for fault in lately for victim in fault.victims}
-    is_cut = bool(faults_during(record, from_s, at_s, *_CUTS))
+    is_cut = bool(faults_during(record, from_s, at_s, *_CUTS)) or scheduler in struck
     home = next((reading.region for reading in record.memory if reading.name == scheduler), None)
-    pods = [r for r in record.memory if r.role == "decode" and (r.region == home or not is_cut)]
+    # It hears of another region's pods from that region's schedulers.
+    unheard = {r.region for r in record.memory if r.role == "scheduler" and r.name in struck}
+    pods = [
+        r
+        for r in record.memory
+        if r.role == "decode" and (r.region == home or not (is_cut or r.region in unheard))
+    ]
     before = {(r.name, r.born) for r in pods if r.at_s <= from_s and r.name not in struck}
     return any((r.name, r.born) in before for r in pods if r.at_s >= at_s)

@@ -15,7 +15,7 @@ HOARDS = {
     Attack(attacks.unfinished_headers, "", 1500): 150,
     Attack(attacks.unfinished_headers, "ada", 1500): 150,
     Attack(attacks.unfinished_headers_at_other_ports, "", 1500): 100,
-    Attack(attacks.unfinished_handshakes, "", 3000): 400,  # At two ports.
+    Attack(attacks.unfinished_handshakes, "", 3000): 336,  # No more than containers leave room for.
     Attack(attacks.unread_answers, "ada", 300): 600,
 }
 LONG_WORD_BYTES, KEPT_PER_DOMAIN_MB = 3_000_000, 100

@@ -5,7 +5,7 @@ from math import ceil, inf
 
 from tools.audit.causes import PULSE_GAP_S, faults_during, hindered, starved_s, strikes
 from tools.audit.record import Attempt, Exchange, Fault, Json, Record
-from tools.audit.streams import EXCUSED
+from tools.audit.streams import EXCUSED, may_not_know_its_hit
 
 REQUEST_LOG_DUE_S = 30  # After the deadline.
 CLOSED_S = 5  # After the deadline, when no resume can add to a reply.
@@ -196,16 +196,28 @@ def _cache_hit(usage: Json | None) -> int | None:
 
 
 def hit_is_real(record: Record, exchange: Exchange) -> Iterator[str]:
-    """An undisturbed request's cache hit is one figure, and no more than other requests had of its prompt."""
-    outcome, made = final_outcome(exchange), exchange.attempts[0]
-    # After a move or a resume, it may have hit what it had itself computed.
-    if not (outcome and made.completed and outcome["plan"] and not outcome["earlier_plans"]):
+    """A request's cache hit is one figure, and at first no more than other requests had of its prompt."""
+    outcome, first = final_outcome(exchange), exchange.attempts[0]
+    if not (outcome and outcome["status"] == "completed"):
         return
-    hits = [_cache_hit(made.usage), _cache_hit(outcome["usage"]), outcome["plan"]["cached_tokens"]]
-    if len(set(hits)) > 1 and len(exchange.attempts) == 1:  # A replay has a plan of its own.
-        yield f"its client, its usage and its plan have hits of {hits}"
-    if exchange.shared_tokens is not None and (hits[0] or 0) > exchange.shared_tokens:
-        yield f"it hit {hits[0]} tokens, and others had at most {exchange.shared_tokens} of them"
+    # A resume from before the first token may compute that again, and then has a true hit of its own.
+    may_differ = [made for made in exchange.attempts if may_not_know_its_hit(exchange, made)]
+    told = [_cache_hit(made.usage) for made in exchange.attempts if made.completed and made not in may_differ]
+    recorded = _cache_hit(outcome["usage"])
+    if may_differ and _steps(outcome, "resumed"):
+        is_agreed = not first.completed or recorded in [*told, *(_cache_hit(m.usage) for m in may_differ)]
+    else:
+        is_agreed = recorded in told or not told
+    if len(set(told)) > 1 or not is_agreed:
+        yield f"its client heard of hits of {told}, and its usage has {recorded}"
+    # A later plan may hit what the request had itself computed.
+    if not (first.completed and outcome["plan"] and not outcome["earlier_plans"]):
+        return
+    is_first_plan = _steps(outcome, "accepted") or not _steps(outcome, "resumed")  # Or it is a replay's.
+    if is_first_plan and outcome["plan"]["cached_tokens"] != recorded:
+        yield f"its usage has a hit of {recorded}, and its plan of {outcome['plan']['cached_tokens']}"
+    if exchange.shared_tokens is not None and (told[0] or 0) > exchange.shared_tokens:
+        yield f"it hit {told[0]} tokens, and others had at most {exchange.shared_tokens} of them"
 
 
 def _steps(outcome: Json, event: str) -> list[Json]:

@@ -119,10 +119,11 @@ def holds_on(record: Record, exchange: Exchange) -> Iterator[str]:
         if hindered(record, made.scheduler, made.closed_s - 2, made.closed_s + PULSE_GAP_S):
             continue
         if not exchange.asks_for_ids or has_a_pod(record, made.scheduler, made.closed_s):
-            # A resume that its client has just left may reach the pod after this one, and so take the stream over.
+            # A known issue: the claim of a resume that its client has just left may be taken for the newer.
             is_taken_over = any(
                 other.after and other.scheduler != made.scheduler and made.closed_s - other.sent_s < _CLAIM_S
                 for other in exchange.attempts[:number]
+                if other.closed == "left"
             )
             yield (
                 EXCUSED * is_taken_over

@@ -27,6 +27,7 @@ MANNERS = {
     "unstreamed": 1,  # A third of them have little time.
 }
 REQUEST_LOG_TIMEOUT_S = 180  # Beyond when an outcome is due, for a store that is away.
+TIGHT_S = 15  # The deadline of two requests in five, so that some fall in the middle of a failover.
 BURST_REFUSALS = 50  # Enough to end a burst.
 _PREFIX_STEP_TOKENS = 32
 
@@ -124,6 +125,8 @@ class Traffic:
         allowed_s = rng.uniform(1, 8) if manner == "hurried" else self.allowed_s
         if manner == "unstreamed" and len(prompt) % 3 == 0:
             allowed_s = 4
+        elif len(prompt) % 5 < 2:
+            allowed_s = min(allowed_s, TIGHT_S)
         exchange = Exchange(manner, path, body, len(prompt), expected, round(allowed_s, 3))
         # Half of the clients that never resume do not ask to be able to, like a stock SDK.
         exchange.asks_for_ids = manner not in ("plain", "quitting") or len(prompt) % 2 == 0

@@ -9,6 +9,8 @@ from itertools import count
 from pathlib import Path
 from time import monotonic
 
+import psutil
+
 from tools.audit.record import Json, Reading, Record
 from tools.audit.site import Site
 
@@ -45,6 +47,21 @@ def waits_s(pid: int) -> dict[str, float]:
     return found
 
 
+def ran_s(pid: int) -> float:
+    """The time that all its threads have had on a core."""
+    with suppress(psutil.Error):
+        return sum(psutil.Process(pid).cpu_times()[:2])
+    return 0.0
+
+
+def kept_waiting_s(passed_s: float, lag_s: float, waited_s: float, busy_s: float) -> float:
+    """How much of the time between two pulses was the machine's doing.
+
+    A scheduler's own threads keep each other waiting too, so no time in which it was busy counts.
+    """
+    return max(lag_s, min(lag_s + waited_s, passed_s - busy_s))
+
+
 async def watch(site: Site, record: Record, is_local: bool = True) -> None:
     """The pids of a cluster that is not local may be another machine's."""
     async with asyncio.TaskGroup() as tasks:
@@ -62,15 +79,20 @@ async def watch(site: Site, record: Record, is_local: bool = True) -> None:
 
 
 async def take_pulse(site: Site, scheduler: Json, record: Record, lag: Lag, is_local: bool) -> None:
-    name, waits = scheduler["name"], dict[str, float]()
+    name, waits, ran = scheduler["name"], dict[str, float](), dict[int, float]()
     pulses, starved = record.pulses.setdefault(name, []), record.starved.setdefault(name, [])
+    totals, starved_s = (monotonic(), lag.total_s, 0.0, 0.0), 0.0
     while True:
         status, _ = await site.fetch(scheduler["url"] + "/live", within_s=1)
         if status == 200:
             pulses.append(monotonic())
             for node in site.nodes("scheduler") if is_local else ():
-                waits |= waits_s(node["pid"]) if node["name"] == name else {}
-            starved.append((pulses[-1], sum(waits.values()) + lag.total_s))
+                if node["name"] == name and node["pid"]:
+                    waits |= waits_s(node["pid"])
+                    ran[node["pid"]] = ran_s(node["pid"]) or ran.get(node["pid"], 0.0)
+            before, totals = totals, (pulses[-1], lag.total_s, sum(waits.values()), sum(ran.values()))
+            starved_s += kept_waiting_s(*(now - then for now, then in zip(totals, before, strict=True)))
+            starved.append((pulses[-1], starved_s))
         await asyncio.sleep(PULSE_S if status == 200 else TICK_S)
 
 
