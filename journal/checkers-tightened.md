@@ -84,7 +84,7 @@ Three of the new checks had been relaxed after they fired. Each doubt has a spoi
 
 | What passed | Now |
 |---|---|
-| Any two figures for a cache hit, once a request had been replayed, resumed or moved | They must agree. Only a resume from before the first token may have its own, since it may compute that token again. The plan may be a replay's only if the first plan had not reached the store, which is what had fired. The 600 s record passes |
+| Any two figures for a cache hit, once a request had been replayed, resumed or moved | They must agree. Only a resume from before the first token may have its own, since it may compute that token again. The plan may be a replay's only if the first plan had not reached the store, which is what had fired. The 600 s record passes, and a new run found [a bug](bug-new-a-resume-reports-a-later-hit.md) |
 | Letting a stream go after a wipe beside any fault of one store node, or beside a fault of any scheduler anywhere | Half of the store must have been away, or the schedulers of the pods' own region struck |
 | A stall in which a scheduler's own threads kept each other from a core | Its time on a core is taken out of what starvation can excuse |
 | 400 MB of unfinished handshakes | 336 MB, which is what containers leave room for. The first bound, of 100 MB, came from the guide's wrong figure |

@@ -42,3 +42,19 @@ async def test_a_resume_takes_its_pods_figure_over_the_one_in_its_event_id(rig):
     site.core.api_server.measured(site.core.last, 0)
     site.core.emit(7)
     assert (await heard.until()).events[-2]["usage"]["prompt_tokens_details"]["cached_tokens"] == 0
+
+
+async def test_but_not_once_it_has_had_a_token_since_that_pod_may_be_running_a_later_attempt(rig):
+    site, body = await rig.start(stepping=True), completion(5, stream_options={"include_usage": True})
+    first = await site.open(body)
+    site.core.api_server.measured(site.core.last, 1)
+    site.core.emit(1)
+    await first.until(lambda heard: heard.tokens)
+    await first.response.aclose()
+    site.api_server.streams.placed = lambda *_: None  # A resume that finds its pod makes no plan.
+    heard = await site.open(body, last_event_id=first.marks[-1][0])
+    site.core.api_server.measured(site.core.last, 3)
+    site.core.emit(7)
+    told, kept = (await heard.until()).events[-2], (await site.look_up(heard.id)).json()
+    assert told["usage"] == kept["usage"]
+    assert told["usage"]["prompt_tokens_details"]["cached_tokens"] == 1

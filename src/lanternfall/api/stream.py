@@ -210,9 +210,8 @@ class ResponseStream:
             (resumed.connection_number + 1, resumed.cached_tokens) if resumed else (0, None)
         )
         self.is_hit_counted = resumed is not None  # In the metrics, by this connection or an earlier one.
-        self._is_first_prefill = (
-            True  # Until it is placed. A pod that a resume attaches to tells of no other.
-        )
+        # After a token, the pod that a resume attaches to may be running a later attempt, with another hit.
+        self._is_first_prefill = not position
         self._owner, self._number = owner, next(_connection_numbers)
         self._epoch_s = time.time() - time.monotonic()  # Its records stay in order if the clock is set.
         self._formatter = ResponseFormatter(parsed, owner.model)
