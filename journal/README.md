@@ -307,8 +307,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
 - [A lost correction left a false cache hit in the usage](bug-new-a-lost-correction-leaves-a-false-hit.md)
 - [One lost probe could keep a mended link closed to KV cache for 40 minutes](bug-new-a-lost-probe-keeps-a-link-closed.md)
-- [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md)
+- [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md) (**partly fixed**)
 - [A resume after a failover reported the later attempt's cache hit](bug-new-a-resume-reports-a-later-hit.md)
+- [A resume waited up to 10 s for the store or a peer](bug-new-a-resume-waited-for-its-trace.md) (**partly fixed**)
 - [A passthrough stream that was resumed from its last event had no `finish_reason`](bug-new-a-resumed-passthrough-has-no-finish-reason.md)
 - [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)

@@ -12,9 +12,9 @@ A process which finds the note serves no resume until it has changed its entry i
 agreed to leave a gap instead (`guard.py`). One with no note does the same, but only for its first 10 s. New requests
 need no such care, since without their own ending they are never final.
 
-A crash needs no disk at all. Each watermark promises that for 10 s no resume gets a token until its record is at a peer,
-whose own watermark covers it (`traces.py`). A start within 9 s of that leaves no gap either, and only requests with a
-connection that never ended are `unknown`. Two restarts that overlap count as a gap, since one may have lost the other's
+A crash needs no disk at all. Each resume's record goes to a peer, whose own watermark covers it, and a note in the
+supervisor's memory says whether all have arrived (`traces.py`). A start within 9 s that finds this leaves no gap either, and only requests with a
+connection that never ended are `unknown`. [At first resumes waited for that](bug-new-a-resume-waited-for-its-trace.md). Two restarts that overlap count as a gap, since one may have lost the other's
 traces. This takes the store not to lose a confirmed write within those same 9 s. A start now waits up to 3 s
 for the store, since one in another region took over 1 s, and the witnesses that were then needed left gaps.
 
@@ -24,18 +24,16 @@ With fifteen restarts in 90 s, many of them long or together, half still did.
 No fix for a stop of any length is possible. A scheduler that reaches nobody must sooner or later serve resumes. It then
 leaves no trace, and if its disk is rolled back, the next process and every peer see exactly what they would after a
 long stop. Vouching for that made [a false final answer](bug-new-a-disk-swapped-twice-hides-a-resume.md). Raising
-`ALONE_S` covers longer stops, and holds such a scheduler's resumes for as much longer. Nor can the usage be known of a
+`ALONE_S` covers longer stops, and holds the resumes of one that starts alone for as much longer. Nor can the usage be known of a
 connection that was open at a crash, unless every write to a client waited for a disk or a peer.
 
 **Test.** `tests/api/test_short_crashes.py`, `tests/api/test_true_outcomes.py::test_an_orderly_restart_loses_no_outcome`
 and `test_a_disk_rolled_back_to_an_orderly_stop_hides_no_resume`. `test_a_long_orderly_stop_loses_no_outcome` is expected
 to fail. `restart_leaves_outcomes_unknown` exits with 0.
 
-**Cost.** A resume's first token waits for a neighbour's answer, or for another region's if the neighbour is silent. If
-the store and all the peers go out of reach, resumes are held for up to 10 s. So the promise is made only with a neighbour
-and a third scheduler. After an orderly stop, a scheduler that reaches neither the store nor a witness answers resumes
-with `503`. After a crash it holds them for up to 10 s. Watermarks and copies have new fields.
+**Cost.** After an orderly stop, a scheduler that reaches neither the store nor a witness answers resumes
+with `503`. One that cannot tell how it ended holds them for up to 10 s. Watermarks and copies have new fields.
 
 **Known issue.** Requests that hung up or failed stay `unknown`, with their usage only under `last_known`, if they were open at a scheduler when it was killed, or if during
-their lifetime a scheduler was down for over 9 s (after a kill, about 6 s), or was killed while the store was away, beside another restart, or with no neighbour or third scheduler.
-A scheduler that starts without the store counts as down until it reaches it, for up to 10 s.
+their lifetime a scheduler was down for over 9 s (after a kill, about 6 s), or was killed while the store was away, beside another restart, just as it took a resume, or with no `up` to restart it.
+A scheduler that starts without the store may count as down until it reaches it, for up to 10 s.

@@ -19,4 +19,4 @@ to be set back into those very 9 s as well.
 `test_a_scheduler_that_has_left_no_trace_yet_is_no_witness`. The review has no script for it.
 
 **Cost.** After a crash, a scheduler that reaches neither the store nor a scheduler that has been running holds resumes
-until it has run for 10 s. New requests do not wait. A longer orderly stop leaves outcomes `unknown` again: see L12.
+until it has run for 10 s, [unless `up` restarted it](bug-new-a-resume-waited-for-its-trace.md). New requests do not wait. A longer orderly stop leaves outcomes `unknown` again: see L12.

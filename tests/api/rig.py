@@ -34,6 +34,7 @@ from lanternfall.protocol.request import (
     Refusal,
     Request,
 )
+from lanternfall.runtime.process import CrashNote
 from lanternfall.runtime.store import StoreConnection
 
 TOKENIZER = load_tokenizer(None)  # As an API server asks for it, or the cache would hold two.
@@ -223,6 +224,7 @@ class Rig:
         self.store = StoreConnection([], b"", 1)  # Away, unless a test replaces it.
         self.http = httpx2.AsyncClient(timeout=30, trust_env=False)
         self._folder, self._sites, self._cores = folder, {}, {}
+        self.crash_notes: dict[str, CrashNote] = {}  # Of the schedulers that have a supervisor.
 
     async def start(
         self,
@@ -238,7 +240,7 @@ class Rig:
         core.stepping, core.me = stepping, replace(core.me, region=region)
         for each in self._cores.values():
             each.on_members({peer.me.name: peer.me for peer in self._cores.values()})
-        api_server = ApiServer(core, self.store, self._folder / name)
+        api_server = ApiServer(core, self.store, self._folder / name, self.crash_notes.get(name))
         ignore_saturation(api_server)
         url = await api_server.start("127.0.0.1", 0, ssl)
         site = self._sites[name] = Site(core, api_server, url, self.http)

@@ -166,6 +166,46 @@ async def test_no_reply_is_seen_complete_before_another_region_has_its_record(ri
     assert (await running).ending == "length"
 
 
+@pytest.fixture
+async def slow_region(rig, store, patient):
+    """A scheduler whose far peer has yet to answer for a resumable reply. Also what that peer has been sent."""
+    await store.kill()
+    site, _, far = await rig.start_in_two_regions()
+    keep, sent = far.core.handlers[KeepRecords], []
+    far.core.handlers[KeepRecords] = lambda *message: sent.append(message)
+    running = await is_held(site, site.run(completion()))
+    yield site, far, lambda: [keep(*message) for message in sent]
+    running.cancel()
+
+
+@pytest.mark.parametrize("stream", [True, False])
+async def test_an_ending_that_could_not_be_fetched_again_does_not_wait_for_another_region(
+    slow_region, stream
+):
+    """A kill or a hang-up in that time would leave it completed, and its client with an error."""
+    async with asyncio.timeout(20):
+        assert (await slow_region[0].run(completion(stream=stream), x_resumable="0")).response.is_success
+
+
+@pytest.mark.parametrize(
+    "arrives",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no answer is waited for"))],
+)
+async def test_but_its_record_sets_out_first_and_so_outlasts_its_region(
+    rig, store, slow_region, monkeypatch, arrives
+):
+    site, far, deliver = slow_region
+    heard = await site.run(completion(), x_resumable="0")
+    for name in "ab":
+        rig.kill(rig._sites[name])
+    monkeypatch.setattr(copies, "ADOPT_S", 0)
+    if arrives:
+        deliver()
+    await store.start()
+    await shipped(far)
+    assert await outcome(far, heard) == COMPLETED
+
+
 @pytest.mark.parametrize("resumable", ["0", "1"])
 async def test_a_stream_gets_keep_alives_while_its_ending_is_held(rig, store, patient, disk, resumable):
     await store.kill()  # Or it might take the record first, and leave nothing to sync.

@@ -10,6 +10,7 @@ from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import copies, writer
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.protocol.messages import KeepRecords
+from lanternfall.runtime.process import CrashNote
 from lanternfall.runtime.store import StoreConnection
 from tests.api import test_request_log
 from tests.api.rig import completion, eventually
@@ -36,6 +37,7 @@ async def heard(rig, monkeypatch):
     monkeypatch.setattr(writer, "ALONE_S", 60)  # However busy the machine, a restart is short.
     monkeypatch.setattr(copies, "_ANSWER_S", 60)
     name_in_fleet(monkeypatch, *"abc")
+    rig.crash_notes = {name: CrashNote() for name in "abc"}
     sites = await registered(rig, *"abc")
     await asyncio.sleep(0.3)  # Past the gap that a first start leaves.
     await hang_up(sites[0], heard := await begun(sites[0], 5))
@@ -69,6 +71,7 @@ async def resumed_at_b(rig, heard):
     resumed = await site.open(completion(), last_event_id=heard.marks[-1][0])
     site.core.emit(5)
     await resumed.until(lambda heard: heard.tokens)
+    await eventually(lambda: rig.crash_notes["b"].traced_process)
     site.api_server.streams.request_log.write = lambda record: None
     site.core.emit(10)
     assert (await resumed.until()).ending == "length"
@@ -86,6 +89,7 @@ async def test_a_restart_waits_for_a_store_that_is_only_far_away(rig, heard, wip
     """A start that gave up on the store would need a witness for its first resume, and that leaves a gap."""
     monkeypatch.setattr(writer, "_REGISTER_S", 10 * writer._REGISTER_S)  # For a busy machine.
     wipe("b")
+    del rig.crash_notes["b"]
     with monkeypatch.context() as far:
         far.setattr(Archive, "inherit", lambda *_: asyncio.sleep(1.2))
         far.setattr(writer.WatermarkReporter, "keep_reporting", lambda _: asyncio.Event().wait())
@@ -137,51 +141,59 @@ async def test_nor_is_one_whose_witness_crashes_before_it_has_left_its_gap(
     wipe("b")
     wipe("c")
     shutil.copytree(tmp_path / "backup", tmp_path / "b")
+    del rig.crash_notes["b"]
     await registered(rig, "b", "c")
     assert await in_the_end(rig, monkeypatch, heard) == UNKNOWN
 
 
-async def alone(rig, heard):
-    """A resume at `b`, which reaches nobody. Its pod has made the whole reply."""
-    site = rig._sites["b"]
+async def served_alone(rig, heard):
+    """`b` reaches nobody, and completes a resume. Gives the copies that `c` did not get."""
+    site, unheard = rig._sites["b"], []
     lose_store(site)
-    for name in "ac":
-        del rig._cores[name].handlers[KeepRecords]
+    del rig._cores["a"].handlers[KeepRecords]
+    rig._cores["c"].handlers[KeepRecords] = lambda *message: unheard.append(message)
     resumed = await site.open(completion(), last_event_id=heard.marks[-1][0])
-    (stream,) = site.api_server.streams.open.values()
+    await eventually(lambda: unheard)
     site.core.emit(8)
     site.core.emit(7)
-    await resumed.until(lambda heard: heard.raw.count(b": keep-alive") == 2)
-    assert not resumed.tokens and not stream.closed
-    return site, resumed
-
-
-async def test_a_scheduler_that_reaches_nobody_holds_a_resume_until_its_promise_lapses(rig, heard):
-    site, resumed = await alone(rig, heard)
-    site.core.stepping = False
-    assert (await site.run(completion())).ending == "length"
-    site.api_server._writer._traces._promised_until_s = time.monotonic()
     assert (await resumed.until()).ending == "length"
-    assert not site.api_server._writer._traces.try_to_promise(site.api_server._writer._vouched_s, 0)
+    return unheard
+
+
+@pytest.mark.parametrize("disk", ["wiped", "rolled back"])
+async def test_a_scheduler_that_reaches_nobody_serves_a_resume_at_once_and_it_is_not_denied(
+    rig, heard, wipe, tmp_path, monkeypatch, disk
+):
+    (tmp_path / "b").mkdir(exist_ok=True)
+    shutil.copytree(tmp_path / "b", tmp_path / "backup")
+    await served_alone(rig, heard)
+    wipe("b")
+    if disk == "rolled back":
+        shutil.copytree(tmp_path / "backup", tmp_path / "b")
+    await registered(rig, "b")
+    assert await in_the_end(rig, monkeypatch, heard) == UNKNOWN
 
 
 async def test_the_store_can_take_the_trace_instead(rig, heard):
-    site, resumed = await alone(rig, heard)
-    site.api_server._writer._archive.connection = rig.store
-    assert (await resumed.until()).ending == "length"
+    await served_alone(rig, heard)
+    assert not rig.crash_notes["b"].traced_process
+    rig._sites["b"].api_server._writer._archive.connection = rig.store
+    await eventually(lambda: rig.crash_notes["b"].traced_process)
 
 
-async def test_a_resume_that_is_held_still_ends_before_its_deadline(rig, heard, monkeypatch):
-    monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda allowed_s: allowed_s - 8)
-    _, resumed = await alone(rig, heard)
-    assert ((await resumed.until()).ending, resumed.tokens) == ("resume_timed_out", [])
-
-
-async def test_it_gets_no_token_if_its_scheduler_was_frozen_until_after_that(rig, heard):
-    site, resumed = await alone(rig, heard)
-    site.core.last.deadline_s = time.monotonic()
-    site.api_server._writer._traces.note_no_promise()
-    assert ((await resumed.until()).ending, resumed.tokens) == ("resume_timed_out", [])
+async def test_a_trace_that_reaches_a_peer_only_after_the_deadline_is_waited_for(
+    rig, heard, wipe, monkeypatch
+):
+    monkeypatch.setattr(writer, "ALONE_S", 2000)
+    holder, keep = rig._sites["c"], rig._cores["c"].handlers[KeepRecords]
+    unheard = await served_alone(rig, heard)
+    await let_deadlines_pass(monkeypatch, rig._sites["a"], holder)
+    keep(*unheard[0])
+    await eventually(lambda: rig.crash_notes["b"].traced_process)
+    wipe("b")
+    await rig.start("b")
+    await vouched(time.time() + 1000, rig._sites["a"], rig._sites["b"])
+    assert await outcome(rig._sites["a"], heard) == UNKNOWN
 
 
 async def test_a_peer_that_readers_do_not_know_of_holds_no_trace(rig, heard):
@@ -189,12 +201,48 @@ async def test_a_peer_that_readers_do_not_know_of_holds_no_trace(rig, heard):
     await asyncio.sleep(0.1)
     watermark_of(rig._sites["c"]).has_registered = False
     lose_store(site := rig._sites["b"])
-    resumed = await site.open(completion(), last_event_id=heard.marks[-1][0])
-    site.core.emit(5)
+    await site.open(completion(), last_event_id=heard.marks[-1][0])
     await eventually(lambda: not site.api_server._writer._copies._unsent)
-    await resumed.until(lambda heard: heard.tokens or b": keep-alive" in heard.raw)
-    assert not resumed.tokens
+    assert not rig.crash_notes["b"].traced_process
 
 
-async def test_a_scheduler_with_one_peer_promises_nothing(rig):
-    assert not any(watermark_of(site)._reported.traces_resumes for site in await registered(rig, "a", "b"))
+async def test_a_crash_with_no_supervisor_leaves_it_unknown(rig, heard, wipe, monkeypatch):
+    wipe("b")
+    del rig.crash_notes["b"]
+    await registered(rig, "b")
+    assert await in_the_end(rig, monkeypatch, heard) == UNKNOWN
+
+
+async def restarted_alone(rig):
+    site = await start_without_store(rig, "b")
+    site.core.on_members({"b": site.core.me})
+    await site.api_server.wait_until_connected()
+    return site
+
+
+async def test_a_scheduler_that_crashed_and_reaches_nobody_serves_a_resume_at_once_too(
+    rig, heard, wipe, monkeypatch
+):
+    wipe("b")
+    site = await restarted_alone(rig)
+    assert not watermark_of(site).needs_witness
+    assert (await site.run(completion(), last_event_id=heard.marks[-1][0])).ending == "length"
+    wipe("b")
+    await registered(rig, "b")
+    assert await in_the_end(rig, monkeypatch, heard) == UNKNOWN
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot tell a crash from an orderly stop on another disk")
+async def test_so_does_one_that_has_no_supervisor(rig, heard, wipe):
+    wipe("b")
+    del rig.crash_notes["b"]
+    site = await restarted_alone(rig)
+    resuming = asyncio.ensure_future(site.run(completion(), last_event_id=heard.marks[-1][0]))
+    await eventually(lambda: resuming.done() or site.api_server._guard._asked)
+    assert not resuming.cancel()
+
+
+async def test_one_that_stopped_in_good_order_does_not_though_its_disk_is_swapped(rig, heard, tmp_path):
+    await stop(rig, rig._sites["b"])
+    shutil.rmtree(tmp_path / "b")
+    assert watermark_of(await restarted_alone(rig)).needs_witness

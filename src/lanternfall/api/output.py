@@ -228,7 +228,6 @@ class OutputProcessor:
             self._last_tries[stream] = asyncio.get_running_loop().call_later(
                 wait_s, self._make_last_try, stream
             )
-            stream.await_trace()
             if request.sampling:
                 self._inquire(self._submit_as_only_connection(stream))
                 return

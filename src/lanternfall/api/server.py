@@ -44,7 +44,7 @@ from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.request import ANY_OTHER, QUIET_S
 from lanternfall.runtime import store
-from lanternfall.runtime.process import allow_many_files
+from lanternfall.runtime.process import CrashNote, allow_many_files
 from lanternfall.runtime.tls import key_for, listen
 
 if TYPE_CHECKING:
@@ -177,7 +177,13 @@ class Route(NamedTuple):
 class ApiServer:
     """Serves OpenAI's API, the probes and the operator's routes for one `Scheduler`."""
 
-    def __init__(self, scheduler: "Scheduler", connection: store.StoreConnection, disk: Path) -> None:
+    def __init__(
+        self,
+        scheduler: "Scheduler",
+        connection: store.StoreConnection,
+        disk: Path,
+        crash_note: CrashNote | None = None,
+    ) -> None:
         """Takes a second or two, to load the tokenizer."""
         config, fleet = scheduler.config, scheduler.config.fleet
         tokenizer = load_tokenizer(fleet.tokenizer)
@@ -191,7 +197,7 @@ class ApiServer:
             scheduler.cluster_state.window_tokens if fleet.has_real_engines else lambda: MAX_CONTEXT_TOKENS
         )
         archive = Archive(connection, fleet, self._clock.now_s)
-        self._writer = Writer(scheduler, archive, self._clock, disk / "ledger", self._metrics)
+        self._writer = Writer(scheduler, archive, self._clock, disk / "ledger", self._metrics, crash_note)
         self._preprocessor = Preprocessor(
             config, tokenizer, self._id_signer, self._clock.now_s, self._window_tokens, self._writer.pages
         )

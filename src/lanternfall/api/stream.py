@@ -196,7 +196,7 @@ class ResponseStream:
     def __init__(self, owner: StreamOwner, connection: HttpConnection, parsed: ParsedRequest) -> None:
         self.parsed, self.connection = parsed, connection
         self.slot: int | None = None
-        self.accepted = self.closed = self._is_held = self._awaits_trace = False
+        self.accepted = self.closed = self._is_held = False
         self.accepted_s = self.first_token_s = 0.0
         self.move_to = ""  # The hint that goes with its refusal, if it is refused.
         resumed = parsed.resume_token
@@ -309,22 +309,6 @@ class ResponseStream:
             self.connection.begin_events(parsed.signed_id.id, headers, opening)
         self.on_flow()
 
-    def await_trace(self) -> None:
-        """A resume is sent no token until this scheduler could not deny it. Its pod is asked meanwhile."""
-
-        def serve() -> None:
-            if time.monotonic() > self.parsed.request.give_up_s:  # This process was frozen.
-                give_up()
-            self._awaits_trace = False
-            self.on_flow()
-
-        def give_up() -> None:
-            if self._awaits_trace and not self.closed:
-                self.fail(DEADLINE)
-
-        self._awaits_trace = True
-        self._owner.request_log.when_traced(serve, give_up, self.parsed.request.give_up_s)
-
     def take(self, tokens: list[int], end: int) -> None:
         if self.end or self.closed:
             return
@@ -351,7 +335,6 @@ class ResponseStream:
             # This ending may reach the store first, and an old event id names old pods.
             self._outline, self.cached_tokens = Outline(*reply.plan), reply.cached_tokens
             self._sign()
-            self._awaits_trace = False  # The connection that completed it has left one.
             self.take(array("I", reply.tokens)[self.sse_encoder.position :].tolist(), reply.end)
 
     def _has_sent_start_of(self, reply: bytes) -> bool:
@@ -398,7 +381,7 @@ class ResponseStream:
             self.connection.transport.abort()
 
     def on_flow(self) -> None:
-        if self.closed or not self.accepted or self._awaits_trace:
+        if self.closed or not self.accepted:
             return
         try:
             if self.end:  # A reply is not completed into a connection that has died.
@@ -536,7 +519,7 @@ class ResponseStream:
             )
         margin_s = min(max(request.deadline_s - request.give_up_s, _TRAVEL_S), LATE_MARGIN_S)
         self._is_held = self.parsed.has_events
-        request_log.when_safe(send, request.deadline_s - margin_s)
+        request_log.when_safe(send, request.deadline_s - margin_s, can_resume=self.parsed.is_resumable)
         self._keep_alive_while_held()
 
     def _keep_alive_while_held(self) -> None:

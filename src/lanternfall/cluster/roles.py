@@ -225,7 +225,7 @@ async def _run_scheduler(
     site = runtime.site
     REGISTRY.register(CoreMetrics(scheduler))
     scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
-    server = ApiServer(scheduler, runtime.connection, site.disk)
+    server = ApiServer(scheduler, runtime.connection, site.disk, pipe.crash_note)
     settings = _follow_settings(setup, runtime, scheduler, server.reconfigure, stopping)
     _offer_operations(server, settings, stopping)
 

@@ -34,6 +34,7 @@ from lanternfall.cluster.layout import Setup, Spec
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.fleet import InputError
 from lanternfall.protocol.node import POD_ROLES
+from lanternfall.runtime.process import CrashNote
 
 log = logging.getLogger(__name__)
 
@@ -52,6 +53,7 @@ class SupervisorPipe:
 
     def __init__(self, sock: socket.socket | None = None) -> None:
         self._sock = sock
+        self.crash_note: CrashNote | None = None
 
     def report(self, kind: str, detail: str = "") -> None:
         if self._sock:
@@ -142,6 +144,7 @@ class Child:
     down_until_s: float = 0.0
     paused_until_s: float = 0.0
     exited: asyncio.Event = field(default_factory=asyncio.Event)
+    crash_note: CrashNote = field(default_factory=CrashNote.shared_with_children)
 
     def signal(self, number: int) -> None:
         if self.pipe:  # Not yet reaped, so the pid is still its own.
@@ -225,6 +228,11 @@ class Supervisor:
             setup = dataclasses.replace(
                 setup, is_founding=True
             )  # We have just started all of its rivals too.
+
+        def run(pipe: SupervisorPipe) -> None:
+            pipe.crash_note = child.crash_note
+            self._run_node(setup, spec, pipe)
+
         if child.wipe:
             child.wipe = False
             shutil.rmtree(setup.directory("disks", spec.name), ignore_errors=True)
@@ -236,7 +244,7 @@ class Supervisor:
         else:
             try:
                 stderr = setup.directory("logs") / f"{spec.name}.stderr"
-                child.pid, child.pipe = fork(lambda pipe: self._run_node(setup, spec, pipe), stderr)
+                child.pid, child.pipe = fork(run, stderr)
             except OSError as error:
                 log.error("could not start a node: %s", error, extra={"target": spec.name})
                 child.failure = repr(error)

@@ -8,6 +8,7 @@ import asyncio
 import ctypes
 import gc
 import logging
+import mmap
 import os
 import resource
 import sys
@@ -186,6 +187,22 @@ def read_if_present(path: Path) -> bytes | None:
 
 
 _WANTED_FILES = 2**17
+
+
+class CrashNote(ctypes.Structure):
+    """What a scheduler's next process is told of this one, if one supervisor forks both.
+
+    It is in memory, so writing it takes no time, and no restored disk can bring back an old one.
+    """
+
+    _fields_ = (
+        ("traced_process", ctypes.c_uint64),  # See `api.request_log.traces`.
+        ("is_listed_as_running", ctypes.c_bool),  # The store cannot be taking it to have stopped.
+    )
+
+    @classmethod
+    def shared_with_children(cls) -> "CrashNote":
+        return cls.from_buffer(mmap.mmap(-1, ctypes.sizeof(cls)))
 
 
 def allow_many_files() -> int:

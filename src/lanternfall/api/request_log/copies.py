@@ -5,8 +5,8 @@ records to the nearest other that answers, and later tells it how far the store 
 second. If no such word comes, the holder adopts the copies: it logs and ships them as it does its own. It need not
 know whether their sender or the store is away, since a record may be stored twice.
 
-A whole region can be lost too. So if that peer is a neighbour, another region gets a copy as well, and an ending
-waits for both.
+A whole region can be lost too. So if that peer is a neighbour, another region gets a copy as well. The ending of
+a reply that can be resumed waits for both.
 
 The keys of calls travel with the records (see `api.calls`), so both peers know of a call before it is completed.
 """
@@ -64,10 +64,6 @@ class CopySender:
     def prefers(self, peer: str) -> bool:
         """Whether the copies go there when every peer answers."""
         return self._peers()[:1] == [peer]
-
-    @property
-    def has_choice(self) -> bool:
-        return len(self._peers()) > 1
 
     def add(self, news: bytes | Call, written_s: float) -> None:
         if len(self._unsent) == _MAX_UNSENT:
@@ -168,6 +164,12 @@ class FarCopySender(CopySender):
         else:
             self.copied.is_away, self.unvouched_s = True, written_s
 
+    def send_ahead(self, record: bytes, written_s: float) -> None:
+        """For one whose ending will not wait. It is also sent in its turn, so the answer must confirm nothing."""
+        peer = next((name for name in self._peers() if name not in self._silent), None)
+        if peer and not self.copied.is_away:  # A link that has fallen behind has no room for it twice.
+            self._node.io.send(peer, KeepRecords(self._process, written_s, 0.0, record))
+
     def _rank(self, me: str, others: list[str]) -> list[str]:
         far = [name for name in others if self._node.members[name].region != self._node.io.me.region]
         if len(far) == len(others):
@@ -224,5 +226,5 @@ class CopyHolder:
 
     def _on_stored(self, _: str, stored: RecordsStored) -> None:
         for key, (_received_s, keep) in list(self._held.items()):
-            if keep.process == stored.process and keep.through_s <= stored.through_s:
+            if keep.process == stored.process and max(keep.from_s, keep.through_s) <= stored.through_s:
                 del self._held[key]

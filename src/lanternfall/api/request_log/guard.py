@@ -6,7 +6,7 @@ rare cases a resume would break that word, and is checked before it is served:
 - **The store may still list this scheduler as stopped.** Its next process vouches for the time since that stop, and
   could not tell if this one's records were lost to a disk that was rolled back. So another scheduler must first
   leave a gap in its own watermark. If the disk shows no such stop, it is enough to wait until the stop would be
-  too long ago to be vouched for.
+  too long ago to be vouched for. After a crash, the `CrashNote` can show that there was none.
 - **This scheduler has vouched for a time after the deadline,** and the fleet's clock has gone back since. Only the
   store knows whether the request is already final.
 """

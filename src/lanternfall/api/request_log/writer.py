@@ -31,14 +31,14 @@ from lanternfall.api.request_log.traces import ResumeTraces
 from lanternfall.api.request_log.wal import HOLD_S, Safeguard, WriteAheadLog, read
 from lanternfall.protocol.messages import KeepReply, RecordsKept
 from lanternfall.protocol.node import Node, starting_nodes
-from lanternfall.runtime.process import DiskThread, rest, write_atomically
+from lanternfall.runtime.process import CrashNote, DiskThread, rest, write_atomically
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 
 log = logging.getLogger(__name__)
 
 REPORT_S = 2.0
 CACHED_S = 1.0  # An old entry is safe to use, since it only vouches for less.
-ALONE_S = 10.0  # For this long after its start, a process serves no resume that leaves no trace off its disk.
+ALONE_S = 10.0  # For this long, a process that may follow an orderly stop serves no resume unwitnessed.
 _REGISTER_S = 3.0  # A first report takes a dozen round trips to the store, which may be in another region.
 _CLOCK_ERROR_MS = 250
 _MAX_GAPS = 64
@@ -71,7 +71,7 @@ class Watermark(Struct, frozen=True, array_like=True):
     elsewhere, and for `ALONE_S` nor does one on another disk (see `guard`). So if the two notes match, and less
     time than that has passed, nothing can have been lost since.
 
-    Nor does a short crash, if the entry promised that every resume would leave a trace at a peer (see `traces`).
+    Nor does a short crash, if every resume had left a trace in the store or at a peer (see `traces`).
     Records may then be lost, but none whose absence could mislead, unless that peer was restarting too.
 
     The entries and the records are in different streams, so a store that loses disks can keep an entry and lose
@@ -92,7 +92,7 @@ class Watermark(Struct, frozen=True, array_like=True):
     # When the process started, if its fleet file names it. One that is named serves without registering.
     named_since_ms: int = 0
     fleet_serial: int = 0
-    traces_resumes: bool = False  # Its promise, which holds from `through_ms` for `ALONE_S`.
+    process: int = 0  # The one that wrote it, as its `CrashNote` names it.
     restarts: tuple[Restart, ...] = ()  # The oldest comes first.
 
     def has_gap(self, from_ms: int, until_ms: int) -> bool:
@@ -142,9 +142,11 @@ class WatermarkReporter:
         folder: Path,
         shipped_through_s: Callable[[], float],
         traces: ResumeTraces,
+        crash_note: CrashNote,
     ) -> None:
         self._name, self._table, self._clock = node.io.me.name, _table(archive.connection), clock
         self._archive, self._shipped_through_s, self._traces = archive, shipped_through_s, traces
+        self._crash_note = crash_note
         self._is_added = self._name not in fleet_schedulers(node)
         self._fleet_serial = node.config.fleet_serial
         self._started_s = self._highest_s = time.monotonic()
@@ -156,13 +158,14 @@ class WatermarkReporter:
         self.is_listed_as_stopped = self._stop_note is not None  # As far as this process knows.
         self._has_no_gap = self._is_stopping = self.has_registered = self._began_alone = False
         self._stopped_ms: int | None = None  # Of an orderly stop that both the store and the disk show.
-        self._promised_ms: int | None = None  # The time from which the last process promised traces.
+        self._traced_ms: int | None = None  # The last process's watermark, if all its resumes left traces.
         self.started_ms = 0  # Known once the clock has been checked.
         self.through_ms = self.highest_ms = 0  # Of what the store may have, confirmed or not.
 
     @property
     def needs_witness(self) -> bool:
-        return self.is_listed_as_stopped or (self._began_alone and self._could_go_unnoticed())
+        may_follow_stop = self._began_alone and not self._crash_note.is_listed_as_running
+        return self.is_listed_as_stopped or (may_follow_stop and self._could_go_unnoticed())
 
     def try_to_leave_gap(self, before_ms: int) -> bool:
         """For another scheduler. False if readers might not come to see the gap before that time is vouched for."""
@@ -212,7 +215,7 @@ class WatermarkReporter:
 
     async def report_stop(self) -> None:
         """Only once the store has every record, and no more will be written."""
-        self._is_stopping = True
+        self._is_stopping, self._crash_note.is_listed_as_running = True, False
         await self._report(has_stopped=True)
         if self._reported and self._reported.has_stopped:
             await self._disk.run(_write_stop_note, self._stop_file, self._reported)
@@ -226,8 +229,8 @@ class WatermarkReporter:
             self._has_no_gap |= self._would_have_registered(stored)
             if stored and stored.has_stopped and self._stop_note == _stop_note_for(stored):
                 self._stopped_ms = stored.reported_ms
-            if stored and stored.traces_resumes:
-                self._promised_ms = stored.through_ms
+            if stored and stored.process == self._traces.predecessor != 0:
+                self._traced_ms = stored.through_ms
         is_dated = self._clock.has_heard_most
         if is_dated and stored and self._reported is None:
             await self._archive.inherit(stored.last_confirmed)
@@ -242,10 +245,10 @@ class WatermarkReporter:
                 last_confirmed=self._archive.last_confirmed,
                 named_since_ms=0 if self._is_added else self.started_ms,
                 fleet_serial=self._fleet_serial,
-                traces_resumes=self._traces.try_to_promise(through_s, through_s + ALONE_S),
+                process=self._traces.process,
             )
         else:  # A clock that nobody has checked must not vouch for any time.
-            watermark = replace(stored or Watermark(), has_stopped=False, traces_resumes=False)
+            watermark = replace(stored or Watermark(), has_stopped=False, process=0)
         self.through_ms = max(self.through_ms, watermark.through_ms, stored.through_ms if stored else 0)
         self.highest_ms = max(self.highest_ms, self.through_ms, watermark.highest_ms)
         if self.highest_ms == self.through_ms or time.monotonic() > self._highest_s + RETENTION_S:
@@ -256,9 +259,7 @@ class WatermarkReporter:
         if not await self._table.put(self._name, msgspec.msgpack.encode(watermark), revision=entry.revision):
             raise StoreAway  # An earlier report, which had timed out, has just arrived.
         self.is_reporting, self.is_listed_as_stopped, self.through_ms = True, False, watermark.through_ms
-        self.has_registered = True
-        if not watermark.traces_resumes:
-            self._traces.note_no_promise()
+        self.has_registered, self._crash_note.is_listed_as_running = True, not self._is_stopping
         if is_dated:
             self._reported = watermark
             self._losses_s = [loss for loss in self._losses_s if loss not in losses_s]
@@ -284,7 +285,7 @@ class WatermarkReporter:
             if self._has_no_gap:
                 return stored
             was_orderly = self._started_soon_after(self._stopped_ms)
-            if was_orderly or self._started_soon_after(self._promised_ms):
+            if was_orderly or self._started_soon_after(self._traced_ms):
                 return stored.with_restart(Restart(stored.through_ms, self.started_ms, was_orderly))
             return stored.with_gap(stored.through_ms, until_ms)
         if stored is None or stored.through_ms < self._reported.through_ms - _CLOCK_ERROR_MS:
@@ -335,19 +336,23 @@ class WatermarkReader:
         """The schedulers that may have written something between those times that the store does not have."""
         await self._refresh()
 
-        def vouches(name: str) -> bool:
-            entry = self._entries.get(name, Watermark())
-            is_past = self._is_gone(name) or entry.through_ms > until_ms
-            return is_past and not entry.has_gap(from_ms, until_ms)
+        def not_vouching(from_ms: int, until_ms: int) -> set[str]:
+            return {name for name in names if not self._vouches(name, from_ms, until_ms)}
 
         names = {*self._in_fleet, *self._entries, *self._node.names_of("scheduler")}
-        unaccounted_for = {name for name in names if not vouches(name)}
+        unaccounted_for = not_vouching(from_ms, until_ms)
         for name, entry in self._entries.items():
             for crash in entry.crashes(from_ms, until_ms):
                 # Any other may hold a trace that it has not yet shipped, or may have lost one.
-                if unaccounted_for or self._restarted_during(crash) - {name}:
+                behind = not_vouching(crash.from_ms, crash.until_ms + _CLOCK_ERROR_MS)
+                if unaccounted_for or (behind | self._restarted_during(crash)) - {name}:
                     unaccounted_for.add(name)
         return unaccounted_for
+
+    def _vouches(self, name: str, from_ms: int, until_ms: int) -> bool:
+        entry = self._entries.get(name, Watermark())
+        is_past = self._is_gone(name) or entry.through_ms > until_ms
+        return is_past and not entry.has_gap(from_ms, until_ms)
 
     def crashed(self, from_ms: int, until_ms: int) -> set[str]:
         """Those that may have lost the endings of their connections."""
@@ -420,44 +425,52 @@ class HeldEndings:
 
     A disk or a peer that has stopped must not stop streams. So an ending waits only briefly, and a safeguard that
     has kept one waiting in vain is not waited for again until it has caught up.
+
+    A connection that breaks meanwhile leaves a completion whose client never saw the end. So only an ending that a
+    resume could fetch again waits for another region.
     """
 
     def __init__(self) -> None:
-        self.safeguards: list[Safeguard] = []
-        # Oldest first, each with when its record was written.
-        self._held: dict[Callable[[], None], tuple[float, asyncio.TimerHandle]] = {}
+        self.safeguards: dict[bool, list[Safeguard]] = {}  # By whether the reply can be resumed.
+        # Likewise. Oldest first, each with when its record was written.
+        self._held: dict[bool, dict[Callable[[], None], tuple[float, asyncio.TimerHandle]]] = {
+            False: {},
+            True: {},
+        }
 
     def __len__(self) -> int:
-        return len(self._held)
+        return sum(map(len, self._held.values()))
 
-    def hold(self, send: Callable[[], None], written_s: float, until_s: float) -> None:
-        travel_s = max(each.travel_s for each in self.safeguards)
+    def hold(self, send: Callable[[], None], written_s: float, until_s: float, can_resume: bool) -> None:
+        travel_s = max(each.travel_s for each in self.safeguards[can_resume])
         wait_s = min(HOLD_S + travel_s, until_s - time.monotonic())
-        if wait_s > 0 and self._lagging(written_s):
-            self._held[send] = written_s, asyncio.get_running_loop().call_later(wait_s, self._expire, send)
+        if wait_s > 0 and self._lagging(written_s, can_resume):
+            timer = asyncio.get_running_loop().call_later(wait_s, self._expire, send, can_resume)
+            self._held[can_resume][send] = written_s, timer
         else:
             send()
 
     def review(self) -> None:
-        while self._held:
-            send, (written_s, _) = next(iter(self._held.items()))
-            if self._lagging(written_s):
-                return
-            self._release(send)
+        for can_resume, held in self._held.items():
+            while held:
+                send, (written_s, _) = next(iter(held.items()))
+                if self._lagging(written_s, can_resume):
+                    break
+                self._release(send, can_resume)
 
-    def _lagging(self, written_s: float) -> list[Safeguard]:
-        return [each for each in self.safeguards if each.through_s < written_s and not each.is_away]
+    def _lagging(self, written_s: float, can_resume: bool = True) -> list[Safeguard]:
+        return [s for s in self.safeguards[can_resume] if s.through_s < written_s and not s.is_away]
 
-    def _expire(self, send: Callable[[], None]) -> None:
-        written_s, _ = self._held[send]
-        self._release(send)
-        for safeguard in self._lagging(written_s):
+    def _expire(self, send: Callable[[], None], can_resume: bool) -> None:
+        written_s, _ = self._held[can_resume][send]
+        self._release(send, can_resume)
+        for safeguard in self._lagging(written_s, can_resume):
             # Otherwise it only had a near deadline.
             if time.monotonic() > written_s + HOLD_S / 2 + safeguard.travel_s:
                 safeguard.give_up()
 
-    def _release(self, send: Callable[[], None]) -> None:
-        self._held.pop(send)[1].cancel()
+    def _release(self, send: Callable[[], None], can_resume: bool) -> None:
+        self._held[can_resume].pop(send)[1].cancel()
         try:
             send()
         except Exception:  # The others must still go.
@@ -472,20 +485,29 @@ class Writer:
     """
 
     def __init__(
-        self, node: Node, archive: Archive, clock: FleetClock, folder: Path, metrics: Metrics
+        self,
+        node: Node,
+        archive: Archive,
+        clock: FleetClock,
+        folder: Path,
+        metrics: Metrics,
+        crash_note: CrashNote | None = None,
     ) -> None:
         self.held_endings = HeldEndings()
         self.wal = WriteAheadLog(folder, self.held_endings.review)
-        self._copies = CopySender(node, self._on_copied)
-        self._senders = self._copies, FarCopySender(node, self._on_copied)
-        self._traces = ResumeTraces(*self._senders, lambda: self._caught_up_s)
+        self._copies, self._far = CopySender(node, self._on_copied), FarCopySender(node, self._on_copied)
+        self._senders = self._copies, self._far
+        # With no supervisor nobody will read the note, so no peer need hold its watermark back for a trace.
+        crash_note, tracers = (crash_note, self._senders) if crash_note else (CrashNote(), ())
+        self._traces = ResumeTraces(crash_note, tracers, lambda: self._caught_up_s)
         self._refills = Refills(node, self.wal, lambda peer: any(s.prefers(peer) for s in self._senders))
         node.handlers[RecordsKept] = self._on_kept
         self.calls, self.replies = Calls(node), CompletedReplies(node)
         self._others_copies = CopyHolder(
             node, self._adopt, self.calls.note, lambda: self.watermark.has_registered
         )
-        self.held_endings.safeguards += self.wal.written, self.wal.synced, *(s.copied for s in self._senders)
+        near = [self.wal.written, self.wal.synced, self._copies.copied]
+        self.held_endings.safeguards = {False: near, True: [*near, self._far.copied]}
         # These must run for as long as records are written, and until `close` has returned.
         self.safekeeping = (
             self.wal.keep_writing,
@@ -503,7 +525,7 @@ class Writer:
         self._is_shipping = True  # The latest attempt did not fail.
         self._forgotten_s = 0.0  # When the newest record that `_recent` had no room for was written.
         self.watermark = WatermarkReporter(
-            node, archive, clock, folder, lambda: self._vouched_s, self._traces
+            node, archive, clock, folder, lambda: self._vouched_s, self._traces, crash_note
         )
         archive.on_lost_writes = self.watermark.note_loss_at_any_time
         metrics.store_writable = lambda: self.store_is_writable
@@ -521,6 +543,10 @@ class Writer:
     def write(self, record: Record) -> None:
         packed, self._written_s = pack(record), time.monotonic()
         self._remember(record.id, packed)
+        if record.event == "resumed":
+            self._traces.note_resume(self._written_s)
+        elif record.verdict == "completed":
+            self._far.send_ahead(packed, self._written_s)
         for copies in self._senders:
             copies.add(packed, self._written_s)
         if not self.wal.append(packed):
@@ -535,14 +561,10 @@ class Writer:
     def note_reply(self, reply: KeepReply, give_up_s: float) -> None:
         self.replies.keep(reply, self._copies.neighbour, give_up_s)
 
-    def when_safe(self, send: Callable[[], None], until_s: float) -> None:
-        """Calls `send` once all that has been written would outlast this region, or else by `until_s`."""
+    def when_safe(self, send: Callable[[], None], until_s: float, *, can_resume: bool) -> None:
+        """Calls `send` once all that has been written is safe, or else by `until_s`."""
         self.wal.ask_for_sync()
-        self.held_endings.hold(send, self._written_s, until_s)
-
-    def when_traced(self, serve: Callable[[], None], give_up: Callable[[], None], give_up_s: float) -> None:
-        """For a resume whose record has just been written."""
-        self._traces.hold(self._written_s, serve, give_up, give_up_s)
+        self.held_endings.hold(send, self._written_s, until_s, can_resume)
 
     def recall(self, request_id: str) -> bytes:
         """A recent request's records, for readers who ask before the store knows."""
@@ -588,7 +610,6 @@ class Writer:
         while True:
             await asyncio.sleep(SHIP_S)
             self._others_copies.adopt_overdue()
-            self._traces.review()
             if time.monotonic() - self._caught_up_s > 1.5 * SHIP_S:
                 self.wal.ask_for_sync()
 
