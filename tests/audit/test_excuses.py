@@ -171,17 +171,13 @@ def test_a_running_scheduler_lets_a_stream_go_only_if_it_has_no_pod(faults, is_n
     assert streams.holds_on.__doc__ in broken(record)
 
 
-@pytest.mark.parametrize(
-    ("rival_s", "closed", "is_named"), [(1.9, "left", False), (0.5, "left", True), (1.9, "silent", True)]
-)
-def test_or_if_a_resume_that_its_client_has_just_left_may_have_taken_it_over(rival_s, closed, is_named):
+def test_a_resume_that_its_client_has_just_left_may_not_break_the_next():
     record = honest()
     attempts = record.exchanges[0].attempts
-    rival = Attempt("b", rival_s, attempts[1].after, 200, request_id="r", closed=closed, closed_s=rival_s)
+    rival = Attempt("b", 1.9, attempts[1].after, 200, request_id="r", closed="left", closed_s=1.9)
     attempts[1:1] = rival, replace(rival, scheduler="a", sent_s=1.95, closed="broken", closed_s=2)
     record.memory = [Reading(at_s, "near", "decode", 0, 200) for at_s in (-10, 20)]
-    assert broken(record) == ({streams.holds_on.__doc__} if is_named else set())
-    assert judge.findings(record)[streams.holds_on.__doc__]
+    assert broken(record) == {streams.holds_on.__doc__}
 
 
 @pytest.mark.parametrize("code", ["scheduler_busy", "scheduler_draining"])

@@ -12,7 +12,6 @@ from tools.audit.record import Attempt, Exchange, Record
 EXCUSED = "(a documented limit) "
 MIN_DEADLINE_S = 2  # From here up, an ending is owed as long as any scheduler runs.
 FAILOVER_S = 30  # A deadline that leaves time for any of the audit's faults.
-_CLAIM_S = 1  # For a resume to reach its pod, and word of that to reach another scheduler.
 
 
 def delivered(made: Attempt) -> tuple[slice, list[int], slice, str]:
@@ -113,22 +112,13 @@ def answers_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
 
 def holds_on(record: Record, exchange: Exchange) -> Iterator[str]:
     """A running scheduler breaks a stream's connection only if it can be resumed, and there is no pod in reach."""
-    for number, made in enumerate(exchange.attempts):
+    for made in exchange.attempts:
         if made.status != 200 or made.closed != "broken" or made.ended:
             continue
         if hindered(record, made.scheduler, made.closed_s - 2, made.closed_s + PULSE_GAP_S):
             continue
         if not exchange.asks_for_ids or has_a_pod(record, made.scheduler, made.closed_s):
-            # A known issue: the claim of a resume that its client has just left may be taken for the newer.
-            is_taken_over = any(
-                other.after and other.scheduler != made.scheduler and made.closed_s - other.sent_s < _CLAIM_S
-                for other in exchange.attempts[:number]
-                if other.closed == "left"
-            )
-            yield (
-                EXCUSED * is_taken_over
-                + f"{made.scheduler} broke it off at {made.closed_s - record.from_s:.1f} s"
-            )
+            yield f"{made.scheduler} broke it off at {made.closed_s - record.from_s:.1f} s"
 
 
 def never_closes_quietly(record: Record, exchange: Exchange) -> Iterator[str]:
