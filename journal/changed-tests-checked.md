@@ -94,3 +94,18 @@ These were checked in [the eighth audit](audit-eighth.md), by someone who wrote 
 | `test_stampede.py`: the test of accepting connections moved into a helper | The same 200 connections, and the same bound of 20 turns | Planted: accepting one in each turn fails |
 | `test_tracing.py`: two names follow the code to `api/otlp.py` | The same assertions | By reading: the patched timeout is the one that the exporter uses |
 | `test_early_frames.py`: its story can add a delay on the way | The same for the older tests, whose delay is 0 | By reading |
+
+## The simulated checkers and the scheduler's tests, since 02e2491
+
+These were read by someone who wrote none of them.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The short campaign ran 20 of its 60 seeds, the hostile one 8 of its 12, and planted bugs were sought only in wide seeds | Looser, so restored beside the wide seeds | All pass |
+| Frozen or unstarted nodes are not searched for leaks, and an ending is not owed within one turn of the event loop | As strict for the old seeds. Both are for faults that only wide seeds have | Neither excused anything in seeds 0 to 199 |
+| Replies may be kept for 2% of a second longer after the clocks jump | That is the drift of the new clocks | By reading |
+| Running out of time, cache hits, and serving again once idle | Stricter | Each has a planted bug |
+| `make bench` | The same command, workload, limits and figures. A run is now also void if it gives up a stream early, or reports a hit longer than its prompt | By reading |
+| The small tenant in a flood | Stricter: every one of 64 runs must reach 0.95, where one had to, and the rest 0.85 | By reading |
+| A tight deadline among later prefills is now two cases | The old case is unchanged, and no longer expected to fail. The new one, of another tenant, is | Twelve other mixes of its own tenant's prefills passed too |
+| A recovery's quick steps, and a reply that runs on while it is replayed | Both passed without their fixes, and a third never replayed a running reply. All were changed | Each now fails without its fix |

@@ -217,6 +217,7 @@ async def test_a_replay_that_takes_longer_than_a_timeout_makes_up_for_lost_delta
     rig.set_all(token_s=0.01)
     heard = await asyncio.wait_for(site.run(AGENT), 25)
     assert lost and added_up(heard.events) == {0: own_answer(rig.calls[0])}
+    assert loses_its_end or not site.core.counters.failovers
 
 
 @pytest.mark.parametrize("which", ["first", "middle", "last"])

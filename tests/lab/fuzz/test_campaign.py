@@ -35,7 +35,7 @@ def failures(reports):
 
 
 def test_a_short_campaign_keeps_every_promise_and_reaches_the_rare_paths():
-    reports = [run_seed(seed) for seed in (*range(20), *seeds(25))]
+    reports = [run_seed(seed) for seed in (*range(60), *seeds(25))]
     assert failures(reports) == {}
     seen = sum((report.seen for report in reports), Counter())
     assert [path for path in RARE_PATHS if not seen[path]] == []
@@ -47,7 +47,7 @@ def test_a_seed_that_once_held_memory_for_a_minute_passes(seed):
 
 
 def test_forged_messages_crash_no_core():
-    reports = [run_seed(seed, hostile=True) for seed in (*range(8), *seeds(4))]
+    reports = [run_seed(seed, hostile=True) for seed in (*range(12), *seeds(4))]
     assert failures(reports) == {}
     assert sum(report.seen["forgeries"] for report in reports) > 20_000
 
@@ -67,8 +67,9 @@ PLANTED = {
 
 
 @pytest.mark.parametrize(("policy", "check"), PLANTED.items())
-def test_a_planted_bug_is_caught(policy, check):
-    assert any(breach.startswith(check) for seed in seeds(100) for breach in run_seed(seed, policy).breaches)
+@pytest.mark.parametrize("among", [range(100), seeds(100)], ids=["narrow", "wide"])
+def test_a_planted_bug_is_caught(policy, check, among):
+    assert any(breach.startswith(check) for seed in among for breach in run_seed(seed, policy).breaches)
 
 
 @pytest.mark.parametrize("for_s", [90, float("inf")])
