@@ -192,3 +192,26 @@ def test_terms_never_overlap_whenever_the_store_is_wiped_or_put_back_to_any_poin
             cluster.store.entries.clear()
             cluster.store.entries.update(past[-1])
     assert owned > 100
+
+
+def test_a_claim_does_not_outlive_a_backup_in_which_the_owners_next_write_takes_its_revision():
+    cluster, hosts = contest()
+    (owner,), store = owners(hosts), cluster.store
+    owner.pause()
+    cluster.clock.run_until(1.3)
+    backup = dict(store.entries), store._revision
+    while store.entries == backup[0]:
+        cluster.clock.run_until(cluster.clock.now_s + 0.001)
+    claim = store.entries["key"]
+    rival = cluster.hosts[claim.value.split()[0].decode()]
+    (other,) = (host for host in hosts if host not in (owner, rival))
+    other.pause()
+    cluster.clock.run_until(cluster.clock.now_s + 0.4)
+    store.entries, store._revision = backup
+    owner.wake()
+    while store.entries["key"].revision != claim.revision:
+        cluster.clock.run_until(cluster.clock.now_s + 0.001)
+    assert store.entries["key"] != claim
+    for _ in range(1000):
+        cluster.clock.run_until(cluster.clock.now_s + 0.01)
+        assert len(owners(hosts)) <= 1

@@ -240,7 +240,8 @@ class Lease:
             if is_owner:
                 self.term = self.term if self.held else new_revision
                 self._held_until_s = self._claimed_until_s
-            renew_at_s = next_s if is_owner else min(next_s, self._owner_from_s + 1e-6)
-            self._io.call_at(renew_at_s, lambda: self._write(new_revision) if self.claimed else self.start())
+                self._io.call_at(next_s, lambda: self._write(new_revision) if self.claimed else self.start())
+            else:  # It reads first: a store that was rolled back may have given its revision to the owner's write.
+                self._io.call_at(min(next_s, self._owner_from_s + 1e-6), self.start)
 
         self._io.store.swap(self._key, self._claim, revision, on_written)
