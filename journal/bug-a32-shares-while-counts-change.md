@@ -9,7 +9,8 @@ of one name each spend its quota.
 
 **Fix.** Members state their counts. While a region's differ, its gate leases nothing, and each node keeps to a quota
 that leaves room for the most senders of each kind that anyone states. A node exits when the store lists a newer one of
-its name, or when any peer that hears the newer one says so in a handshake. A frozen pod's engine keeps to the declared
+its name, or when any peer that hears the newer one says so in a handshake. One at its own address does not count: that is its earlier
+start, whose last words are still arriving, and whose clock was ahead. A frozen pod's engine keeps to the declared
 memory since A10, as all that a reply may grow to is reserved unless the engine keeps the limit itself.
 
 What remains is a node that has had no word of the other, from the store or from a peer. It cannot tell that from an
@@ -17,7 +18,7 @@ ordinary partition, through which it must go on sending, so no fix is possible s
 lease, and serving would then stop with the store.
 
 **Test.** `tests/link/test_changing_counts.py`, where the case of nodes that have not met is expected to fail;
-`tests/runtime/test_membership.py::test_of_two_running_nodes_of_one_name_the_older_stops`; and the last three tests of
+`tests/runtime/test_membership.py::test_of_two_running_nodes_of_one_name_the_older_stops`; and the last four tests of
 `tests/runtime/test_rpc.py`. There is no script. For the memory,
 `tests/engine/vllm/test_attempts_kept_apart.py::test_an_engine_keeps_to_the_declared_memory_while_its_pod_reads_and_stops_nothing`.
 

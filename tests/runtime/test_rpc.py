@@ -281,3 +281,16 @@ async def test_a_node_that_restarts_with_its_clock_set_back_is_not_taken_for_an_
     ann.io.send("far", Drain(1, 1))
     await until(lambda: far.heard)
     assert not ann.io.member_list.my_successor
+
+
+@on_uvloop
+async def test_nor_is_it_while_the_last_words_of_its_earlier_start_are_still_arriving():
+    far = await start(member("far", "eu-west"))
+    earlier = await start(replace(member("ann"), incarnation=2), far.io.me)
+    earlier.io.send("far", Drain(1, 1))
+    await until(lambda: far.heard)
+    earlier.io._server.close()
+    ann = await start(replace(earlier.io.me, incarnation=1), far.io.me)
+    ann.io.send("far", Drain(2, 1))
+    await until(lambda: len(far.heard) == 2 or ann.io.member_list.my_successor)
+    assert not ann.io.member_list.my_successor

@@ -75,11 +75,13 @@ class MemberList:
         return now_s - self._heard_at_s(member) < _HEARD_S
 
     def successor_of(self, member: Member) -> str:
-        """The address of a newer node of that name, if it is running. A dead one's clock may have been ahead."""
+        """The address of a newer node of that name, if it is running. A dead one's clock may have been ahead.
+
+        One that had the same address is dead, though its last words may still be arriving.
+        """
         known = self.members.get(member.name, member)
-        return (
-            known.address if known.incarnation > member.incarnation and self.hears(known, monotonic()) else ""
-        )
+        is_newer_twin = known.incarnation > member.incarnation and known.address != member.address
+        return known.address if is_newer_twin and self.hears(known, monotonic()) else ""
 
     def met(self, member: Member) -> None:
         """The member has completed a handshake with us."""
