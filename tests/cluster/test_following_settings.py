@@ -1,9 +1,11 @@
 """A revoked key stays revoked, whatever becomes of the store, a disk or the fleet file."""
 
 import asyncio
+import errno
 from contextlib import asynccontextmanager
 from hashlib import sha256
 from itertools import count
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -227,6 +229,25 @@ async def test_a_node_whose_disk_lacks_a_revocation_waits_after_a_restart_until_
     assert restarted.takes("first") and not restarted.takes("leaked")
 
 
+async def test_a_disk_that_can_make_no_new_file_still_shows_that_it_missed_the_first_publication(
+    tmp_path, monkeypatch
+):
+    def refuse(*_, **__):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    async with Follower(tmp_path, table := FakeTable(), layout=UNDER_UP).following() as node:
+        await until(lambda: node.settings.status().is_saved)
+        monkeypatch.setattr(Path, "touch", refuse)
+        monkeypatch.setattr(config_sync, "write_atomically", lambda *_, **__: refuse(tried.append(True)))
+        tried = []
+        table.restore(settings(2, "first", basis=UNDER_UP.settings_basis), 5)
+        await until(lambda: tried)
+    restarted = Follower(tmp_path, FakeTable(is_away=True), layout=UNDER_UP)
+    await restarted.settings.load_copy()
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(restarted.settings.until_current(), 0.1)
+
+
 async def test_a_node_waits_for_nobody_if_its_copy_is_current_or_another_cluster_used_its_disk(tmp_path):
     async with Follower(tmp_path, FakeTable(settings(2, "first"), 5)).following() as node:
         await until(lambda: node.settings.status() == SettingsStatus(2))
@@ -282,6 +303,14 @@ async def test_a_node_that_is_long_cut_off_from_the_store_takes_no_later_publica
     for serial in 3, 4:  # Each remembers only the one before.
         await node.settings._take(settings(serial, "first", "new", history=(serial - 2, serial - 1)))
     assert node.takes("new")
+
+
+async def test_nor_one_that_a_peer_has_read_first_in_a_store_that_was_wiped(tmp_path):
+    node = Follower(tmp_path, table := FakeTable(settings(2, "first", history=(1,)), 5))
+    await node.settings.catch_up()
+    table.restore(published := settings(3, "new", history=(2,)), 1)
+    await node.settings._take(published)
+    assert node.takes("new") and not node.takes("first")
 
 
 async def test_a_node_that_starts_on_the_published_fleet_learns_what_that_follows(tmp_path):

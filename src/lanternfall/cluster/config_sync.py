@@ -82,7 +82,8 @@ class SerialMark:
         return Path(f"{self._stem}{self.serial}")
 
     def raise_to(self, serial: int) -> None:
-        if serial > self.serial:
+        """Even 0 gets its file, since a full disk may make none later."""
+        if serial > self.serial or not (self.serial or self.path.exists()):
             raised = Path(f"{self._stem}{serial}")
             if self.path.exists():
                 self.path.rename(raised)
@@ -270,6 +271,8 @@ class SettingsFollower:
         try:
             settings = msgspec.msgpack.decode(content, type=Settings)
             serial = settings.serial
+            if not is_stored and self._stored and _is_rival(self._stored, settings):
+                await self.catch_up()  # The peer may only have been quicker to read it there.
             async with self._taking:
                 if bool(settings.basis) != bool(self._setup.layout.nodes):
                     return serial  # Only one of the two is of a cluster that `up` runs.
