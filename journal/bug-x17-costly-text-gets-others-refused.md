@@ -33,7 +33,8 @@ The bar is now a fifth of what the event loop has had in the last second:
 With the attacked scheduler held to a third of a core, "tiny chunks" gave 86.5%, since accepting and closing each refused
 connection was charged to nobody. A connection that its caller spoils now costs it 2 ms, and two runs gave 100%:
 `tests/api/test_costly_input.py::test_a_connection_that_is_spoiled_costs_its_tenant_the_accepting_and_closing_too`.
-That attempt did not help "all at once", which gave 71.5% there before it, and 64.5% and 57.2% after. It opens about a thousand
+That attempt did not help "all at once", and does it no harm: runs that took turns gave 69.5%, 66.5%, 79.0% and 96.5% without it, and
+67.8%, 72.0%, 79.0% and 94.2% with it. The figure follows how much CPU the attackers get, and has been as low as 57.2%. That round opens about a thousand
 connections a second, which must be accepted before they can show a key. Most of the bad requests were late. Some were
 refused, since after the kill the honest tenant took half as much time as the attacker. The last case of the first test above
 shows that, and is expected to fail. Refusing only the heaviest is no cure: its time goes on work that is refused already, so

@@ -12,7 +12,9 @@ second, or added up the third. The tokenizers cache every word: one that they ha
 97.9%, and 98% are on time. Some of those are late, and the first second of a flood is as before. Callers with no key get 5% of any node's
 time. All that a stream keeps is charged, and the containers are sized from the quotas and the kernel's socket buffers.
 One upload had let those grow to 4 MB. They are now fixed at 128 KiB each way, and a connection that is dropped with
-an unread answer is reset, so that the kernel forgets it. Review found that at other nodes a probe's or operator's first
+an unread answer is reset, so that the kernel forgets it. A caller that closed its own half and read nothing still left its answer
+there, uncounted: 600 strangers left 600. Each port now keeps the latest 64 of those for 30 s, and resets the rest (`api/orphans.py`).
+Review found that at other nodes a probe's or operator's first
 request waited behind strangers if it took two reads, as any long one does with TLS. Its first eight reads no longer wait. Salts are not fixed. Neither library can turn its cache off, filling it with 300,000 words does not stop it
 learning, and an instance for each salt takes 10 MB and half a second. `tokenizers` 1.0.1 ignores
 `cache_capacity: 0` and refuses `dropout`. The lead is its pull request 2420, which would honour the first. fastokens turns its cache off
@@ -30,7 +32,8 @@ now asks for its first limit of 95% on each of 64 seeds, and for 99% on average;
 The review has no script. On 64 seeds that the flood's test does not use, the small tenant had 100% and the flood
 10.5%, against a floor of 10% and room for 11%. The flood had had 10.05%, since the planner kept best-effort work from a pod for a wait that had passed since its report.
 
-**Cost.** The flood's larger share makes 0.7% more of the small tenant's first tokens late. A scheduler's memory limit is 27 GiB, of which 17 are for
-50,000 stalled connections' buffers, and a gate's or controller's is 1.25 GiB. One connection carries about 100 KB for each round trip.
+**Cost.** The flood's larger share makes 0.7% more of the small tenant's first tokens late. A scheduler's memory limit is 16 GiB, of which 8 are for
+stalled connections' buffers, and a gate's or controller's is 1.25 GiB. A scheduler takes 22,000 connections, since 50,000 would need 27 GiB. The most
+streams that one has been seen to hold is 10,600. Smaller buffers would slow honest uploads instead. One connection carries about 100 KB for each round trip.
 
 **Known issue.** Timing can tell which words another `cache_salt` of one cache domain has sent, and with real engines which words any other tenant has, so give users who must not learn that a domain each, and with real engines have them send token ids.

@@ -13,6 +13,7 @@ from pathlib import Path
 import httpx2
 import openai
 import pytest
+from openai._streaming import SSEDecoder
 
 from lanternfall.api import errors, output
 from tests.api.rig import FLEET, completion, eventually, expected
@@ -144,6 +145,21 @@ async def test_the_python_sdk_tells_a_broken_stream_from_a_whole_one_behind_such
             if len(tokens) == 7:
                 rig.kill(site) if is_killed else finish(site)
     assert tokens == expected([1, 2, 3], 20)[: 7 if is_killed else 20]
+
+
+@pytest.mark.parametrize("has_ids", [False, True], ids=["a new request", "a resume"])
+async def test_what_tells_them_apart_hides_no_event_from_a_gateway_and_adds_none_for_the_sdk(
+    site, send, has_ids
+):
+    headers = "User-Agent: OpenAI/Python 2.0\r\n"
+    if has_ids:
+        headers += f"Last-Event-ID: {(await site.run(completion())).marks[0][0]}\r\n"
+    reader, _ = await send(site, post(completion(), b"1.0", headers))
+    body = (await reader.read()).partition(b"\r\n\r\n")[2]
+    *events, last = [event.data for event in SSEDecoder().iter_bytes(iter([body]))]
+    assert last == "[DONE]" and all(map(json.loads, events))
+    if not has_ids:  # Such a gateway passes the SDK's headers on, and skips all that begins as a comment.
+        assert sum(each.startswith(b"data: ") for each in body.split(b"\n\n")) == len(events) + 1
 
 
 @pytest.mark.xfail(

@@ -4,6 +4,7 @@ import pytest
 
 from lanternfall.api import tenants
 from lanternfall.api.http import CONGESTED_BYTES, KERNEL_BUFFER_BYTES, MAX_HEAD_BYTES
+from lanternfall.api.orphans import MAX_ORPHANS
 from lanternfall.cluster.admin import MAX_IDLE_CONNECTIONS
 from lanternfall.runtime.tls import MAX_HANDSHAKES
 from tests.deploy.manifests import manifest, rendered
@@ -41,7 +42,7 @@ def test_a_scheduler_fits_its_container_with_every_quota_full():
 
 
 def test_a_scheduler_fits_its_container_with_the_kernels_buffers_full_too():
-    connections = tenants.MAX_CONNECTIONS + tenants.MAX_UNAUTHENTICATED_CONNECTIONS * 9 // 8
+    connections = tenants.MAX_CONNECTIONS + tenants.MAX_UNAUTHENTICATED_CONNECTIONS * 9 // 8 + MAX_ORPHANS
     assert full_scheduler_bytes() + connections * SOCKET_BYTES <= limit_bytes("StatefulSet", "scheduler")
 
 
@@ -50,7 +51,7 @@ def test_a_scheduler_fits_its_container_with_the_kernels_buffers_full_too():
 )
 def test_every_other_node_fits_its_container_beside_callers_with_no_key(node):
     strangers_bytes = MAX_IDLE_CONNECTIONS * (STRANGER_BYTES + SOCKET_BYTES) + HANDSHAKES_BYTES
-    assert limit_bytes(*node) >= OTHER_NODE_BYTES + strangers_bytes
+    assert limit_bytes(*node) >= OTHER_NODE_BYTES + strangers_bytes + MAX_ORPHANS * SOCKET_BYTES
 
 
 def test_only_the_schedulers_api_is_open_to_all():

@@ -37,7 +37,7 @@ spec:
             preStop: { sleep: { seconds: 5 } }
           resources: # No CPU limit: a throttled scheduler stalls every stream that it has.
             requests: { cpu: "1", memory: 1Gi }
-            limits: { memory: 27Gi } # With every quota and socket buffer full. Add 100 MiB for each tenant beyond five.
+            limits: { memory: 16Gi } # With every quota and socket buffer full. Add 100 MiB for each tenant beyond five.
   volumeClaimTemplates: # For ledger records that the store has not yet taken.
     - metadata: { name: state }
       spec:

@@ -10,13 +10,11 @@ served nor read beyond a request's headers.
 """
 
 import asyncio
-import fcntl
 import logging
 import random
 import socket
 import struct
 import sys
-import termios
 import time
 from collections import deque
 from collections.abc import Callable
@@ -28,6 +26,7 @@ from typing import Protocol, cast
 import httptools
 
 from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
+from lanternfall.api.orphans import Orphans, unacked_bytes
 from lanternfall.api.tenants import PoolUsage, Quota, Quotas
 from lanternfall.runtime.inlet import read_at_s, unread_s
 
@@ -110,9 +109,18 @@ class Routed:
     last_call: LastCall | None = None
 
 
-def _is_from_stock_sdk(request: HttpRequest) -> bool:
-    is_python = b"OpenAI/Python" in request.headers.get(b"user-agent", b"")
-    return is_python and request.headers.keys().isdisjoint((b"x-resumable", b"x-resumable-whole"))
+def _mend_for(request: HttpRequest) -> bytes:
+    """What completes a torn comment, or nothing if this request's stream is not to be torn.
+
+    A blank line keeps the comment apart from the next event, for a gateway that skips whatever begins as one.
+    After an event id, though, the SDK would take that for an empty event.
+    """
+    headers = request.headers
+    if request.chunked or b"OpenAI/Python" not in headers.get(b"user-agent", b""):
+        return b""
+    if b"x-resumable" in headers or b"x-resumable-whole" in headers:
+        return b""
+    return _MEND if b"last-event-id" in headers else _MEND + b"\n"
 
 
 def _no_room_for(routed: Routed) -> ApiError:
@@ -124,10 +132,9 @@ def _no_room_for(routed: Routed) -> ApiError:
 
 def _unsent_bytes(transport: asyncio.Transport) -> int:
     """The kernel's part counts too: it soon gives up on a slow reader once we have closed the socket."""
-    if (size_bytes := transport.get_write_buffer_size()) or sys.platform != "linux" or transport.is_closing():
+    if (size_bytes := transport.get_write_buffer_size()) or transport.is_closing():
         return size_bytes
-    queued = fcntl.ioctl(transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
-    return int.from_bytes(queued, sys.byteorder)
+    return unacked_bytes(transport.get_extra_info("socket").fileno())
 
 
 def limit_buffers(transport: asyncio.Transport) -> None:
@@ -179,6 +186,7 @@ class Listener:
     unauthenticated: dict["HttpConnection", None] = field(default_factory=dict)
     # Those that have finished a response, oldest first. Any may be busy again.
     served: dict[Quota, dict["HttpConnection", None]] = field(default_factory=dict)
+    orphans: Orphans = field(default_factory=Orphans)
     draining: bool = False
     # Called when a request must wait for CPU time.
     on_queued: Callable[["HttpConnection", HttpRequest], None] = lambda *_: None
@@ -228,7 +236,8 @@ class HttpConnection(asyncio.Protocol):
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
         self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
         self._is_new = True
-        self._tears = self._is_torn = self._is_padded = False
+        self._is_torn = self._is_padded = False
+        self._mend = b""
         self._came_s = inf  # When the kernel got the bytes that are being read, if they begin a request.
         self._unparsed_bytes = self._gathered_bytes = self._headers = self._body_bytes = self._chunks = 0
         self._unread: tuple[PoolUsage, int] | None = None  # A whole answer that the kernel had no room for.
@@ -336,19 +345,21 @@ class HttpConnection(asyncio.Protocol):
         head = self._head(200, request_id, headers + b"Transfer-Encoding: chunked\r\n" * self.chunked)
         if not self.chunked:
             reset_on_close(self.transport)
-        if data or self._tears:
+        if data or self._mend:
             self.send(data, head)
         else:
             self._write(head)
 
     def send(self, data: bytes, head: bytes = b"") -> None:
-        if self._tears:
-            data, self._is_torn = _MEND * self._is_torn + data + _TEAR, True
+        if self._mend:
+            data, self._is_torn = self._mend * self._is_torn + data + _TEAR, True
         self._write(b"%b%x\r\n%b\r\n" % (head, len(data), data) if self.chunked else head + data)
 
     def end_events(self, data: bytes) -> None:
         self._write(
-            b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data) if self.chunked else _MEND * self._is_torn + data
+            b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data)
+            if self.chunked
+            else self._mend * self._is_torn + data
         )
         if not (self.chunked or self.transport.get_write_buffer_size()):
             reset_on_close(self.transport, False)  # The kernel has the ending, which a reset would discard.
@@ -441,7 +452,7 @@ class HttpConnection(asyncio.Protocol):
             self._charge_heads()
         self.busy, self._is_new, cpu_s = True, False, time.thread_time()
         self._keep_alive, self.chunked = request.keep_alive, request.chunked
-        self._tears = not request.chunked and _is_from_stock_sdk(request)
+        self._mend = _mend_for(request)
         self._head_only = request.method == b"HEAD"
         self._serving, self.head_held_bytes = routed, request.head_held_bytes
         try:
@@ -611,6 +622,7 @@ class HttpConnection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.closing = True
         self._listener.connections.discard(self)
+        self._listener.orphans.adopt(self.transport)
         self._leave_quota()
         for request, routed in self._waiting:
             routed.quota.buffered_bytes.add(-len(request.body))

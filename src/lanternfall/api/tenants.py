@@ -18,7 +18,8 @@ from lanternfall.api.errors import ApiError
 from lanternfall.config.fleet import Fleet, Tenant
 
 MIB = 1024 * 1024
-MAX_CONNECTIONS, MAX_UNAUTHENTICATED_CONNECTIONS = 50_000, 4096
+# Each may hold 400 KiB. One tenant's part has room for 11,000 streams, and for all the work that can be deferred.
+MAX_CONNECTIONS, MAX_UNAUTHENTICATED_CONNECTIONS = 22_000, 4096
 MAX_BUFFERED_BYTES, MAX_UNAUTHENTICATED_BYTES = 128 * MIB, 16 * MIB
 MAX_PROMPT_BYTES, MAX_UNREAD_BYTES, MAX_HEADS_BYTES = 2048 * MIB, 256 * MIB, 64 * MIB
 MAX_LOOKUPS = 2048

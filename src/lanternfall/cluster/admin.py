@@ -26,6 +26,7 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
 from lanternfall.api.http import MAX_HEAD_BYTES, drop, limit_buffers
+from lanternfall.api.orphans import Orphans
 from lanternfall.api.tenants import PROBES_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE, CpuBudget
 from lanternfall.cluster.layout import Setup
 from lanternfall.config.fleet import InputError
@@ -57,6 +58,7 @@ class _Connection(web.RequestHandler):
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self._strangers.remove(self)
+        self._strangers.orphans.adopt(self._transport)
         super().connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
@@ -134,7 +136,7 @@ class _Strangers:
     """The connections of one port that have not shown a key."""
 
     def __init__(self, limit: int, key_checks: list[Callable[[bytes], object]]) -> None:
-        self.cpu = CpuBudget(UNAUTHENTICATED_CPU_SHARE)
+        self.cpu, self.orphans = CpuBudget(UNAUTHENTICATED_CPU_SHARE), Orphans()
         self._limit, self._key_checks = limit, key_checks
         self._connections: dict[_Connection, None] = {}  # Oldest first.
 
