@@ -14,7 +14,8 @@ need no such care, since without their own ending they are never final.
 
 A crash needs no disk at all. Each resume's record goes to a peer, whose own watermark covers it, and a note in the
 supervisor's memory says whether all have arrived (`traces.py`). A start within 9 s that finds this leaves no gap either, and only requests with a
-connection that never ended are `unknown`. [At first resumes waited for that](bug-new-a-resume-waited-for-its-trace.md). Two restarts that overlap count as a gap, since one may have lost the other's
+connection that never ended are `unknown`. [At first resumes waited for that](bug-new-a-resume-waited-for-its-trace.md). A gap that was owed, as a witness or for a lost
+record, once died with the process, so the note is blank until the store has it. Two restarts that overlap count as a gap, since one may have lost the other's
 traces. This takes the store not to lose a confirmed write within those same 9 s. A start now waits up to 3 s
 for the store, since one in another region took over 1 s, and the witnesses that were then needed left gaps.
 

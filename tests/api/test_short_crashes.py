@@ -146,6 +146,16 @@ async def test_nor_is_one_whose_witness_crashes_before_it_has_left_its_gap(
     assert await in_the_end(rig, monkeypatch, heard) == UNKNOWN
 
 
+async def test_a_gap_that_a_witness_agreed_to_is_left_though_it_crashes_first(rig, heard, wipe, monkeypatch):
+    """The scheduler that asked need show no restart: a reader may take it for gone."""
+    lose_store(witness := rig._sites["c"])
+    assert watermark_of(witness).try_to_leave_gap(before_ms=2**62)
+    witness.api_server._writer._traces.review()
+    wipe("c")
+    await registered(rig, "c")
+    assert await in_the_end(rig, monkeypatch, heard) == UNKNOWN
+
+
 async def served_alone(rig, heard):
     """`b` reaches nobody, and completes a resume. Gives the copies that `c` did not get."""
     site, unheard = rig._sites["b"], []

@@ -24,7 +24,7 @@ class ResumeTraces:
         self._note, self._senders, self._stored_through_s = note, senders, stored_through_s
         self.predecessor = note.traced_process  # 0 unless all of its resumes left a trace.
         self.process = note.traced_process = 1 + random.getrandbits(62)
-        self._resumed_s = 0.0
+        self._resumed_s, self._owes_gap = 0.0, False
 
     def note_resume(self, written_s: float) -> None:
         """Before it is sent anything."""
@@ -32,10 +32,15 @@ class ResumeTraces:
         for sender in self._senders:
             sender.mark_as_trace(written_s)
 
+    def owe_gap(self, is_owed: bool) -> None:
+        """One that is not yet in the watermark, and so must be left by the next process if this one dies."""
+        self._owes_gap = is_owed
+        self.review()
+
     def review(self) -> None:
         stored_s = self._stored_through_s()
-        if self._resumed_s < stored_s or any(
+        is_traced = self._resumed_s < stored_s or any(
             sender.copied.through_s >= self._resumed_s and sender.unvouched_s < stored_s
             for sender in self._senders
-        ):
-            self._note.traced_process = self.process
+        )
+        self._note.traced_process = self.process if is_traced and not self._owes_gap else 0

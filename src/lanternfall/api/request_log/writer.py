@@ -180,6 +180,7 @@ class WatermarkReporter:
         if self._losses_s:
             since_s = min(since_s, self._losses_s.pop()[0])
         self._losses_s.append((since_s, time.monotonic()))
+        self._traces.owe_gap(True)
 
     def note_loss_at_any_time(self) -> None:
         self.note_loss(since_s=time.monotonic() - RETENTION_S)
@@ -263,6 +264,7 @@ class WatermarkReporter:
         if is_dated:
             self._reported = watermark
             self._losses_s = [loss for loss in self._losses_s if loss not in losses_s]
+            self._traces.owe_gap(bool(self._losses_s))
 
     def _could_go_unnoticed(self) -> bool:
         """Whether a next process, if this one ended now, might still take the last stop for a short one."""
