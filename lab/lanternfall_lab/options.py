@@ -35,6 +35,7 @@ class Options(Struct, frozen=True, kw_only=True):
     preemptions_per_pod_hour: float = MEDIAN_PREEMPTIONS_PER_POD_HOUR  # Where there is a spot market.
     trace: str | None = None
     speedup: float = 1.0
+    # This and autoscaling (`sizer`) are off by default. `cli/options.py` says what each gains, and when to use it.
     smear_s: float = 0.0
     spread: bool = True
     events: str | None = None

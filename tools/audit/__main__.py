@@ -66,6 +66,8 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
     add("--fault-every", type=float, default=10, help="seconds")
     add("--seed", type=int, default=1, help="for the traffic and the faults")
     add("--cluster", type=Path, help="the cluster.json of a running cluster with no other load")
+    # Gain: it can audit a cluster on other machines; not measured. Why off: without faults little is tested.
+    # Turn on: with --cluster, and list your own faults in --outside-faults. See journal/checkers-tightened.md.
     add("--no-faults", action="store_true", help="the audit makes none itself")
     add(
         "--outside-faults",

@@ -53,13 +53,21 @@ def bench(
     json: o.Json = None,
     cluster: Annotated[Path | None, _live("The cluster.json of a running cluster, to use instead.")] = None,
     state: Annotated[Path | None, _live("Keep the cluster's cluster.json, disks and logs here.")] = None,
+    # Gain: `check` can judge each promise afterwards; not measured. Why off: no reason is recorded. Turn on: for
+    # a run with faults. No journal entry covers it; see docs/workloads.md.
     history: Annotated[Path | None, _live("Record what clients sent and got, for `check`.")] = None,
     processes: Annotated[int | None, _live("Load generators. By default, enough for the rate.")] = None,
     shard: Annotated[str, _live("I/N: send the I-th of N shares, counting from 0. See `merge`.")] = "0/1",
     start_at: Annotated[float | None, _live("The Unix time at which all shards start.")] = None,
+    # Gain: clients' traffic stays on its machine. Live at full size it was over 1 GB/s, where two machines could
+    # exchange about 110 MB/s; there was no run without it to compare. Why off: it needs a shard for each machine,
+    # with one region's schedulers on each. Turn on: if the network cannot carry the clients.
+    # See journal/full-size-live.md.
     beside_schedulers: Annotated[
         bool, _live("Shard I runs on the cluster's machine I, and loads that machine's schedulers.")
     ] = False,
+    # Gain: it avoids the overload of cold caches; not measured alone. Why off: no reason is recorded. Turn on:
+    # for a load near the limit. See journal/full-size-live.md.
     ramp: Annotated[bool, _live("Start at half the rate, and reach all of it late in the warm-up.")] = False,
 ) -> None:
     """Run a workload against real processes over HTTP, check every token, and score it."""
@@ -146,6 +154,9 @@ def campaign(
         ),
     ] = 1_000_000,
     policy: o.Policy = "lanternfall",
+    # Gain: it finds what a forged message can break: five bugs in its first simulated runs. Why off: forgeries
+    # spoil replies, so the promises go unchecked. Turn on: as a second run, after changing a message or its
+    # handler. See journal/the-fault-campaign.md.
     hostile: Annotated[bool, typer.Option(help="Forge messages too, and look only for crashes.")] = False,
     processes: Annotated[int | None, typer.Option(min=1, help="By default, one for each core.")] = None,
 ) -> None:

@@ -45,6 +45,9 @@ def compare(
     warmup_s: Annotated[float, typer.Option("--warmup", help="Caches need about 150 s.")] = 150,
     reusable: o.Reusable = 0.7,
     events: o.Events = None,
+    # Gain: simulated on `peak`, a share of 0.008 was worth 2 to 3% of goodput on racks, and under 2% on servers.
+    # Why off: goodput is measured with none. Turn on: to compare policies in an overload.
+    # See journal/servers-as-one-machine.md and journal/past-the-limit.md.
     shed: Annotated[
         float,
         typer.Option(help="The largest share of requests that may be shed. Goodput is measured with none."),
@@ -195,6 +198,9 @@ def frontier(
     seed: o.Seed = 0,
     seeds: Annotated[int, typer.Option(min=1, help="Days for each sizer, from --seed on.")] = 1,
     hindsight: Annotated[bool, typer.Option(help="Solve each day with hindsight: up to two minutes.")] = True,
+    # Gain: a day takes seconds, where a simulated one takes about 40 minutes of a core on servers and 80 on
+    # racks. Why off: it only estimates, and has been wrong where it mattered. Turn on: for tuning, before a
+    # simulated run. See journal/a-cheaper-reserve.md.
     fluid: Annotated[
         bool, typer.Option(help="Use the fluid model: seconds, not an hour. For tuning.")
     ] = False,
@@ -246,6 +252,9 @@ def frontier(
 
 
 def herding(
+    # Gain: it checks the simulator. Undefended, the longest wait was 128 s live, and 107 and 110 s simulated.
+    # Why off: it takes about 50 processes for two minutes. Turn on: to confirm a simulated result.
+    # See journal/herding.md.
     live: Annotated[bool, typer.Option(help="On real processes: about 50, for two minutes.")] = False,
     policy: o.Policy = "lanternfall",
     load: o.Load = 1.0,

@@ -47,6 +47,7 @@ class LiveRun:
     shard: Shard = Shard()  # noqa: RUF009 (it is a tuple)
     start_unix_s: float | None = None  # The same for every shard. By default, as soon as all is ready.
     processes: int | None = None
+    # These three are off by default. `bench`, in `cli/measure.py`, says what each gains, and when to use it.
     history: Path | None = None
     beside_schedulers: bool = False  # Whether shard N is on the cluster's machine N, and loads only that.
     ramp: bool = False  # Whether to spare cold caches the full rate, early in the warm-up.

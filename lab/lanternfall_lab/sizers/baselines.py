@@ -36,6 +36,9 @@ class Threshold:
     fleet: Fleet
     target: float = 0.68
     cool_down_s: float = 60.0  # Shrinks only to the largest size recommended in this time.
+    # Gain: no resizing for small changes; no gain is recorded. Why off: of nine settings in the fluid model, the
+    # cheapest to hold 31 days of 32 had none. Turn on: to mimic an autoscaler that has one.
+    # See journal/a-cheaper-reserve.md.
     tolerance: float = 0.0
     steering: float = 0.42
 

@@ -25,6 +25,9 @@ def hindsight_usd(
     step_s: float,
     needed_pods: Sequence[float],
     *,
+    # Gain: a fairer yardstick for a sizer that cannot foresee reclaims. In the fluid model, on seed 0, it cost
+    # $2,192 for a million good requests, against $1,528 without. Why off: it is then no lower bound. Turn on:
+    # beside the plain bound, as `frontier` does. See journal/sizing-rule.md.
     reserve: bool = False,
     decode_share: float = 0.25,
 ) -> float:

@@ -26,6 +26,9 @@ _KEPT_S, _MAX_KEPT = 600.0, 75_000  # As long as a call has by default. Two thir
 
 def call_key(tenant: str, http: HttpRequest) -> bytes:
     """Empty if the request has none. One tenant's keys say nothing of another's."""
+    # Gain: a call whose `200` was lost is not run and billed twice; not measured. Why off: only the client knows
+    # which tries are one call. Turn on: in a client that retries resumable requests, as the shipped one does.
+    # See journal/bug-new-lost-status-line.md.
     key = http.headers.get(b"x-call-key")
     return blake2s(b"%b\n%b" % (tenant.encode(), key), digest_size=16).digest() if key else b""
 

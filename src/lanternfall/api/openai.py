@@ -183,7 +183,13 @@ class RequestOptions(Struct):
     stream_options: StreamOptions = StreamOptions()
     return_token_ids: bool = False
     return_token_strs: bool = False
+    # Gain: requests with different salts share no KV cache; not measured. Why off: no reason is recorded.
+    # Turn on: to keep apart the prefixes of one domain's users. They still share a tokenizer.
+    # See journal/a-tokenizer-for-each-domain.md.
     cache_salt: Annotated[str, Meta(max_length=1024)] = ""
+    # `flex`. Gain: with a distant deadline, it runs on idle pods. Simulated over three short days, a million good
+    # requests cost 11% less, and urgent ones missed 0.17% of the time against 0.09%. Why off: it gives up the
+    # TTFT and TPOT SLOs. Turn on: for work that can wait. See journal/letting-the-reserve-earn.md.
     service_tier: Literal["auto", "default", "flex"] = "auto"
     temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
     top_p: Share | None = None

@@ -207,6 +207,9 @@ class Preprocessor:
         facts = (chat, options.cache_salt, adapter, sha256(tokens).digest(), ending, asked)
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
         resume_token = resume = None
+        # Both headers. Gain: a reply outlives its scheduler. Live, through the shipped client, a killed one meant
+        # a p99 pause of 0.46 s. Why off: `vllm bench serve` fails on the `id:` lines. Turn on: in any client that
+        # resumes, as the shipped one does. See journal/a-drop-in-front.md and journal/leaving-a-bad-scheduler.md.
         is_resumable = _asks_for_ids(http, "X-Resumable" if options.stream else "X-Resumable-Whole")
         if event_id := http.headers.get(b"last-event-id"):
             if not (options.stream or is_resumable):
@@ -256,6 +259,10 @@ class Preprocessor:
             sim_output_tokens=options.sim_output_tokens,
             flex=options.service_tier == "flex",
             resume=resume,
+            # Gain: a cut-off region with no room refuses at once, so the request can be on time elsewhere. Not
+            # measured alone: simulated, a client that follows all hints and leaves sooner had 13 requests not
+            # good in a partition, against 6,989. Why off: it helps only a client that goes elsewhere. Turn on: on
+            # such a client's first try, as the shipped one does. See journal/leaving-a-bad-scheduler.md.
             follows_hints=b"x-follows-hints" in http.headers,
             sampling=asked and sampling_for(options, max_tokens, signed_id.id, passthrough),
             adapter=adapter,

@@ -59,6 +59,9 @@ _BACKLOG_S = 5.0  # After a stall, for the requests that queued up during it to 
 
 
 def asks_for_heartbeats(http: HttpRequest) -> bool:
+    # Gain: a client can tell a queueing scheduler from a frozen one; not measured alone. Why off: some proxies
+    # take a `102` for the final answer. Turn on: in a client or proxy that reads `102`, as the shipped client
+    # does. See journal/leaving-a-bad-scheduler.md.
     return http.chunked and b"heartbeat" in http.headers.get(b"connection", b"")
 
 

@@ -95,6 +95,9 @@ _DEFAULT_RATIO = "0.01"
 
 def collector_from(environment: Mapping[str, str] = os.environ) -> "Collector | None":
     """None unless an endpoint is set."""
+    # Traces. Gain: a timeline of each sampled request; not measured. Live, the exporter costs 0.1 to 0.3% of a
+    # core. Why off: they need a collector. Turn on: by naming one, to see where requests spend their time.
+    # See journal/observing-cheaply.md and journal/native-code-and-libraries.md.
     base = environment.get("OTEL_EXPORTER_OTLP_ENDPOINT", "").rstrip("/")
     url = environment.get("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT") or (base and f"{base}/v1/traces")
     if not url or environment.get("OTEL_SDK_DISABLED", "").lower() == "true":

@@ -76,6 +76,9 @@ def explain(
 def drain(
     name: Annotated[str, Argument(metavar="NODE", help="A pod, scheduler, link gate or controller.")],
     within: Annotated[float, Option(min=0, max=3600, help="Seconds that a pod has to drain.")] = 30.0,
+    # Gain: it drains a node without seeing another that serves; not measured. Why off: its streams may have
+    # nowhere to go. Turn on: to take out the last one, or a pod while no scheduler answers.
+    # See journal/bug-o8-drain-takes-the-last-pod.md.
     force: Annotated[bool, Option("--force", help="Drain even the last decode pod or scheduler.")] = False,
     state: RunningState = None,
     store: Store = None,
@@ -168,6 +171,9 @@ def calibrate(
     temperature: Annotated[
         float | None, Option(min=0, help="The sampling temperature. By default the engine's own.")
     ] = None,
+    # Gain: `fabric_bytes_per_s` is timed and not assumed; what that is worth was not measured. Why off: it needs
+    # a second engine with a KV connector. Turn on: for a fleet with `engines_hand_off`. No journal entry covers
+    # it; see docs/cli.md.
     peer: Annotated[
         str | None,
         Option(metavar="URL", help="A second engine, to time a transfer of KV cache to the first."),

@@ -68,6 +68,10 @@ def up(
     tls: TlsDirectory = None,
     machines: Annotated[str, Option(metavar="HOST,...", help="Every machine of the cluster.")] = "127.0.0.1",
     machine: Annotated[int, Option(min=0, help="This machine's index in --machines, from 0.")] = 0,
+    # Gain: a busy link emulator cannot take schedulers and pods down with it. Not measured alone: live, with two
+    # other changes, their machines' tunnels were 39 to 59% busy, where ten of fifteen had been at 90 to 100%.
+    # Why off: it takes machines of its own. Turn on: for a large fleet on many machines.
+    # See journal/full-size-live.md.
     wire_machines: Annotated[
         int,
         Option(min=0, help="Keep the last N machines for link emulators and, given enough, the store."),
@@ -79,6 +83,9 @@ def up(
     secret_file: Annotated[
         Path | None, Option(metavar="FILE", help="The cluster's secret, the same on every machine.")
     ] = None,
+    # Gain: the cluster cannot outlive the program that started it; not measured. Why off: it would stop at once
+    # where stdin is empty. Turn on: from a program that holds the pipe, as the lab does. No journal entry or doc
+    # covers it.
     until_stdin_closes: Annotated[bool, Option(hidden=True)] = False,
 ) -> None:
     """Run a cluster, or this machine's share of one, until interrupted."""
@@ -187,15 +194,25 @@ def node(
     state: State = DEFAULT_STATE,
     sizer: Sizer = "dpp",
     tls: TlsDirectory = None,
+    # Gain: the controller rents real pods, and not emulated ones; not measured. Why off: it needs each region's
+    # API server and token. Turn on: for a controller on Kubernetes. See journal/renting-pods-from-kubernetes.md.
     kubernetes: Annotated[
         Path | None, Option(metavar="FILE", help="For a controller: where each region's pods are rented.")
     ] = None,
+    # Gain: the controller starts and stops real engines. Live, on stand-in engines, a killed one was replaced in
+    # 29 or 30 s. Why off: every site starts engines differently. Turn on: for a fleet with `rents_engines`.
+    # See journal/starting-real-engines.md.
     commands: Annotated[
         Path | None, Option(metavar="FILE", help="For a controller: the commands that start and stop a pod.")
     ] = None,
+    # Gain: the pod has one of `max_pods`' link quotas, and needs no lease; not measured. Why off: more such pods
+    # than `max_pods` can exceed a link's share. Turn on: only in a controller's start command or pod template. No
+    # journal entry covers it; see docs/deployment.md and docs/links.md.
     rented: Annotated[
         bool, Option("--rented", help="For a pod that a controller started, within its region's quota.")
     ] = False,
+    # Gain: whatever collects stdout gets the log; not measured. Why off: no reason is recorded. Turn on: in a
+    # container. No journal entry covers it; see docs/observability.md.
     log_to_stdout: Annotated[
         bool, Option("--log-to-stdout", help="Log to stdout as well as to the file.")
     ] = False,
@@ -277,11 +294,17 @@ def store(
     ],
     secret_file: SecretFile,
     state: Annotated[Path, Option(metavar="DIR", help="Where its data goes.")],
+    # Gain: a readiness probe; not measured. Why off: it needs no key, and 200 connections to it added 287 MB
+    # (live). Turn on: where only probes can reach it, as on Kubernetes. See journal/a-full-disk.md and
+    # journal/bug-new-strangers-at-the-stores-ports.md.
     monitor_port: Annotated[
         int | None,
         Option(min=1, max=65535, help="The port of NATS's monitor and /healthz, which need no key."),
     ] = None,
     tls: TlsDirectory = None,
+    # Gain: copying to a peer keeps to the links' shares, and not to 1 MiB a round trip; not measured alone.
+    # Why off: a store starts before any fleet is published. Turn on: if a link between store nodes is under about
+    # 10 Gb/s. See journal/bug-a5-store-catch-up-exceeds-a-share.md.
     fleet: Annotated[
         str | None, Option(metavar="NAME|FILE", help="The fleet, whose links' shares its copying keeps to.")
     ] = None,
@@ -304,7 +327,12 @@ def publish(
     secret_file: ClusterSecret = None,
     tls: TlsDirectory = None,
     scale: Annotated[float, Option(help="The --scale that `up` was given.")] = 1.0,
+    # Gain: a dry run; not measured. Why off: it publishes nothing. Turn on: before changing a running fleet. No
+    # journal entry covers it; see docs/operations.md.
     check: Annotated[bool, Option("--check", help="Only say what would happen.")] = False,
+    # Gain: a change that needs nodes stopped goes through while the store still lists dead ones; not measured.
+    # Why off: it skips the check that running nodes can take the change. Turn on: only once they have all
+    # stopped. No journal entry covers it; see docs/operations.md.
     force: Annotated[
         bool, Option("--force", help="Assume that the nodes the store lists have all stopped.")
     ] = False,

@@ -35,6 +35,9 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     memory_bytes: Annotated[int, Meta(ge=1, le=10**18)] = 9_288_000_000_000
     fabric_bytes_per_s: _Bandwidth = 1.8e12
     # A second tier of KV cache, which cannot be computed on.
+    # Gain: more hits, and room for replicas. Simulated on `peak`, racks held 1,430 requests/s with it (on one
+    # seed of three), and 1,214 without. Why off: no reason is recorded. Turn on: if pods have such memory, as in
+    # the `-tiered` fleets. See journal/servers-as-one-machine.md and journal/a-second-copy.md.
     host_memory_bytes: Annotated[int, Meta(ge=0, le=10**18)] = 0
     host_read_bytes_per_s: _Bandwidth = 3.6e12
     host_write_bytes_per_s: _Bandwidth = 2.88e12
@@ -46,6 +49,10 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     decode_e_ms: _Cost = 0.06814
     decode_f_ms: _Cost = 1.668e-5
     # What one more request takes from a server's other work. It matters where HTTP and the model share a core.
+    # Gain: truer plans and predictions. Simulated on four CPU engines, 15 ms took the predicted goodput on `peak`
+    # from 6.8 requests/s to 5.3, about the size of its error. Why off: it should be near 0 on a GPU, which was
+    # not measured. Turn on: with what `calibrate` measures, 12 to 21 ms live on CPUs.
+    # See journal/the-race-on-vllm.md.
     request_ms: _Cost = 0.0
     on_demand_usd_per_hour: Positive = 1025.0
     spot_usd_per_hour: Positive = 360.0

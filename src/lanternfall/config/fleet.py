@@ -54,6 +54,10 @@ class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     ttft_base_ms: Milliseconds = 500.0
     ttft_prefill_factor: Factor = 2.0  # Times the prompt's cold prefill time, added to the base.
     # How long a request that no pod can serve on time may queue. For the default, see `Fleet.admission_wait_s`.
+    # It is off only with simulated engines. Gain: a burst is served and not refused. Live, on one CPU engine, all
+    # 128 prompts were served, where a wait of 2 s refused 66 to 82. Why off: a wait costs goodput as an overload
+    # begins, and without one the simulated figures do not move. Turn on: if callers would rather be late than
+    # refused. See journal/waiting-at-admission.md.
     admission_wait_ms: Wait | None = None
     tpot_ms: Milliseconds = 50.0
     # A busy pod sends a stream its tokens this often. Silence is also how a lost pod is noticed.
@@ -134,7 +138,13 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     schedulers: Size = 2
     gates: PositiveSize = 2  # One owns the region's outbound links; the rest stand by.
     # How many nodes may be started by hand here. Each needs a quota lease on the region's links.
+    # Gain: nodes can be added without putting a link over its share; not measured. Why off: an unused lease is
+    # share that nobody else may use. Turn on: before starting a node that this file does not name.
+    # See journal/renting-pods-from-kubernetes.md.
     guests: Annotated[int, Meta(ge=0, le=16)] = 0
+    # Both minimums. Gain: a floor under the sizer. Simulated, regions of eight servers made 0.3% of requests
+    # late, and regions of two 1.5 to 3%. Why off: no reason is recorded. Turn on: with eight in all for a region
+    # of servers, or for bursts shorter than `boot_s`. See journal/a-cheaper-reserve.md.
     min_prefill_pods: Size = 0
     min_decode_pods: Size = 0
     max_pods: PositiveSize | None = None  # The cloud's quota; twice the starting size if not given.
@@ -146,6 +156,10 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     utc_offset_h: Annotated[float, Meta(ge=-24, le=24)] = 0.0
     engines: tuple[Url, ...] = ()  # A vLLM server for each pod, prefill pods first. Else they are simulated.
     # Whether they can transfer KV cache to each other, with `kv_transfer_params`.
+    # Gain: separate prefill pods, and fetched prefixes. Simulated on four CPU engines it gained nothing: 6.6
+    # requests/s against 6.8 with no transfers on `peak`, and 8.8 either way on agents. Not measured on GPUs.
+    # Why off: the engines need a KV connector. Turn on: if they have one, and the region has prefill pods.
+    # See journal/the-race-on-vllm.md.
     engines_hand_off: bool = False
 
     @property
@@ -195,7 +209,13 @@ class Tenant(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     # False revokes the key that is derived from the secret. Unset, it is not encoded, so 0.2.0 can read the rest.
     has_cluster_key: bool | UnsetType = UNSET
     weight: Positive = 1.0  # Its share of capacity when there is not enough.
+    # Gain: hits on other tenants' prefixes; not measured. Why off: timing shows a tenant what others of its
+    # domain have sent. Turn on: for tenants that may know that of each other.
+    # See journal/a-tokenizer-for-each-domain.md.
     cache_domain: str | None = None  # Tenants of one domain share prefixes. By default each has its own.
+    # Both limits. Gain: a hard cap on one tenant; not measured. Why off: no reason is recorded, but fair shares
+    # hold back a flood without them. Turn on: to cap a tenant even while there is room. Fair shares are in
+    # journal/charging-every-caller.md, and these limits in docs/api.md.
     max_requests_per_s: Positive | None = None  # At each scheduler.
     max_streams: Count | None = None  # At each scheduler.
     objectives: TenantObjectives = TenantObjectives()
@@ -226,7 +246,12 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     model: str = "lanternfall"
     tokenizer: str | None = None  # The path of a tokenizer.json.
     chat_template: str | None = None  # The path of a Jinja template.
+    # Gain: clients can use them; not measured. Why off: the engines must have them. Turn on: for each that they
+    # serve. A CPU engine also needs a spare slot. See journal/relayed-replies.md.
     adapters: tuple[str, ...] = ()  # LoRA adapters that clients may name, as the real engines name them.
+    # Gain: clients get the engine's own parsing of reasoning; not measured. Why off: vLLM 0.32 shows by itself
+    # that it has a parser. Turn on: for an engine that has one and does not show it.
+    # See journal/the-engine-makes-the-prompt.md.
     engines_parse_reasoning: bool = False  # They run with a reasoning parser, so every chat is a passthrough.
     stores: Count = 3
     controllers: Size = 2
@@ -234,7 +259,12 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     role_change_s: Delay = 10.0
     objectives: Objectives = Objectives()
     sizing: Sizing = Sizing()
+    # Gain: real engines follow demand. Live, on CPUs, a second one was serving 78 and 41 s into a surge (two
+    # runs); the saving was not measured. Why off: every site starts engines differently, so it needs the
+    # operator's commands. Turn on: with `node controller --commands`. See journal/starting-real-engines.md.
     rents_engines: bool = False  # Whether pods have real engines that the controller starts and stops.
+    # Gain: other routers can be compared with us on the same pods; no gain to serving was measured. Why off: no
+    # reason is recorded. Turn on: for such a comparison. See journal/real-routers-on-our-pods.md.
     pod_doors: bool = False  # Whether simulated pods also serve vLLM's HTTP dialect, for other routers.
     # Simulated KV cache is sent as this many times fewer real bytes than the link is charged for.
     cache_shrink: Annotated[int, Meta(ge=1, le=10**6)] = 1000
@@ -403,6 +433,9 @@ class LinkQuotas:
 class EngineEndpoints(NamedTuple):
     """Where an engine publishes and replays its KV events. It does not report these, so its URL names them."""
 
+    # `kv_events` and `kv_replay`. Gain: the pod learns what the engine evicts, and `replay` recovers dropped
+    # events; not measured. Why off: vLLM must be started with them, and does not protect the prompts' tokens that
+    # they hold. Turn on: wherever those ports can be kept private. See journal/one-agent-on-vllm.md.
     events: str | None
     replay: str | None
 

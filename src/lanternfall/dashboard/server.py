@@ -166,6 +166,9 @@ class BackgroundTraffic:
         self._poller, self._alphabet, self._rng = poller, alphabet.tolist(), Random()
         self._documents: deque[list[int]] = deque(maxlen=_DOCUMENTS)
         self._open: set[asyncio.Task[None]] = set()
+        # Gain: an idle cluster has something to show; not measured. Why off: it is made-up load, and takes this
+        # process from 0.7% of a core to 6.5% (live, on `laptop`). Turn on: from the page, for a demonstration.
+        # See journal/the-dashboard.md.
         self._until_s = 0.0
 
     @property

@@ -18,6 +18,9 @@ _missing: set[str] = set()
 def compiled(fallback: _Fallback) -> _Fallback:
     """Replaces a function or class of `NAME.py` by its namesake in `NAME.c`, if that was built."""
     package, _, name = fallback.__module__.rpartition(".")
+    # LANTERNFALL_PURE. Gain: it tests the fallbacks, or shows what a module saves. Why off: it is slower.
+    # Simulations ran 611 to 814 requests a CPU-second, against 1,507 to 1,742. Turn on: to check or time a native
+    # module. See journal/simulator-speed.md and journal/native-code-and-libraries.md.
     if {"1", name} & set(os.environ.get("LANTERNFALL_PURE", "").split(",")):
         return fallback
     try:

@@ -31,24 +31,55 @@ class Candidate:
 class Rule:
     """The settings that all share. `Router` and `stock_pod` use them. A switch is 0 or 1."""
 
+    # Below, "off" is the default for racks. Every figure is simulated, and is the share of good requests.
+
+    # Gain: none on racks, where `dynamo` had 98.8% with six prefill pods of eight, and 100% with none. Why off: a
+    # split holds a running context twice. Turn on: for servers, as `rule_of` does.
+    # See journal/tuning-the-baselines.md.
     prefill_share: float = 0.0  # Of a region's pods. With none, each pod prefills its own requests.
     most_wait_s: float = 0.1  # A pod with a longer queue is skipped, unless `patience` allows it.
     patience: float = 2.0  # The extra wait may be up to this many times what the pod's cache hit saves.
     refuse_wait_s: float = 0.5  # As `most_wait_s`, but applied by the pod to its true queue.
+    # Gain: from 83.6% to 93.5%, for `mooncake` on servers. Why off: on racks it was worse in nearly every run.
+    # Turn on: for servers, as `rule_of` does. See journal/tuning-the-baselines.md.
     refuses_late: float = 0.0  # Whether a pod also refuses a prefill that its queue would make late.
     takes_turns: float = 1.0  # 1 for `TakingTurns`, 0 for `FirstCome`.
+    # Gain: from 98.8% to 99.8%, for `dynamo` on servers and `flex-batch`. Why off: no result on racks is
+    # recorded. Turn on: for servers, as `rule_of` does. See journal/tuning-the-baselines.md.
     flex_last: float = 0.0  # Whether a server runs work that can wait at a lower priority, as vLLM can.
     chunk_s: float = 0.3  # The longest iteration of a server: vLLM's token budget, in seconds of work.
     overflow_from: float = 0.6  # The occupancy above which a region's lanes start to look expensive.
+    # Gain: work leaves a busy region sooner; not measured alone on servers. Why off: on racks schedulers herded,
+    # and slopes of 0, 1.5, 4 and 10 gave 99.1, 97.6, 93.6 and 91.9%. Turn on: for servers, as `rule_of` does.
+    # See journal/tuning-the-baselines.md.
     overflow_slope: float = 0.0  # How fast their price then rises.
+    # Gain: a region with full decode pods stops drawing in others' overflow; not measured alone. Why off: no
+    # result on racks is recorded. Turn on: for servers, as `rule_of` does. There 2 is enough, and 12 gave only 91
+    # to 98%. See journal/tuning-the-baselines.md.
     decode_slope: float = 0.0  # A region looks this much more occupied for each share of decode above 75%.
+    # Gain: from 98.1% to 99.3% with 0.25 s, for `mooncake` on servers. Why off: no result on racks is recorded.
+    # Turn on: for servers, as `rule_of` does. See journal/tuning-the-baselines.md.
     abroad_wait_s: float = 0.0  # Added to the wait at another region's pod, whose report is older.
+    # Gain: from 92.4% to 97.5% with 512, for `llm-d` on `small-kv`. Why off: on servers, 256 cost `dynamo` one to
+    # two points, and 1,024 six. Turn on: where decode pods have spare lanes, as on `small-kv`.
+    # See journal/tuning-the-baselines.md.
     local_tokens: float = 0.0  # A prefill shorter than this stays on the decode pod.
+    # Gain: from 97.7% to 99.0%, for `dynamo` on servers. Why off: it needs prefill pods, and racks by default
+    # have none. Turn on: for servers, as `rule_of` does. See journal/tuning-the-baselines.md.
     by_layer: float = 0.0  # Whether KV cache is sent layer by layer, during the prefill.
+    # Gain: from 91.9% to 99.2% with write-back, for `mooncake` on servers and `tool-loops`; within the noise on
+    # `peak`. Why off: it needs prefill pods, and racks by default have none. Turn on: for servers, as `rule_of`
+    # does for most rules. See journal/keeping-conversations.md.
     returns_reply: float = 0.0  # Whether a reply's KV cache goes back to the prefill pod, for the next turn.
     stays: float = 1.0  # Whether a long context that can wait does so, and is not computed again.
+    # Gain: from 96.0% to 98.7%, for `mooncake` on `servers-tiered` and `peak`. Why off: it needs prefill pods and
+    # host memory. Turn on: where there are both, as `rule_of` does for `mooncake`.
+    # See journal/keeping-conversations.md.
     decode_keeps: float = 0.0  # The share of new conversations that rest in a decode pod's host memory.
     host_weight: float = 1.0  # What a hit in host memory counts for, where one in GPU memory counts for 1.
+    # Gain: a conversation returns to the decode pod that has its KV cache; not measured alone. Why off: no reason
+    # is recorded. Turn on: on servers with no host memory, as `rule_of` does for `dynamo` and `mooncake`. No
+    # journal entry covers it; see docs/policies.md.
     decode_overlap_weight: float = 0.0  # How much a decode pod's hit counts against its load.
     every_block: float = 1.0  # 0 indexes only our few keys of each radix node, in much less memory.
 
@@ -125,6 +156,8 @@ class LlmD(Rule):
     memory_weight: float = 2.0
     host_weight: float = 0.8
     # 1 is its later guide for disaggregation: queues are measured in tokens, and decode pods by load alone.
+    # Gain: not measured alone. Why off: that guide is for a split, and racks by default have none. Turn on: for
+    # servers, as `rule_of` does. journal/tuning-the-baselines.md has that tuning, but does not name this setting.
     token_load: float = 0.0
 
     def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
@@ -153,6 +186,8 @@ class Mooncake(Rule):
     """The soonest predicted first token, where a pod may fetch the best prefix from any pod of its region."""
 
     fetch_ratio: float = 1.1  # The paper's threshold, whose value it does not give.
+    # Gain: fewer small fetches; not measured. Why off: no reason is recorded. Turn on: only to tune it, since no
+    # fleet's defaults do. No journal entry or doc covers it.
     least_fetch_tokens: float = 0.0  # A shorter prefix is computed again.
     fetch_weight: float = 400.0  # 1. On so fast a fabric, a fetch costs mainly the memory for a second copy.
     request_s: float = 0.002  # The wait expected from each request already there.
