@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Every agent stood still for 1.3 s in 1.6. With one pod no stream failed. With eight over 40 did, while new requests were
 admitted.
 

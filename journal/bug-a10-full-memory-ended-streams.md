@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With no fault, accepted sampled streams ended with `resume_mismatch`.
 
 **Cause.** Only 192 tokens were reserved ahead. A reply that then found no room was stopped, and could not be made

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With no fault, a server accepted 100 replies of known length, and 6 completed. On vLLM 16 were accepted, each with twice
 the time that it needed alone, and none completed.
 

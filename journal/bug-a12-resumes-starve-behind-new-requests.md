@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With several tenants on overloaded servers, accepted streams got no token while 700 new requests were admitted.
 
 **Cause.** Failovers were charged to their tenants, against prefill lanes that the failure had shrunk, so every tenant became dominant. A

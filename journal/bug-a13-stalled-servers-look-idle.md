@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Two servers of four ran a thousand times slower and reported full speed. 16 of 357 accepted requests ran out of time.
 
 **Cause.** A pod measured its speed only when a prefill returned, and took an overdue batch to be about to end.

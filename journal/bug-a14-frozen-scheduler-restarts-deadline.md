@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A prompt of 30,000 tokens ended 4.7 s late. So did any request with a deadline of 100 s or more.
 
 **Cause.** The kernel was asked when data last came only for short deadlines, and only after the read, which had let in

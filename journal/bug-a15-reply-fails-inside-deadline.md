@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** One that needed 1.39 s of 2 got `deadline_exceeded` at 1.16 s.
 
 **Cause.** Every request had the margin in which a client can go to another scheduler.

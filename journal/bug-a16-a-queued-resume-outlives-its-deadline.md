@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A resume waited behind its tenant's large bodies, and ended 11 s late.
 
 **Cause.** Nothing looked at a deadline until the body had been parsed.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** In three ways: idle connections held its tenant's share, its request had had 200 connections, or its
 tenant's reserve in the request log was used up.
 

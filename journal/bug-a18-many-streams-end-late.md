@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With 300 streams in one client and a frozen scheduler, most raised up to 0.15 s late.
 
 **Cause.** Near the deadline all resumes went at once, and the client began to raise only when the deadline had passed.

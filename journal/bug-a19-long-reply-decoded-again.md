@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With 1,800 tokens delivered, the stream stood still for 36 s, and failed on an idle fleet.
 
 **Cause.** The client sent its text back only if that fitted in a header of 8,000 bytes.

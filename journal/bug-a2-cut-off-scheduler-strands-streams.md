@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Clients could still reach it, and its keep-alives kept them there, beside a scheduler and pods that
 were well.
 

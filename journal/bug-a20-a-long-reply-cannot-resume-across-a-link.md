@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** After 34,000 tokens, a resume from another region was not answered by its healthy pod, and the reply
 was made again from its start.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A context of 30,000 tokens waited 41 s on a full server, and missed its deadline. An idle one had declined it for a wait
 of 5 s.
 

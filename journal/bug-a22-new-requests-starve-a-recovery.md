@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** On pods short of memory, a long stream missed its deadline while 1,300 later requests were admitted.
 
 **Cause.** A recovery had only a fixed headroom of 3.5%, and nothing held new work back for a larger one. Decode time had the same flaw.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With slow host memory, an idle pod declined one resume 213 times, until its deadline.
 
 **Cause.** The time to load its prefix was counted as time in the queue, and would never get shorter.

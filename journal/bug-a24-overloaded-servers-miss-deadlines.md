@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Ten of twelve slow, overloaded servers are killed, a region is cut off, and its schedulers freeze. Two to twelve accepted
 streams in 1,000 missed a deadline of 40 s. Live, one stood at 117 of 120 tokens for 31 s while new requests were admitted.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** An idle fleet accepted 1.5 s of prefill with a deadline of 2 s, and ended it before its first token.
 
 **Cause.** The first token was due by the deadline, though a request is given up a margin before that.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** On pods of 8,192 tokens, 7,400 + 1,000 with `ignore_eos` got its `200` and hung. A prompt of 9,000 got `429` for ever.
 
 **Cause.** Only real engines reported a context window, and nothing compared a request with a simulated pod's memory.

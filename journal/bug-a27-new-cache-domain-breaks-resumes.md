@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A tenant's `cache_domain` was changed while its stream was open. By reading, a template that prints
 the date did the same across time zones.
 

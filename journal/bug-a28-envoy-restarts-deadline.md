@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Its scheduler was killed after 5 s of 8, and the unstreamed reply came after the deadline.
 
 **Cause.** The last route retried on any reset.

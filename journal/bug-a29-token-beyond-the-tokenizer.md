@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A token of a padded vocabulary gave `internal_error`, where vLLM goes on.
 
 **Cause.** The table of texts was indexed with it.

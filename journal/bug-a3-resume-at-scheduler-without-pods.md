@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The stream waited there until its deadline, although a healthy scheduler was next in line.
 
 **Cause.** The search took the first scheduler that answered its probe at all.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Five campaign seeds ended with memory still held, for a minute.
 
 **Cause.** The simulated engine set the first token's timer from its speed at that moment. And a pod asked whether a scheduler lived only

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** By reading, and then in tests. After one exception a pod sent no more tokens or reports, or lost a lane, or a scheduler
 stopped watching its pods. A retry's pause overflowed after 1,751 declines.
 

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** By reading, and then by tests. Nodes with old and new counts divide a link differently, and two nodes
 of one name each spend its quota.
 

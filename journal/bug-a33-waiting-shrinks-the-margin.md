@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A request waited 2 s of its 3, the scheduler froze again, and the ending came 0.1 s late.
 
 **Cause.** The wait was taken from the time allowed, from which the margin is worked out.

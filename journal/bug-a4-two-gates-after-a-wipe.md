@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The store lost its disks as the standby gate restarted. Both granted the link for 9 s: 12.9 Gb/s on a
 share of 10.
 

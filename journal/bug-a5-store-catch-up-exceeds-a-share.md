@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A wiped store node copied 60 MB over links of 0.15 Gb/s, and the meters counted seconds over the
 share.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** One pod was ejected, and the other froze. Every stream failed beside a pod that worked.
 
 **Cause.** Whether the region could spare a pod was asked only as it was ejected.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** An engine's machine was away for 3 s, and every request waited until its deadline.
 
 **Cause.** A machine that vanishes closes no connections, and ours had no timeout and no keep-alive.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** After a broken connection or a scheduler's SIGTERM, the resume ended with `resume_mismatch`.
 
 **Cause.** The attempt was cancelled at once, and no other could repeat it. One reset of the connection to its pod did

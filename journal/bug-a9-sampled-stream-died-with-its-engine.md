@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** In bfloat16, the default kind of request ended with `resume_mismatch` when its engine or pod was
 killed.
 

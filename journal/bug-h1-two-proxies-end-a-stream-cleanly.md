@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Behind two nginx at their defaults, the stock SDK gets a short reply and no error when its scheduler
 is killed.
 

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The restarted node has a whole disk, and waits for the dead one all the same. No key can be revoked meanwhile.
 
 **Cause.** Take two histories. In one, C dies, and B restarts. In the other, A is cut off, B and C confirm a write, C dies, and B restarts on a copy

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** One node lost its oldest file, and all three restarted. It went first, denied 16 of 20 confirmed writes, and taught the gap to new
 disks.
 

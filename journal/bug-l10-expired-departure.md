@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A member left, and its departure expired. The one whole disk was left out, and a restored one won: 10 of 10 writes were lost.
 
 **Cause.** A missing key, a fallen count, and a file that NATS had compacted under the check were all taken for damage.

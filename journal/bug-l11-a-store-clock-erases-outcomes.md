@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A store node's clock jumped three days. It deleted every record, went on leading, and final answers
 became `unknown`.
 

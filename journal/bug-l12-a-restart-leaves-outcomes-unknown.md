@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Draining or killing any scheduler left other schedulers' hang-ups `unknown` for good, with no usage.
 
 **Cause.** Every start left a gap in the watermark. A disk alone proves nothing: another process may have served a

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A file of the write-ahead log gave an I/O error. Nothing behind it was shipped, and the scheduler
 could not start again.
 

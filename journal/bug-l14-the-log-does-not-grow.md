@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A fleet that grew from 1 pod to 100 kept 256 MiB of outcomes, where 3,200 are promised.
 
 **Cause.** The streams were sized once, when they were made.

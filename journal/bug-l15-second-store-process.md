@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A second `lanternfall store` rewrote a running node's configuration, and ran a server on its files.
 
 **Cause.** It took no lock.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** No liveness probe was answered meanwhile, so Kubernetes would kill a large node for ever.
 
 **Cause.** The port was opened only after the disk had been examined.

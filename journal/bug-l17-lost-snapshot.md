@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The node without its snapshot went first, NATS emptied its log, and a whole node was kept out.
 
 **Cause.** Entries that have been compacted away stay in their file for a while, and were counted.

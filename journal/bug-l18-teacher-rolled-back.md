@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Two nodes were copying from a third, which was restored. The store never took a write again, and no log said why.
 
 **Cause.** They had its later snapshot without its messages, so they could neither lead nor vote for it.

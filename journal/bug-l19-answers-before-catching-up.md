@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** By reading. A test then found it open with messages missing from its files. Even a whole disk is behind after a crash, until NATS
 has replayed its log.
 

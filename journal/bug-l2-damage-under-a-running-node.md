@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** One zeroed sector under the leader denied 16 of 20 confirmed writes, and new disks were taught the gap. A flipped byte denied one,
 with no line in any log.
 

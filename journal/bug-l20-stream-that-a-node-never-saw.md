@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** One node was away when a stream was made, a second was wiped, and the holder restarted. Nobody could lead that stream.
 
 **Cause.** NATS wants every vote when a log is empty, while the blank node waited for a commit.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The README's `up` has three store nodes, and its `up --engine` has one. Run in turn in one directory,
 they lost every final outcome.
 

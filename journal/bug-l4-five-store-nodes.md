@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With five nodes one restored disk lost 10 of 10 writes, and two restarts stopped the store.
 
 **Cause.** The request log had three copies, while the rules for rejoining counted five voters.

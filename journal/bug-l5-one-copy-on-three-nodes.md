@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** `publish` accepted it. The fleet was on one disk, and that node could not restart.
 
 **Cause.** `stores` set how many copies each stream had, and nothing compared it with the store.

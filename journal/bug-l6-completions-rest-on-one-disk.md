@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With the store away, wiping a scheduler's disk lost every completion since, with its usage.
 
 **Cause.** Until the store had a record, only that disk did.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Replies that clients had seen complete in the last half second were `unknown` for good.
 
 **Cause.** The log was synced only while shipping was behind.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The disk took no writes for 12 s. Its schedulers stood still, and 15 accepted requests heard no
 ending.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Two disks were erased while the third was copying. After 45 s it set its copy aside, and the store began empty.
 
 **Cause.** A half-learned replica can neither lead nor vote, and nothing ever read what had been set aside.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers, by reading the code
+
 **How it showed.** By reading, and then on files written as NATS would. A byte that flips before the keeper has first read it is found by comparing
 with the peers. That missed a message's date, and its checksum.
 

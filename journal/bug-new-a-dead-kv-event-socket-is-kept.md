@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers; how is not recorded
+
 **How it showed.** With a relay that stops forwarding, the pod never connected again. Without a replay port it then
 believed in evicted blocks for good. And after a proxy swapped in a fresh engine, the pod still announced the old one's
 cache, and kept what it had learned of its flags.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers; how is not recorded
+
 **How it showed.** A leader was cut off for 20 s under load, and another node restarted. With all three running and linked again, the store took no
 write for 90 s.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** a developer, while working out what the first fix for L12 rested on
+
 **How it showed.** In working out what L12's first fix rested on, and then in a test. A scheduler stops in good order.
 It is started from another disk, reaches neither the store nor any scheduler, and completes a resume. It is killed, and
 gets its first disk back. The request became `cancelled`, final. So it did when the store and every disk were restored

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers, in live runs
+
 **How it showed.** In three live runs a node logged that as an error, once, and connected at its next try.
 
 **Cause.** A store node that has caught up reloads its configuration. NATS then checks every caller again, and refuses one

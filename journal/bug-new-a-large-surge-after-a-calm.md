@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by:** the project's developers, in the fluid model and a live test
+
 **How it showed.** In the fluid model, 45% more demand after 55 calm minutes leaves under 95% of requests good while pods
 boot. A test required that loss. And the live test of a surge, a price spike and a lull had failed on the default
 settings, and was given `surge_share=0` and ten times the misses.

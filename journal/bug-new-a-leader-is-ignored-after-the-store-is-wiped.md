@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers, by reading the code
+
 **How it showed.** By reading, and then by tests. With `--commands`, a controller that first led after a wipe or a
 rollback had a lower term than the nodes remembered. Pods ignored its drains, and were ended an hour later with their
 streams. Schedulers ignored its prices, and its questions about silent pods.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the fault campaign
+
 **How it showed.** In one seed of 150, the campaign found a completed reply whose `cached_tokens` was not what any engine had had.
 
 **Cause.** A server may evict or gain a prefix between its grant and its prefill. The true hit then went in a message of its own, from the

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers, in random runs of one link
+
 **How it showed.** In random weather on an idle link, 9 runs of 300 still read it as cut a minute after it had mended.
 
 **Cause.** A late ack for a small parcel brought the estimate to its floor, while a large one was in flight and then

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the project's developers; how is not recorded
+
 **How it showed.** Both schedulers of a region were wiped at once, 0.4 s after three replies were seen complete. Those
 were `unknown` for good. With the store away, it would have taken all of the outage's.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the live audit
+
 **How it showed.** In a live audit, a reply that had failed over completed with a hit of 128 tokens, as its record said. Fetched again from
 a later event, it had a hit of 256.
 

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the project's developers; how is not recorded
+
 **How it showed.** A scheduler lost the store and every peer, and sent a resume only keep-alives, though its pod had the
 whole reply. With a deadline of 2 s the resume timed out. A scheduler that crashed while the store was away and had no
 peer, as in a fleet of one, held resumes for its first 10 s, or refused them if their deadline was nearer.

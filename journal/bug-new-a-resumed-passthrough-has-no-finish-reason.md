@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers, on real vLLM
+
 **How it showed.** On real vLLM, such a resume of a request with `logprobs` got only its usage and `[DONE]`.
 
 **Cause.** The ending counted as delivered, like any other field.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the fault campaign
+
 **How it showed.** In the campaign, a stream was raced before its first token, and its second attempt was at once asked to migrate. The usage
 gave the hit of the first attempt, which never ran.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** a test of the fix for W8
+
 **How it showed.** In a test of W8's fix. A second scheduler, which the fleet file did not name, had a clock that was
 days ahead. The first one's time jumped to it, which ends every resume and expires every record.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the live audit
+
 **How it showed.** In a live audit, 7 of 1,240 clients that hop between schedulers had a good connection broken off as superseded. Each
 resumed once more, and completed.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers, in a run with faults
+
 **How it showed.** In a run with faults, a draining scheduler kept one stream whose connection was gone. Each sweep raised an
 error at it, so no other stream got keep-alives or its ending at the deadline.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers; how is not recorded
+
 **How it showed.** With a template that prints tools indented, as Llama's does, 12 KB of deeply nested arrays made 16 MB
 of text, and held the event loop for 0.5 s. A body of 256 KB is still read there. `/tokenize` needs no key, and a real
 engine would have been sent the same to render.

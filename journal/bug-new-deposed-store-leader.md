@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the live audit of the store
+
 **How it showed.** The audit's new readers found it, under a partition of 14 s: 29 reads denied writes that the other two nodes had confirmed.
 
 **Cause.** A NATS leader answers reads by itself, and notices that it has lost its majority some seconds after another has been elected.

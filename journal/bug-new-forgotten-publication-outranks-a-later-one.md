@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers; how is not recorded
+
 **How it showed.** The store was restored, or lost its disks. Every node that had the newest settings was away. A key was
 then revoked with a lower serial than theirs, since a clock was behind, or had been ahead. On their return they gave the
 key back to every node.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the fault campaign
+
 **How it showed.** In the campaign, a region's idlest servers became far too slow for good, or were cut from its one decode server. The
 scheduler then refused nearly every request, although other servers were idle. With two servers, one cut between them was enough.
 

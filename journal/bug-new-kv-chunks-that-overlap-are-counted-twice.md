@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the fault campaign
+
 **How it showed.** Seed 1103247 of the campaign found a simulated pod over its memory, with 56 blocks received for a context of 46.
 
 **Cause.** An offer that is repeated can be prefilled twice, and cut into different chunks each time. The receiver added up the chunks' sizes,

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers; how is not recorded
+
 **How it showed.** Decoding 4 MB of `1e308` took 7.7 s, and holds the GIL, so no stream could move. `/tokenize` takes
 such a body with no key, and a pod would decode it again.
 

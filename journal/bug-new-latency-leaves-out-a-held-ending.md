@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the tests with real clients (`make test-real`)
+
 **How it showed.** In `make test-real`, GuideLLM and vLLM's benchmark measured about 130 ms more for a request than
 `vllm:e2e_request_latency_seconds` did.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers, in virtual time
+
 **How it showed.** In virtual time, eight pods each stood still for 6 s in every 6.5 s. Their region went on accepting
 requests for 13.5 s, and 34 of those 46 missed a deadline of 40 s. The 40 streams that were already running all finished.
 

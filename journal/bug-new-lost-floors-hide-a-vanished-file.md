@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers, by reading the code
+
 **How it showed.** By reading, and then on files written as NATS would. With `floors` torn or lost, a vanished file of the oldest records passed for
 expired, so that node could lead, and deny them. A digit that flipped in `floors` did the same.
 

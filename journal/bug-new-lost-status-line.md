@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** a developer, while fixing W13
+
 **How it showed.** Found while fixing W13. A proxy swallowed a whole answer, status line and all. The shipped client
 sent the call again, and both requests were completed and billed.
 

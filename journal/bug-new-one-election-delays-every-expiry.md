@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** a test that failed now and then
+
 **How it showed.** A test failed now and then: a region that was cut off was still listed after 35 s. The `control` table had taken 17 s to elect a leader.
 
 **Cause.** Silence counts only while a detector's writes reach a majority, and it wrote only to `control`. Each table has its own election, which starts again

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers; how is not recorded
+
 **How it showed.** The certificates were replaced as the docs say, and each node was restarted. Its HTTP port still showed
 the old one.
 

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the project's developers, on a fake engine that does not repeat itself
+
 **How it showed.** On a fake engine that does not repeat itself. A client has 30 tokens, its pod is lost, and it resumes
 from the event at token 10. The new attempt matches those 10, and differs before the 30th. In the same way a reply that
 was on record as completed, streamed or not, was answered with another, and a first connection that was still open went

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the rollout test, on a busy machine
+
 **How it showed.** On a busy machine, the rollout test's `publish` exited with 1, and said that three healthy schedulers
 kept the old settings. A key that the same file had removed would have worked all that time.
 

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by:** the project's developers; how is not recorded
+
 **How it showed.** NATS 2.15 closes such a connection after 5 s, and refuses an endless line or message at once. But it takes
 any number of them. Measured, each costs 16 KB at the client port, 45 KB there with an unfinished TLS handshake, up to
 130 KB at the route port, and 1.4 MB at the monitor: 200 connections there added 287 MB.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers, under the live audit's load
+
 **How it showed.** Three nodes in three regions were killed together under the audit's load. The last took writes to every stream after 20 to 40 s, and a
 busy fleet's last scheduler once waited 51 s.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the project's developers; how is not recorded
+
 **How it showed.** The same file vanished from two stopped store nodes. One of them opened its port without it, never copied it again, and could have
 led, and denied those writes.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The machine with the controller and the store lost its network for 40 s. The pods served on, and the
 controller then ran `stop` for all of them.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Every call failed, although the next URL was healthy.
 
 **Cause.** A new request moved on only at `503`.

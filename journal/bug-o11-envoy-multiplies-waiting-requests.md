@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The copies filled their tenant's `max_streams`, and half of a burst was refused.
 
 **Cause.** Envoy hedged any stream with no status line after 0.6 s, and could not tell a queue from a frozen scheduler.

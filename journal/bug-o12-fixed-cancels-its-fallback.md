@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Each minute the controller supposed that spot was back, and ended its on-demand boots. None ever
 served.
 

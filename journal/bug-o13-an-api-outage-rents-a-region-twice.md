@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The new leader had seen no pods there, ordered four, and they were made once the API was back.
 
 **Cause.** A listing could not say that it knew nothing of a region.

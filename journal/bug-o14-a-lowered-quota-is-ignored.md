@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** An hour after the quota was halved, a busy region still had twice as many pods.
 
 **Cause.** The quota limited only new orders.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Every later `publish` was refused, since a dead node "ran" in a region that the file left out.
 
 **Cause.** The failure detector expired only members of its own list, which leaves out regions that it does not know.

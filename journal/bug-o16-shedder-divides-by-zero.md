@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With a small `shed`, a second burst raised an exception in the scheduler's timer.
 
 **Cause.** The totals outlive an episode, and the tenants do not. Pressure could rise again before any request was judged, and work was then

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** That pod's first report never returned.
 
 **Cause.** The prefix index has 16,383 numbers for pods, and the search for a free one had no way out.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With `inf`, `cluster.json` could not be read. With seven stores `up` waited for ever.
 
 **Cause.** Most numbers had no upper bound.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** By reading. A test showed less than that: pods reported to other regions' schedulers once their own
 had left the membership. But that took 15 to 20 s, and never happened while the store was away.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Arrivals stopped, and `dpp` shrank the region to its minimum. 66 of 120 accepted streams missed their
 deadlines, with no fault.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A region with a prefill pod and a decode pod lost the second. Every request got `503`, and nothing
 was ordered.
 

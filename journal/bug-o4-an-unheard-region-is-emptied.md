@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** One region's pods served on, but their reports did not arrive. After three minutes all were ended,
 and so were their replacements.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** After the documented removal, `stop` never ran for the region's pod, and the controller raised
 `KeyError` on every listing, with `/health` at `200`.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** One server of six could not reach the store. Offers that were routed through it vanished.
 
 **Cause.** The store expired it. Its scheduler still heard it and planned with it, but the other pods forgot it, and

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** One server of six reported but could not be dialled, or two could not reach each other. An idle region refused 20 to 100%
 of its requests, and `status` showed nothing.
 

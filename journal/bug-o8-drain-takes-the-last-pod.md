@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** It exited with 0, and the other scheduler's streams had nowhere to go.
 
 **Cause.** Only one scheduler was asked about a region's pods, and an empty list was taken for "not the last".

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The clock was an hour fast for 3 s. A booting engine was stopped, and nothing was rented there for an
 hour.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Of 818 refusals the metric had under 220. `status` showed 0 when no scheduler answered.
 
 **Cause.** Only the core counted, and it never sees a request that the API server refuses.

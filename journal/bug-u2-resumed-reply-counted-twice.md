@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** `vllm:request_success_total` was up to 29% too high, and so were the tokens and each tenant's totals.
 
 **Cause.** Every connection that reached the end counted as a success.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** `NoScheduler` ended after an hour with no scheduler. `LinkHasNoOwner` never fired with both gates
 dead. Nothing watched `engine_error` or `internal_error`.
 

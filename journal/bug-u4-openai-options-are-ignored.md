@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** `moderation`, `prompt_cache_options` and `watermarking: false` got `200`, and did nothing.
 
 **Cause.** Our lists were checked against vLLM's fields, but not the SDK's. `watermarking: false` was taken for a

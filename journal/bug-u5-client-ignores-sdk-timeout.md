@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With `timeout=2`, a call blocked for 19 s. An unstreamed call could also outlast its deadline.
 
 **Cause.** The client put its own read timeout in the SDK's place, and every `102` line renewed that.

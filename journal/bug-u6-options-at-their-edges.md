@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** `seed: -2, n: 2` gave a random second choice, the largest seed failed after the first, and
 `min_tokens` was lowered in silence.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With `delivery_interval_ms = 1000`, streams took 93 ms a token for an objective of 50.
 
 **Cause.** A tick gives a simulated stream one row, of 11 tokens at most.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** `bench --cluster --policy dynamo` credited a baseline with a run of ours. A run with no token had a
 time to first token of 0.
 

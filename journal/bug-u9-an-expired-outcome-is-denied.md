@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Once the store had dropped a completed request's records, its look-up was the very answer that a
 made-up id gets.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With a presence penalty in the model's own config, a greedy reply failed over and completed with 158
 of 200 tokens wrong.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A client left a dead connection, resumed elsewhere and hung up at 121 tokens. The first scheduler
 made the reply again into the dead socket, and billed 400, final. It also said `running` of a reply that had ended
 elsewhere.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A client lost the end of a reply, and resumed a second before its deadline. It heard
 `resume_timed_out`, and the record said `completed`.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A reader that paused for 40 s of its 600 lost the reply's end, and was billed for all of it.
 
 **Cause.** A connection was dropped 30 or 75 s after the last write, whatever was still unsent. With TLS the event loop

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The connection was reset, or fell silent, while the reply was on its way. The shipped client sent the
 call again, even with `max_retries=0`.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** `stream.close()` or `client.close()` at token 20, and 200 tokens were billed.
 
 **Cause.** The reader took its failed read for a broken connection.

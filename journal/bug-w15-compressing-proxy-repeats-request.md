@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Each copy completed and was billed, and the application got nothing.
 
 **Cause.** The client looked for events in the raw bytes. Finding no id, it took the end of the reply for a break, and

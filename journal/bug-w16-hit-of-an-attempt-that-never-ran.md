@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A server granted a request with 19,968 tokens cached, and evicted them. The next attempt computed them all, and the usage
 still said 19,968.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A prefill server found its prefix evicted, and computed it again. With `stream`, the usage and the record kept the quoted
 hit.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** After `completed`, final, a scheduler without the store said `running`, and later named other pods.
 
 **Cause.** Without the store it answered from whatever records it could reach.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A stream went from A to B and back. The last move's record was lost, and the answer said B.
 
 **Cause.** A resume's plan was ignored if any earlier plan had the same pods, since it might come from an old event id.

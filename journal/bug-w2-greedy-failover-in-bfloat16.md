@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** 4 of 4 greedy replies completed with 64 to 125 of 200 tokens different from an undisturbed engine's.
 
 **Cause.** A prefill rounds differently from the decode steps that it replaces, and nothing checked the rest of the

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** After its first scheduler was killed, a final answer dated the first token at 3.65 s. The client had
 it at 0.08 s.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A reply that ended at a stop string looked like one that had ended by itself. The same went for a
 stop token.
 

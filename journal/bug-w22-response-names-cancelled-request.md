@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The application read a whole reply, whose id was not its response's `X-Request-Id`.
 
 **Cause.** The client had no event id yet, and sent the request anew.

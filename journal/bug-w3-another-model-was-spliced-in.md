@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** 376 of an open reply's 400 tokens were another model's, and new requests got that model under the
 fleet's name.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A decode worker stalled past NIXL's lease of 30 s, and the reply had 190 of 200 tokens wrong.
 
 **Cause.** Neither the export nor the fetch had a time limit. The decode engine also cached what it read, for later

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A tokenizer was replaced at the same path, or a pod missed a change of it. Half of the completed
 streams were wrong.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** The resume became a new request, and the shipped client passed its reply on after the part that it
 had delivered: 68 tokens for 60, and no error.
 

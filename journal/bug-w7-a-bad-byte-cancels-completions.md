@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A byte went bad while the store was away. Every later record of that file was dropped, and replies
 that clients had whole became `cancelled`, final.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** One clock was set back, and a final `cancelled` request delivered 200 more tokens. One slow clock was
 put right, and resumes timed out with 53 s left.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** While a fleet grew, a new scheduler stopped in good order, started without the store, and completed a
 resume. An older one made that request `cancelled`, final.
 

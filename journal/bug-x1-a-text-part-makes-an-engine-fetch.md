@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With no key, a caller added `uuid` and `image_url` to a part of type `text`. A multimodal engine
 fetched the URL, and its error told the caller the status.
 

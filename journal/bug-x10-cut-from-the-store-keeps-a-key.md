@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** It heard every other node, and took the key for as long as the cut lasted.
 
 **Cause.** Settings came only from the store.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A restarted scheduler went back to the backup's keys, and running ones ignored every later
 publication.
 

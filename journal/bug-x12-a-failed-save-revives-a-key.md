@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Long after there was room, a restart with the store away brought a revoked key back. So did a restart
 with the disk still full, or with the copy damaged.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** `publish --state TEST` published to production, and let the tester's key in.
 
 **Cause.** The commands could not tell an option that was typed from a variable, and any store went before `--state`.

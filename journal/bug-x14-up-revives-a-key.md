@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A tenant was published, and later deleted from the file. The file was then as `up` had first seen it,
 so the publication was laid over it again. The other way round, any edit of the file, or a `--scale`, revived the keys
 that `publish` had removed.

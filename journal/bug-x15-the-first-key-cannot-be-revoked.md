@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** By hand: whatever was published, the key in `cluster.json` worked.
 
 **Cause.** Every node added it to the first tenant.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** One request left 165 MB in its domain's tokenizer: 1.4 GB for nine.
 
 **Cause.** An instance keeps the working memory of its longest word.

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Beside one tenant's `/tokenize` calls, up to 85% of another's requests were refused. Long integers
 stalled every stream for 0.5 s.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Two deferred requests made an nginx at its defaults answer `502` to every tenant.
 
 **Cause.** nginx takes a scheduler for dead when one request gets no status line for 60 s.

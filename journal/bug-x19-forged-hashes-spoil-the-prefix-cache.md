@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Two seeds of the hostile campaign raised `KeyError` in an eviction. (A third was the controller's, and is O5.)
 
 **Cause.** Hashes that form no chain can stand in two places. Splitting a radix node then overwrote another node's entry, or its own.

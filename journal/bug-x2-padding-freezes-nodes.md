@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** Two connections with no secret sent empty padding to the port for nodes. None of 75 requests was
 good.
 

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** By reading, four things. Beside a flood a small tenant was refused 2% of the time. Other nodes' open
 routes had no rate limit. A scheduler's quotas came to more than its container. Salts share a tokenizer's word cache.
 

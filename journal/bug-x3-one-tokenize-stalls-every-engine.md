@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** One `/tokenize` of 4 MB, with no key, held up every chat for 30 s. A tenant could do the same.
 
 **Cause.** An engine renders on one thread. The body was sent to another pod after 0.5 s, again and again, and the

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** 6,000 handshakes with no certificate added 2 GB at the port for nodes, and over 600 MB at the HTTP
 port.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** With no key, 722 MB in a scheduler, and 1.7 GB in a pod or a controller.
 
 **Cause.** A parser took a whole read of 256 KB before any limit was checked, and kept it after the refusal. Other nodes

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** 64 unstreamed requests with `n: 16` killed both engines, as failover carried the crash along.
 
 **Cause.** Only an unstreamed reply's first choice took a turn at the guard that keeps a seeded prefill from being

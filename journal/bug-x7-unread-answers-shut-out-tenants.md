@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** 80 unread answers got all of another tenant's requests refused. With TLS they added 1.4 GB, and were
 not charged.
 

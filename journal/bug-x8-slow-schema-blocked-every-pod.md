@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** A schema of 5 KB delayed every other new request by up to 38 s.
 
 **Cause.** Its request kept the pod's lane, and on a CPU its turn, while the engine compiled it. It was then found

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by:** the outside review of 0.2.0
+
 **How it showed.** It took a revoked key for over a minute, with the majority in reach. `publish` exited with 0 at "0 of
 1 nodes".
 
