@@ -60,7 +60,7 @@ def bench(
     shard: Annotated[str, _live("I/N: send the I-th of N shares, counting from 0. See `merge`.")] = "0/1",
     start_at: Annotated[float | None, _live("The Unix time at which all shards start.")] = None,
     # Gain: clients' traffic stays on its machine. Live at full size it was over 1 GB/s, where two machines could
-    # exchange about 110 MB/s; there was no run without it to compare. Why off: it needs a shard for each machine,
+    # exchange about 110 MB/s; no run without it is on record there. Why off: it needs a shard for each machine,
     # with one region's schedulers on each. Turn on: if the network cannot carry the clients.
     # See journal/full-size-live.md.
     beside_schedulers: Annotated[
