@@ -164,9 +164,33 @@ def test_a_prompt_with_the_time_of_day_is_the_same_for_a_resume_in_another_zone(
     assert resume.request.tokens == first.request.tokens
 
 
+@pytest.mark.parametrize("hours", [1, 2], ids=["in the hour that it skips", "in the next"])
+def test_it_is_the_same_in_a_zone_whose_clocks_are_about_to_change(hours, fleet, tmp_path, monkeypatch):
+    def parse(zone, headers):
+        with monkeypatch.context() as patch:
+            patch.setenv("TZ", zone)
+            time.tzset()
+            return preprocessor.parse(
+                HttpRequest(time.monotonic(), headers=headers, body=body), account, True
+            )
+
+    (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%H') | int + 1) }}")
+    id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
+    preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer)
+    preprocessor._wall_s = lambda: 1_804_983_900 + hours * 3600  # From 00:25 UTC on that day.
+    account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
+    body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
+    try:
+        first = parse("EAST-1", {})
+        resume = parse("EST5EDT,M3.2.0,M11.1.0", {b"last-event-id": opening_id(id_signer, first)})
+    finally:
+        time.tzset()
+    assert resume.request.tokens == first.request.tokens
+
+
 def test_a_resume_tries_only_the_zones_in_which_the_template_prints_something_else():
     def count(printed):
-        return len(ModelTemplate(TOKENIZER.encoder, printed, {}).times_elsewhere_s(1e9))
+        return len(ModelTemplate(TOKENIZER.encoder, printed, {}).clocks_elsewhere(1e9))
 
     assert count("hi") == 0
     assert 1 <= count("{{ strftime_now('%d %b') }} {{ strftime_now(\"%Y\") }}") <= 2
@@ -182,7 +206,7 @@ async def test_a_resume_that_may_be_rendered_for_every_zone_is_kept_off_the_even
     event_id, _ = (await site.run(body)).marks[0]
     threads, parse = [], site.api_server._preprocessor.parse
     monkeypatch.setattr(site.api_server._preprocessor, "parse", watched)
-    monkeypatch.setattr(ChatTemplate, "times_elsewhere_s", lambda self, now_s: [now_s] * 39)
+    monkeypatch.setattr(ChatTemplate, "clocks_elsewhere", lambda self, now_s: [now_s] * 39)
     await site.run(body)
     await site.run(body, last_event_id=event_id)
     assert [thread is main_thread() for thread in threads] == [True, False]

@@ -102,16 +102,19 @@ def _tool_as_dict(tool: Tool) -> dict[str, Any]:
     return {"type": tool.type, "function": function} | deferred
 
 
+Moment = float | datetime  # Unix seconds, to be read in this machine's zone, or another zone's clock.
+
+
 class ChatEncoder(Protocol):
-    def times_elsewhere_s(self, now_s: float) -> list[float]:
-        """The times to tell it, so that it prints what it would in each time zone where that differs."""
+    def clocks_elsewhere(self, now_s: float) -> list[datetime]:
+        """What clocks read in the time zones where it would print something else. Ours may skip those readings."""
 
     def encode_chat(
         self,
         messages: list[ChatMessage],
         add_generation_prompt: bool,
         add_special_tokens: bool,
-        now_s: float,
+        now: Moment,
         inputs: TemplateInputs = NO_INPUTS,
     ) -> bytes: ...
 
@@ -164,30 +167,30 @@ class ModelTemplate:
         self._takes_text = {role: self._shows(role, _PROBE) for role in _PROBED_ROLES}
         self._takes_parts = {role: self._shows(role, _parts([_PROBE])) for role in _PROBED_ROLES}
 
-    def times_elsewhere_s(self, now_s: float) -> list[float]:
+    def clocks_elsewhere(self, now_s: float) -> list[datetime]:
         if not self._clock_format:
             return []
         here, utc = datetime.fromtimestamp(now_s), _EPOCH + timedelta(seconds=now_s)
         clocks = (utc + timedelta(hours=hours) for hours in _ZONES_H)
         by_print = {clock.strftime(self._clock_format): clock for clock in clocks}
         by_print.pop(here.strftime(self._clock_format), None)
-        return [now_s + (clock - here).total_seconds() for clock in by_print.values()]
+        return list(by_print.values())
 
     def encode_chat(
         self,
         messages: list[ChatMessage],
         add_generation_prompt: bool,
         add_special_tokens: bool,
-        now_s: float,
+        now: Moment,
         inputs: TemplateInputs = NO_INPUTS,
     ) -> bytes:
-        """Packed ids. `now_s` is the time that the template is told. Raises `TemplateError` for a bad chat."""
+        """Packed ids. `now` is the time that the template is told. Raises `TemplateError` for a bad chat."""
         if not self._knows_developer and any(message.role == "developer" for message in messages):
             messages = _with_one_system_message(messages)
         if inputs.continues_last:
             messages = [*messages[:-1], _with_end_marked(messages[-1])]
         text = self._render(
-            [self._as_dict(message) for message in messages], add_generation_prompt, now_s, inputs
+            [self._as_dict(message) for message in messages], add_generation_prompt, now, inputs
         )
         text = _up_to_marked_end(text) if inputs.continues_last else text
         return self._encoder.encode(text, add_special_tokens=add_special_tokens)
@@ -213,7 +216,7 @@ class ModelTemplate:
         self,
         messages: list[Message],
         add_generation_prompt: bool,
-        now_s: float,
+        now: Moment,
         inputs: TemplateInputs = NO_INPUTS,
     ) -> str:
         try:
@@ -222,7 +225,7 @@ class ModelTemplate:
                 messages=messages,
                 tools=inputs.tools,
                 add_generation_prompt=add_generation_prompt,
-                strftime_now=datetime.fromtimestamp(now_s).strftime,
+                strftime_now=(datetime.fromtimestamp(now) if isinstance(now, float | int) else now).strftime,
             )
         except TemplateError:
             raise
@@ -235,7 +238,7 @@ class ModelTemplate:
         for filler in ("", _parts([""])):  # The other messages must be of a kind that it takes, too.
             others = [each if each["role"] == role else each | {"content": filler} for each in messages]
             try:
-                text = self._render(others, add_generation_prompt=True, now_s=0.0)
+                text = self._render(others, add_generation_prompt=True, now=0.0)
             except TemplateError:
                 continue
             return _PROBE in text and f"'{_PROBE}'" not in text and f'"text": "{_PROBE}"' not in text
@@ -314,7 +317,7 @@ class ChatTemplate:
         # Not a method, whose cache would be a reference cycle, and keep the encoder after its tenant has gone.
         self._layout = remembered(partial(_lay_out, template, remembered(encoder.encode)))
 
-    def times_elsewhere_s(self, now_s: float) -> list[float]:
+    def clocks_elsewhere(self, now_s: float) -> list[datetime]:
         return []
 
     def encode_chat(
@@ -322,7 +325,7 @@ class ChatTemplate:
         messages: list[ChatMessage],
         add_generation_prompt: bool,
         add_special_tokens: bool,
-        now_s: float,
+        now: Moment,
         inputs: TemplateInputs = NO_INPUTS,
     ) -> bytes:
         if add_special_tokens and self._encoder.encode("", add_special_tokens=True):

@@ -16,7 +16,7 @@ from jinja2 import TemplateError
 from msgspec import Meta
 
 from lanternfall.api.calls import call_key
-from lanternfall.api.chat_template import template_for, template_inputs
+from lanternfall.api.chat_template import Moment, template_for, template_inputs
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import HttpRequest
 from lanternfall.api.ids import IdSigner, RequestId, ResumeToken
@@ -163,7 +163,7 @@ class Preprocessor:
         if not (resumed := self.resumed_id(http, account)):
             return 1
         template = _of_domain(self._templates, account.cache_domain)
-        return 1 + len(template.times_elsewhere_s(resumed.arrived_ms / 1000))
+        return 1 + len(template.clocks_elsewhere(resumed.arrived_ms / 1000))
 
     def parse(
         self,
@@ -172,7 +172,7 @@ class Preprocessor:
         chat: bool,
         read_elsewhere: Collection[str] = (),
         rendered: RenderedPrompt | None = None,
-        printed_s: float | None = None,
+        printed_at: Moment | None = None,
     ) -> ParsedRequest:
         options = read_options(
             http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
@@ -181,11 +181,11 @@ class Preprocessor:
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         # A template may print the date, and a resume after midnight must still get the same prompt.
         resumed = self.resumed_id(http, account)
-        first_arrived_s = printed_s or (resumed.arrived_ms if resumed else arrived_ms) / 1000
+        first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
         tokens = (
             rendered.tokens
             if rendered
-            else self._tokenize(options, chat, account.cache_domain, first_arrived_s)
+            else self._tokenize(options, chat, account.cache_domain, printed_at or first_arrived_s)
         )
         _refuse_other_routes_fields(options, chat)
         max_tokens = self._token_limit(
@@ -217,14 +217,11 @@ class Preprocessor:
             try:
                 resume_token = self._id_signer.read_resume_token(account.name, fingerprint, event_id)
             except ApiError:
-                if chat and not (
-                    rendered or printed_s
-                ):  # The prompt may have been made in another time zone.
-                    for at_s in _of_domain(self._templates, account.cache_domain).times_elsewhere_s(
-                        first_arrived_s
-                    ):
+                if chat and not (rendered or printed_at):  # It may have been made in another time zone.
+                    template = _of_domain(self._templates, account.cache_domain)
+                    for clock in template.clocks_elsewhere(first_arrived_s):
                         with suppress(ApiError):
-                            return self.parse(http, account, chat, read_elsewhere, printed_s=at_s)
+                            return self.parse(http, account, chat, read_elsewhere, printed_at=clock)
                 raise
             if not options.stream and (resume_token.position or resume_token.end):
                 raise invalid("stream", "must be true to resume a reply that was streamed")
@@ -345,19 +342,19 @@ class Preprocessor:
                 404, "model_not_found", f"`model` must be {names}. A fleet serves one base model.", "model"
             )
 
-    def _tokenize(self, options: RequestOptions, chat: bool, cache_domain: str, now_s: float) -> bytes:
+    def _tokenize(self, options: RequestOptions, chat: bool, cache_domain: str, now: Moment) -> bytes:
         self._check_model(options)
         if chat:
-            return self._conversation(options, cache_domain, now_s)
+            return self._conversation(options, cache_domain, now)
         return self._prompt(options.prompt, cache_domain, options.add_special_tokens is not False)
 
-    def _conversation(self, options: RequestOptions, cache_domain: str, now_s: float) -> bytes:
+    def _conversation(self, options: RequestOptions, cache_domain: str, now: Moment) -> bytes:
         try:
             return _of_domain(self._templates, cache_domain).encode_chat(
                 _messages(options),
                 options.add_generation_prompt,
                 bool(options.add_special_tokens),
-                now_s,
+                now,
                 template_inputs(options),
             )
         except TemplateError as error:
