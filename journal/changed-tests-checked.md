@@ -107,5 +107,5 @@ These were read by someone who wrote none of them.
 | Running out of time, cache hits, and serving again once idle | Stricter | Each has a planted bug |
 | `make bench` | The same command, workload, limits and figures. A run is now also void if it gives up a stream early, or reports a hit longer than its prompt | By reading |
 | The small tenant in a flood | Stricter: every one of 64 runs must reach 0.95, where one had to, and the rest 0.85 | By reading |
-| A tight deadline among later prefills is now two cases | The old case is unchanged, and no longer expected to fail. The new one, of another tenant, is | Twelve other mixes of its own tenant's prefills passed too |
+| A tight deadline among later prefills is now two cases | The old case is unchanged, and no longer expected to fail. The new one, of another tenant, is | Eleven other mixes of its own tenant's prefills passed too |
 | A recovery's quick steps, and a reply that runs on while it is replayed | Both passed without their fixes, and a third never replayed a running reply. All were changed | Each now fails without its fix |
