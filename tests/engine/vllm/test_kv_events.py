@@ -1,6 +1,9 @@
 """A pod's picture of its engine's cache, from a publisher that drops, forgets and restarts as vLLM's can."""
 
 import asyncio
+import subprocess
+import sys
+import time
 from array import array
 from collections.abc import AsyncIterator
 from tempfile import TemporaryDirectory
@@ -142,7 +145,7 @@ async def test_after_a_loss_for_good_nothing_older_is_believed(rig, skipped):
 
 async def test_a_socket_that_dies_without_a_word_is_replaced(rig, monkeypatch):
     """As when a machine on the way has forgotten the connection."""
-    monkeypatch.setattr(kv_cache, "_PING_S", 0.05, raising=False)
+    monkeypatch.setattr(kv_cache, "SILENCE_S", 0.05)
     path, relays = rig.endpoints.events.removeprefix("ipc://"), list[asyncio.Task[Any]]()
     writers = list[asyncio.StreamWriter]()
 
@@ -167,6 +170,26 @@ async def test_a_socket_that_dies_without_a_word_is_replaced(rig, monkeypatch):
         rig.tasks += relays
         for each in (server, *writers):
             each.close()
+
+
+async def stand_still_behind_a_backlog(folder: str) -> None:
+    rig = Rig(folder)
+    rig.socket.sndhwm = 0
+    await rig.subscribe()
+    for _ in range(5000):
+        await rig.publish(stored(0, end=1))
+    time.sleep(13)  # Longer than any silence that is put up with.
+    await rig.publish(stored(1))
+    await rig.shows(0, 4)
+
+
+def test_a_backlog_of_events_does_not_kill_the_pod():
+    """In a process of its own, since ZeroMQ aborts if a socket that is full misses a heartbeat."""
+    program = (
+        f"import asyncio, sys, {__name__} as t; asyncio.run(t.stand_still_behind_a_backlog(sys.argv[1]))"
+    )
+    with TemporaryDirectory() as folder:
+        subprocess.run([sys.executable, "-c", program, folder], check=True, timeout=60)
 
 
 async def test_blocks_after_a_prefix_from_before_the_events_are_still_followed(rig):

@@ -27,10 +27,7 @@ from lanternfall.protocol.request import BLOCK_BYTES, BLOCK_TOKENS, HASH_BYTES, 
 log = logging.getLogger(__name__)
 
 SILENCE_S = 2.0
-_PING_S, _PINGS_MISSED = (
-    2.0,
-    5,
-)  # A subscriber sends nothing else, so it would never find a dead connection out.
+_SILENCES_TO_RECONNECT = 5
 _REPLAY_S = 1.0  # For each batch of a replay. vLLM looks for requests ten times a second.
 
 BlockHash = int | bytes
@@ -95,23 +92,30 @@ class EventSubscriber:
         self._on_event(AllBlocksCleared())
 
     async def keep_receiving(self) -> None:
-        if not self._endpoints.events:
-            return
-        with _connected(zmq.SUB, self._endpoints.events) as socket:
-            socket.subscribe(b"")
+        """A subscriber sends nothing, so it cannot tell a dead connection from a quiet one, and replaces both.
+
+        ZeroMQ's own heartbeats would abort the process if one were missed behind a backlog.
+        """
+        while self._endpoints.events:
+            with _connected(zmq.SUB, self._endpoints.events) as socket:
+                socket.subscribe(b"")
+                await self._replay()
+                while await self._await_batch(socket):
+                    number, payload = _numbered(await socket.recv_multipart())
+                    if number <= self._last_published:
+                        self.start_again()
+                    self._last_published = number
+                    while self._next_number < number and await self._replay():
+                        pass
+                    self._take(number, payload)
+                    await asyncio.sleep(0)  # A backlog must not hold up tokens.
+
+    async def _await_batch(self, socket: zmq.asyncio.Socket) -> bool:
+        for _ in range(_SILENCES_TO_RECONNECT):
+            if await socket.poll(int(1000 * SILENCE_S)):
+                return True
             await self._replay()
-            while True:
-                if not await socket.poll(int(1000 * SILENCE_S)):
-                    await self._replay()
-                    continue
-                number, payload = _numbered(await socket.recv_multipart())
-                if number <= self._last_published:
-                    self.start_again()
-                self._last_published = number
-                while self._next_number < number and await self._replay():
-                    pass
-                self._take(number, payload)
-                await asyncio.sleep(0)  # A backlog must not hold up tokens.
+        return bool(await socket.poll(0))
 
     async def _replay(self) -> bool:
         """Whether it brought any batch. A long replay can have gaps of its own, and then stops at the first."""
@@ -150,7 +154,6 @@ class EventSubscriber:
 def _connected(kind: int, address: str) -> zmq.asyncio.Socket:
     socket = zmq.asyncio.Context.instance().socket(kind)
     socket.linger, socket.ipv6 = 0, "[" in address
-    socket.heartbeat_ivl, socket.heartbeat_timeout = int(1000 * _PING_S), int(1000 * _PING_S * _PINGS_MISSED)
     socket.connect(address)
     return socket
 
