@@ -310,6 +310,18 @@ async def test_a_call_whose_whole_answer_is_lost_is_still_one_request(
     assert (text_of(chunks), {chunks[-1].id.encode()}) == (REPLY, proxy.request_ids)
 
 
+@both_clients
+async def test_a_call_that_has_had_no_answer_says_that_it_has_no_later_event(proxy, call):
+    async def swallow_once(head, far, near):
+        proxy.answer = proxy.pass_on
+        await swallow(head, far, near)
+
+    heads, proxy.answer = [], swallow_once
+    proxy.on_request = lambda head, body: heads.append(head.lower()) or head + body
+    await call([proxy.url], ASK | {"stream": True})
+    assert [b"x-is-latest: 1" in head for head in heads if head.startswith(b"post")] == [False, True]
+
+
 async def test_the_key_of_a_call_finds_nothing_of_another_tenant(site):
     ours = await site.run(completion(), "ada", x_call_key="same")
     theirs = await site.run(completion(), "bob", x_call_key="same", x_sent_before="1")

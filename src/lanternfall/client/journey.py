@@ -245,6 +245,9 @@ class Journey:
             headers["X-Deadline-Ms"] = str(max(math.ceil((self._deadline_s - monotonic()) * 1000), 1))
         if self._can_move and not self._redirects:
             headers["X-Follows-Hints"] = "1"
+        # A caller that gave an event id itself may have had later events.
+        if (self.begun or "X-Sent-Before" in headers) and "last-event-id" not in first.headers:
+            headers["X-Is-Latest"] = "1"
         content = self._ask_to_resume(headers) if self.begun else first.content
         self._timeout = limits
         return httpx2.Request(
@@ -259,8 +262,6 @@ class Journey:
         """Adds to the headers, and returns the body."""
         self._resumed_from, text = self._call.event_id, self._delivered_text()
         headers["Last-Event-ID"], headers["X-Is-Resume"] = self._resumed_from.decode(), "1"
-        if "last-event-id" not in self._request.headers:  # Or its caller may have had later events.
-            headers["X-Is-Latest"] = "1"
         if header := delivered_text_header(text):
             headers["X-Delivered-Text"] = header
         self._has_text_in_body = bool(text) and not (header or self._is_text_refused)

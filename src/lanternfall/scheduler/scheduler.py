@@ -448,7 +448,9 @@ class Scheduler(Node):
             self._on_cache_hit(sender, CacheHit(replay.attempt, replay.cached_tokens))
         stream = self.sequencer.find(replay.attempt)
         if stream and replay.is_last and stream.has_attempt(replay.attempt) and not stream.was_replayed:
-            stream.was_replayed, stream.took_over = True, replay.running and not stream.offers
+            # An attempt that stopped short may have had a successor elsewhere.
+            stream.was_replayed = replay.running or not (replay.position or replay.tokens)
+            stream.took_over = replay.running and not stream.offers
         if stream and stream.hedge and stream.hedge.attempt == replay.attempt:
             self.hedging.on_replay(stream, stream.hedge, replay)
         if not (stream and stream.request.is_passthrough):  # Its tokens came just before, with their deltas.

@@ -1,6 +1,7 @@
 """While its engine and pod are well, a reply that no engine would repeat survives whatever its connections do."""
 
 import asyncio
+from operator import eq
 
 import pytest
 
@@ -131,7 +132,9 @@ async def resume_without_its_pod(
     lose_pod(rig, number)
     resumed = asyncio.create_task(rig.sites[1].run(body, last_event_id=event_id, **headers))
     await eventually(lambda: rig.engines[1 - number].calls or is_hedged(rig.sites[1]))
-    rig.sites[1].core.on_peer_down(rig.pods[number].io.me.name)
+    while not resumed.done():  # Each message to a dead pod fails, and the resume may not have sent one yet.
+        rig.sites[1].core.on_peer_down(rig.pods[number].io.me.name)
+        await asyncio.wait([resumed], timeout=1)
     return await resumed
 
 
@@ -240,6 +243,41 @@ async def test_a_resume_follows_plain_sampling_to_the_pod_that_continued_it(rig)
     await heard.response.aclose()
     again = await rig.sites[1].run(body, last_event_id=heard.marks[0][0])
     assert (again.tokens[: len(heard.tokens)], again.ending) == (heard.tokens, "length")
+
+
+UNAWARE = pytest.param(
+    "was cut off",
+    marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="To that pod it looks as if only its scheduler had died."
+    ),
+)
+
+
+@pytest.mark.parametrize("first_pod", ["lost its engine", UNAWARE])
+async def test_a_pod_that_a_stream_has_left_does_not_vouch_for_what_was_sent(rig, first_pod):
+    """The stream is continued elsewhere with a new seed. A later attempt happens to repeat the first."""
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site, body = await rig.start(), completion(200)
+    rig.set_all(repeats_itself=True)
+    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
+    number, (event_id, count) = int(bool(rig.engines[1].calls)), heard.marks[-1]
+    first, name = rig.engines[number], rig.pods[number].io.me.name
+    rig.engines[1 - number].quirk = 1
+    if first_pod == "lost its engine":
+        first.fails_with, first.breaks_after = 500, 60
+    else:
+        send = site.core.io.send
+        site.core.io.send = lambda to, message: to == name or send(to, message)
+        site.core.on_message = lambda sender, message, take=site.core.on_message: (
+            sender == name or take(sender, message)
+        )
+        site.core.on_peer_down(name)
+        site.core.on_peer_down(name)
+    await heard.until(lambda heard: len(heard.tokens) > 70)
+    del rig.nodes[site.core.io.me.name]
+    rig.set_all(quirk=0, fails_with=0, token_s=0.0)
+    again = await rig.sites[1].run(body, last_event_id=event_id)
+    assert all(map(eq, again.tokens, heard.tokens[count:]))
 
 
 async def test_a_resume_that_hangs_up_leaves_no_attempt_that_is_still_catching_up(rig):
