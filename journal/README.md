@@ -318,6 +318,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
 - [A small body became a huge prompt](bug-new-deep-json-grows-in-a-template.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
+- [A reply's `top_logprobs` were false if another request asked for `logprob_token_ids`](bug-new-false-top-logprobs.md)
 - [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
 - [Slow or cut-off servers kept all work from one that was well](bug-new-hindered-servers-hide-one-that-is-well.md)
 - [KV chunks that overlapped were counted twice](bug-new-kv-chunks-that-overlap-are-counted-twice.md)

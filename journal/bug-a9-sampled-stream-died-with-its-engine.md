@@ -16,8 +16,8 @@ all that any client may have.
 
 The model's defaults count, and only vLLM's `/v1/completions/render` shows them. Without that route the pod tests them.
 A draw that is not the likeliest token shows that they are not greedy. Then a token that has been said races one that has
-not, with a bias that leaves 0.0001 between them, each way and for each penalty. The reply's own logprobs show the margin
-that it really had, so rounding can make the test inconclusive, but not wrong. On vLLM in bfloat16 it passed the stock
+not, with a bias that leaves 0.0001 between them, each way and for each penalty. The winner's logprob must be what it was
+when the margin was measured, so rounding can make the test inconclusive, but not wrong. On vLLM in bfloat16 it passed the stock
 defaults, and caught a penalty of 0.001.
 
 A resume that finds its attempt gone is not continued. The tokens that were sent were only in that attempt and at the

@@ -9,7 +9,7 @@ fleet's name.
 
 **Cause.** A pod adopted whatever its engine listed.
 
-**Fix.** After every failure a pod identifies its engine: what it was started with, its logprobs for a fixed prompt, its
+**Fix.** After every failure a pod identifies its engine: what it was started with, its logprobs for fixed prompts, its
 defaults for sampling, and its vocabulary against the fleet's. No first token is used until it has. Schedulers keep to
 the model that has been served for longest, and each offer carries that model and its age, so the memory survives
 restarts. A pod that differs gets no work, and `status` says why.
@@ -20,7 +20,9 @@ one may still lead to the old engine. Adapters are identified and
 remembered as the model is. One that differs fails only its own requests, and changes the cache salts. vLLM's
 metrics leave out the route that loads an adapter, so an engine that has it is asked for the adapter's logprobs again at each
 answer and ending. That costs a step each time. A stream that is running during such a load has the new adapter's tokens
-until that is noticed, and then fails.
+until that is noticed, and then fails. That failure is permanent, since plain sampling was at first continued from those
+tokens on another engine, and completed. An engine with development routes can load the model's own weights too, also
+by `/collective_rpc`, and a reply that was running used to complete. So there each ending is checked as well.
 
 Logprobs may differ by four times the engine's own noise, and no longer by a fixed 0.3. Noise is measured by comparing
 a decode step with a prefill. In bfloat16 on a CPU that gave exactly 0, though the engine does not repeat itself, so
@@ -28,7 +30,12 @@ half precision is also detected by the grid on which its logits lie. The limit i
 same weights in the two precisions differed by 0.02, and are now told apart.
 
 The logprobs were at first asked for with `prompt_logprobs`. Beside any other request, that killed a CPU engine that had
-LoRA enabled. They are now those of fixed tokens at the next step.
+LoRA enabled. Then they were asked for with `logprob_token_ids`, which [spoiled other replies](bug-new-false-top-logprobs.md).
+
+They also all came after one prompt, and their mean gap was judged. That shut honest engines out. A mixture of experts
+with 16 layers and random weights was run in bfloat16 with two attention kernels, and they differed by over 0.06 after
+67% of prompts, and by over 0.3 after 21%. So there are now 32 short prompts, and the lower quartile of the gaps is judged.
+On prompts of four tokens that passed 0.06 in none of 20,000 draws. An adapter that seems to differ is measured twice.
 
 What is left cannot be seen from outside. Only vLLM's development routes show the weights, a change that is smaller than
 the rounding moves no answer more than the rounding does, and an engine with no start time in its metrics leaves no
@@ -40,8 +47,8 @@ trace of a swap.
 
 **Cost.** Engines must be started with the same `--model` and precision, and the model changes only when all pods and schedulers stop
 together. A scheduler makes no offer for 0.4 s after it first hears of an engine. Each status and offer has about 400
-more bytes, and a status 130 for each adapter. Each call to an engine has a connection of its own, and is followed by a read of two metrics (1 ms), and an
-examination takes 0.4 s on a CPU. The limit for noise has not been tried on a GPU. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
+more bytes, and a status 350 for each adapter. Each call to an engine has a connection of its own, and is followed by a read of two metrics (1 ms), and an
+examination takes 0.4 s on a CPU. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
 `Serving` meanwhile, and requests got `503`. It now waits for its pods, for up to 2 minutes
 (`tests/cluster/test_without_the_lab.py::test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_it`).
 

@@ -84,7 +84,8 @@ _PASSED_ON = {
         "logit_bias",
         "repetition_detection",
     ),
-    *("logprobs", "top_logprobs", "logprob_token_ids", "return_tokens_as_token_ids"),
+    # Not `logprob_token_ids`, for which vLLM replaces the top logprobs of every request in the same batch.
+    *("logprobs", "top_logprobs", "return_tokens_as_token_ids"),
     *("allowed_token_ids", "bad_words", "stop_token_ids", "include_stop_str_in_output"),
     *("response_format", "structured_outputs", "tool_choice", "reasoning_effort", "thinking_token_budget"),
     *("skip_special_tokens", "spaces_between_special_tokens", "documents"),

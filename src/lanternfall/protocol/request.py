@@ -226,7 +226,7 @@ class EngineModel(Struct, frozen=True, array_like=True, gc=False):
     """What is known of the model that a real engine serves."""
 
     source: str  # The folder or name that the engine was started with.
-    logprobs: tuple[float, ...]  # Of fixed tokens after a fixed prompt, if the engine gives them.
+    logprobs: tuple[float, ...]  # Of fixed tokens after fixed prompts, if the engine gives them.
     defaults: SamplingDefaults | None  # If the engine shows them.
     age_s: float = 0.0  # How long the fleet is known to have served it.
     noise: float = MOST_NOISE  # How far the engine's own rounding moves a logprob.
@@ -241,8 +241,9 @@ class EngineModel(Struct, frozen=True, array_like=True, gc=False):
         """Empty if they seem to be the same model, whatever their adapters."""
         if self.source != wanted.source:
             return f"it was started with {self.source}, and not {wanted.source}"
-        gaps = [abs(one - other) for one, other in zip(self.logprobs, wanted.logprobs, strict=False)]
-        if sum(gaps) > _NOISES_ALLOWED * max(min(self.noise, wanted.noise), LEAST_NOISE) * len(gaps):
+        # Other weights move nearly every logprob. Rounding moves some as far, by sending a token to another expert.
+        gaps = sorted([abs(one - other) for one, other in zip(self.logprobs, wanted.logprobs, strict=False)])
+        if gaps and gaps[len(gaps) // 4] > _NOISES_ALLOWED * max(min(self.noise, wanted.noise), LEAST_NOISE):
             return f"its copy of {self.source} has other weights, or another precision"
         if self.defaults and wanted.defaults and self.defaults != wanted.defaults:
             return "it has other defaults for sampling"

@@ -136,6 +136,9 @@ class FakeVllm:
         self.spell: Callable[[list[int]], str] = lambda tokens: " word" * len(tokens)
         self.weights = 0  # Engines with different weights say different things, even greedily.
         self.adapter_weights, self.adapter_source, self.reloads_adapters = 0, "maker/adapter", False
+        self.rounding: Callable[[list[int]], float] = lambda _: 0.0  # How far it moves a prompt's logprobs.
+        self.spoils_top_logprobs = False  # Of all the requests in a batch, once it has had such a call.
+        self.weight_loads: int | None = None  # Calls to the route for that, if it has one.
         self.compiled: asyncio.Event | None = None  # If there is one, a new grammar takes until it is set.
         self.compiling, self._grammars = 0, set[str]()
         self.boots = 0  # When this rises, what it was doing stops without a word, as at a power cut.
@@ -192,6 +195,8 @@ class FakeVllm:
             return web.Response(status=503)
         if http.path == "/v1/load_lora_adapter":
             return web.Response(status=405 if self.reloads_adapters else 404)
+        if http.path == "/collective_rpc":
+            return web.Response(status=404 if self.weight_loads is None else 405)
         if http.path.rstrip("/") == "/metrics":
             config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
             lines = (
@@ -204,6 +209,10 @@ class FakeVllm:
             counter = [
                 f'vllm:nixl_num_kv_expired_reqs_total{{engine="0"}} {expired}.0'
             ] * self.counts_expiries
+            if self.weight_loads:
+                counter.append(
+                    f'http_requests_total{{handler="/collective_rpc",method="POST"}} {self.weight_loads}'
+                )
             return web.Response(text="\n".join([*lines, *counter]))
         adapter = {"id": "adapter", "root": self.adapter_source, "parent": "base", "max_model_len": None}
         return web.json_response(
@@ -259,10 +268,14 @@ class FakeVllm:
             return web.Response(status=502, text="Bad Gateway")
         self.is_dead |= "prompt_logprobs" in body and bool(self.running_blocks)  # As with LoRA on a CPU.
         is_examined = "return_tokens_as_token_ids" in body and body["cache_salt"].startswith(b"probe".hex())
-        if is_examined and "logprob_token_ids" in body and "allowed_token_ids" not in body:
+        self.spoils_top_logprobs |= "logprob_token_ids" in body
+        if is_examined and isinstance(body["prompt"][0], list):
             scoring_s, self.first_scoring_s = self.first_scoring_s, 0.0
             await asyncio.sleep(scoring_s)
-            return web.json_response({"choices": [self._scores_for(body, -10.0 - weights)]})
+            scores = [
+                self._scores_for(body, -10.0 - weights - self.rounding(each)) for each in body["prompt"]
+            ]
+            return web.json_response({"choices": scores})
         if is_examined:
             return web.json_response({"choices": [_race_of_two_tokens(body)]})
         if http.match_info["chat"] and "kv_transfer_params" not in body:
@@ -316,14 +329,11 @@ class FakeVllm:
     def _scores_for(self, body: dict[str, Any], logprob: float) -> dict[str, Any]:
         """As on a CPU, only its coarse logits show that it does not repeat itself."""
         step = 2**-13 * self.repeats_itself
-        top = {
-            f"token_id:{token}": logprob - rank % 2 * step
-            for rank, token in enumerate(body["logprob_token_ids"])
-        }
+        top = {f"token_id:{rank}": logprob - rank * step for rank in range(body["logprobs"] + 1)}
         count = body["max_tokens"]
         return {
             "token_ids": [5] * count,
-            "logprobs": {"token_logprobs": [-1] * count, "top_logprobs": [top] * count},
+            "logprobs": {"token_logprobs": [logprob] * count, "top_logprobs": [top] * count},
         }
 
     async def _fetch(self, body: dict[str, Any]) -> None:

@@ -186,6 +186,27 @@ async def test_a_reply_does_not_complete_if_its_adapter_was_replaced_while_it_ra
     assert (await heard.until()).ending == "engine_error"
 
 
+@pytest.mark.parametrize("what", ["weights", "adapter_weights"])
+async def test_plain_sampling_does_not_complete_with_tokens_that_were_made_after_a_load(rig, what):
+    rig.set_all(repeats_itself=False, reloads_adapters=True, weight_loads=0)
+    site = await rig.start(adapters=("adapter",))
+    rig.set_all(token_s=0.01)
+    body = completion(2000) | ({} if what == "weights" else {"model": "adapter"})
+    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
+    engine = next(engine for engine in rig.engines if engine.calls)
+    vars(engine).update({what: 1, "weight_loads": int(what == "weights")})
+    rig.set_all(token_s=0.0)
+    assert (await heard.until()).ending == "engine_error"
+
+
+async def test_a_reply_goes_on_if_the_same_weights_are_loaded_again(rig):
+    rig.set_all(weight_loads=0, token_s=0.01)
+    site, body = await rig.start(), completion(200, temperature=0)
+    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
+    rig.set_all(weight_loads=1, token_s=0.0)
+    assert (outcome(await heard.until()), len(rig.calls)) == (reply_to(body), 1)
+
+
 @pytest.mark.parametrize("repeats_itself", [True, False], ids=["float32", "bfloat16"])
 async def test_only_an_engine_in_half_precision_has_its_rounding_allowed_for(rig, repeats_itself):
     rig.engines[0].repeats_itself = repeats_itself
@@ -193,6 +214,40 @@ async def test_only_an_engine_in_half_precision_has_its_rounding_allowed_for(rig
     await rig.start()
     one, other = [pod.engine.model() for pod in rig.pods]
     assert bool(other.difference_from(one)) == one.repeats_itself == repeats_itself
+
+
+@pytest.mark.parametrize("unlucky", range(3))
+async def test_engines_are_not_told_apart_because_rounding_sends_some_prompts_to_other_experts(rig, unlucky):
+    rig.set_all(repeats_itself=False)
+    rig.engines[1].rounding = lambda prompt: 0.8 if sum(prompt[:2]) % 3 == unlucky else 0.02
+    await rig.start(adapters=("adapter",))
+    await eventually(lambda: all(pod.engine.model().adapters for pod in rig.pods))
+    one, other = [pod.engine.model() for pod in rig.pods]
+    assert not (
+        other.difference_from(one) or other.adapters["adapter"].difference_from(one.adapters["adapter"])
+    )
+
+
+async def test_an_examination_spoils_no_top_logprobs_of_the_replies_beside_it(rig):
+    rig.set_all(reloads_adapters=True, has_render_route=False)
+    site = await rig.start(adapters=("adapter",))
+    assert outcome(await site.run(ADAPTED)) == reply_to(ADAPTED)
+    assert not any(engine.spoils_top_logprobs for engine in rig.engines)
+
+
+async def test_nor_can_a_tenant_spoil_them(rig):
+    response = (await (await rig.start()).open(GREEDY | {"logprobs": 0, "logprob_token_ids": [5]})).response
+    assert (response.status_code, b"logprob_token_ids" in await response.aread()) == (400, True)
+
+
+async def test_one_odd_measurement_of_an_adapter_ends_no_reply(rig):
+    del rig.engines[1]
+    rig.set_all(reloads_adapters=True, token_s=0.01)
+    site, body = await rig.start(adapters=("adapter",)), ADAPTED | {"max_tokens": 100}
+    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
+    seen = []
+    rig.set_all(rounding=lambda prompt: 0.0 if prompt in seen else seen.append(prompt) or 0.8, token_s=0.0)
+    assert (outcome(await heard.until()), len(rig.calls)) == (reply_to(body), 1)
 
 
 @pytest.mark.xfail(

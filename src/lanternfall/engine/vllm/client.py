@@ -433,10 +433,10 @@ class VllmClient:
         delta = ending.delta and replace(ending.delta, reasoning_tokens=last.reasoning_tokens)
         yield ending._replace(cached_tokens=cached_tokens, delta=delta)
 
-    async def can_reload_adapters(self) -> bool:
-        """Whether it has the route for that, which takes no `GET`."""
+    async def has_route(self, path: str) -> bool:
+        """For one that takes no `GET`."""
         try:
-            await self._get("/v1/load_lora_adapter")
+            await self._get(path)
         except EngineAway:
             raise
         except EngineError as error:

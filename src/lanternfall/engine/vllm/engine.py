@@ -24,8 +24,15 @@ from lanternfall.config.fleet import endpoints_in
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, PrefillChunk, Progress
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.vllm.client import Output, VllmClient, may_have_grammar
-from lanternfall.engine.vllm.errors import OTHER_ADAPTER, EngineAway, EngineError, EngineUnreached
+from lanternfall.engine.vllm.errors import (
+    LOADED_MIDWAY,
+    OTHER_ADAPTER,
+    EngineAway,
+    EngineError,
+    EngineUnreached,
+)
 from lanternfall.engine.vllm.health import CacheMetrics, EngineHealth
+from lanternfall.engine.vllm.identity import OtherModel
 from lanternfall.engine.vllm.kv_cache import BlockIndex, CacheIndex, EventSubscriber, MemoryAccount
 from lanternfall.engine.vllm.renderer import Renderer
 from lanternfall.engine.vllm.sequence import (
@@ -452,9 +459,7 @@ class VllmEngine(Engine[VllmSequence]):
             async with aclosing(self._client.generate(generation)) as outputs:
                 async for output in outputs:
                     sequence.accept()
-                    if offer.adapter and output.end != GOES_ON:  # It can be replaced under a running reply.
-                        await self._health.confirm_model(offer.adapter)
-                    self._check_adapter(offer)
+                    await self._check_for_loads(sequence, has_ended=output.end != GOES_ON)
                     if output.end != GOES_ON:
                         # A decode engine counts what it fetched as cached, though another has just computed it.
                         sequence.note_request(
@@ -467,6 +472,19 @@ class VllmEngine(Engine[VllmSequence]):
                         self._grow(sequence, length)
         finally:
             self._steps.add_streams(-(sequence.outputs > 0 and not sequence.is_whole), self._io.now_s())
+
+    async def _check_for_loads(self, sequence: VllmSequence, *, has_ended: bool) -> None:
+        """An adapter can be replaced under a running reply, and on some engines so can the model's weights."""
+        health, offer = self._health, sequence.offer
+        try:
+            if health.has_loaded_other_weights or (has_ended and (offer.adapter or health.reloads_weights)):
+                await health.confirm_model(offer.adapter)
+            self._check_adapter(offer)
+        except EngineError as error:
+            is_other = isinstance(error, OtherModel) or error.failure == OTHER_ADAPTER
+            if is_other and sequence.outputs and not sequence.is_whole:
+                raise EngineError(str(error), LOADED_MIDWAY) from None
+            raise
 
     async def _compile(self, sequence: VllmSequence, passthrough: Passthrough) -> None:
         """An engine serves others while it compiles a grammar, so a slow one must hold no lane and no turn."""

@@ -24,6 +24,10 @@ OTHER_ADAPTER = EngineFailure(
     "The engines have another adapter under that name than the fleet began with.",
     "model",
 )
+# It is permanent, or plain sampling would be continued from those tokens.
+LOADED_MIDWAY = EngineFailure(
+    409, "engine_error", "Other weights were loaded during this reply, so its last tokens may be theirs."
+)
 
 
 class EngineError(Exception):

@@ -16,6 +16,7 @@ import re
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from math import inf
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -32,7 +33,8 @@ log = logging.getLogger(__name__)
 
 _WANTED = re.compile(r"^vllm:(?:cache_config_info|kv_cache_usage_perc)\b.*$", re.M)
 _STARTED = re.compile(r"^process_start_time_seconds (.*)$", re.M)
-_LOADS = re.compile(r'^http_requests_total\{.*handler="[^"]*weight.*$', re.M)
+_LOADS = re.compile(r'^http_requests_total\{.*handler="[^"]*(?:weight|collective_rpc).*$', re.M)
+_DEVELOPMENT_ROUTE = "/collective_rpc"
 _STAMP_METRICS = "process_start_time_seconds", "http_requests_total"
 
 
@@ -73,6 +75,7 @@ SCRAPE_INTERVAL_S = 2.0  # Each costs the engine's HTTP server over 10 ms, durin
 SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
+_ADAPTER_TRIES = 2  # It may be examined at every answer, so even the rarest rounding would be met in the end.
 _NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to hand over its work"
 _TIMING_LEASE = "it is finding out how long its engine keeps KV cache for a hand-off"
 _NO_LEASE = (
@@ -107,7 +110,7 @@ class EngineHealth:
         self._started: list[str] = []  # When its process did, if its metrics say.
         self._client, self._expects_handoff, self._only_prefills = client, expects_handoff, only_prefills
         self._queued_s, self._on_restart = queued_s, on_restart
-        self._on_metrics, self._scraped_s = on_metrics, float("-inf")
+        self._on_metrics, self._scraped_s = on_metrics, -inf
         self._on_change: Callable[[], None] = lambda: None
         # Whether this start of the engine has been asked for its device and connector.
         self._is_known = False
@@ -117,9 +120,10 @@ class EngineHealth:
         self._since_s: dict[
             str, float
         ] = {}  # When each adapter was first served, and with no name the model.
-        self.reloads_adapters = False
+        self.reloads_adapters = self.reloads_weights = False
         self._stamp: object = None
-        self._looking, self._looked_s = asyncio.Lock(), float("-inf")
+        self._looking, self._looked_s = asyncio.Lock(), -inf
+        self._looking_at_adapter, self._adapter_looked_s = asyncio.Lock(), dict[str, float]()
         self._is_pinned = False  # Whether `_model` is the fleet's, and so is kept whatever the engine does.
         self._doubt: EngineError | None = None  # Why it may have restarted since its model was last seen.
         self._away_since_s: float | None = None
@@ -141,6 +145,10 @@ class EngineHealth:
                 self._since_s[name] = min(self._since_s[name], time.monotonic() - model.age_s)
         return True
 
+    @property
+    def has_loaded_other_weights(self) -> bool:
+        return self.reloads_weights and isinstance(self._doubt, OtherModel)
+
     def has_other_adapter(self, wanted: EngineModel | None) -> bool:
         """One that it lacks is no matter here, since the engine refuses it."""
         return any(
@@ -159,13 +167,22 @@ class EngineHealth:
             self._is_known, self._doubt = False, self._doubt or error
         while self._doubt:
             if isinstance(self._doubt, OtherModel):
-                raise EngineError(str(self._doubt))
+                raise OtherModel(str(self._doubt))
             await asyncio.sleep(CHECK_INTERVAL_S / 10)
         if stamp not in (None, self._stamp):
             raise EngineError("it was replaced while it was being examined")
         if adapter and self.reloads_adapters:
-            await self._client.check()
-            await self._examine_adapter(adapter)
+            await self._look_at_adapter(adapter)
+
+    async def _look_at_adapter(self, name: str) -> None:
+        """Callers share this too, or a burst of answers would fill the engine's steps with examinations."""
+        asked_s = time.monotonic()
+        async with self._looking_at_adapter:
+            if self._adapter_looked_s.get(name, -inf) <= asked_s:
+                began_s = time.monotonic()
+                await self._client.check()
+                await self._examine_adapter(name)
+                self._adapter_looked_s[name] = began_s
 
     async def _look(self) -> None:
         """Reads its stamp, and doubts its model if that is new. Callers that wait together share one look."""
@@ -268,7 +285,10 @@ class EngineHealth:
         )
         if self._has_connector:
             self.lease.start()
-        self.reloads_adapters = bool(self._adapter_names) and await self._client.can_reload_adapters()
+        self.reloads_adapters = bool(self._adapter_names) and await self._client.has_route(
+            "/v1/load_lora_adapter"
+        )
+        self.reloads_weights = await self._client.has_route(_DEVELOPMENT_ROUTE)
         model = await identify(self._client, self._alphabet)
         difference = model.difference_from(self._model) if self._model else ""
         if difference:  # A call that it took may still be answered, after the right engine is back.
@@ -286,12 +306,14 @@ class EngineHealth:
         except EngineError:
             return  # It is never asked for one.
         if self._model and name in self._client.adapters:
-            adapter = await identify_adapter(self._client, self._alphabet, name, self._model.noise)
-            if name not in self._adapters or adapter.difference_from(self._adapters[name]):
-                if name in self._adapters:
-                    log.warning("%s has another adapter under the name %s", self._client.url, name)
-                    self._client.leases.start_era()  # vLLM keeps what the last one cached.
-                self._adapters[name], self._since_s[name] = adapter, time.monotonic()
+            for _ in range(_ADAPTER_TRIES):
+                adapter = await identify_adapter(self._client, self._alphabet, name, self._model.noise)
+                if name in self._adapters and not adapter.difference_from(self._adapters[name]):
+                    return
+            if name in self._adapters:
+                log.warning("%s has another adapter under the name %s", self._client.url, name)
+                self._client.leases.start_era()  # vLLM keeps what the last one cached.
+            self._adapters[name], self._since_s[name] = adapter, time.monotonic()
 
     async def _in_time(self, probe: Awaitable[object]) -> None:
         within_s = HUNG_S + 2 * self._queued_s()

@@ -1,16 +1,19 @@
 """Finds out which model an engine really serves.
 
 Its name says little: operators give each new model the old name, so that clients need not change. So a model is
-known by what the engine was started with, by its logprobs after a fixed prompt, and by its defaults for sampling.
+known by what the engine was started with, by its logprobs after fixed prompts, and by its defaults for sampling.
 An engine that cannot show one of the last two is judged without it. Logprobs may differ by a few times the noise
 that the engine's own rounding makes.
+
+To ask for a logprob, the engine is made to choose that token. The two direct ways harm other requests in its
+batch: `logprob_token_ids` replaces their top logprobs, and `prompt_logprobs` kills a CPU engine with LoRA enabled.
 """
 
 import os
 import re
 from itertools import pairwise, product
 from random import Random
-from statistics import fmean
+from statistics import median
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec import Struct
@@ -22,7 +25,7 @@ from lanternfall.protocol.request import MOST_NOISE, EngineModel, SamplingDefaul
 
 T = TypeVar("T")
 
-_PROMPT_TOKENS, _ADAPTER_LOGPROBS, _DECODED_TOKENS = 32, 8, 4
+_PROMPT_TOKENS, _TOP_LOGPROBS, _SURE_BIAS = 32, 5, 100.0
 _HALF_PRECISION_GRID, _HALF_PRECISION_NOISE = 2**-12, 0.015
 _NO_PENALTIES, _LEAST_PENALTY = {"presence_penalty": 0, "frequency_penalty": 0}, 1e-4
 _WORD = re.compile("[a-z]{3,}")  # What each token of the alphabet spells, after a space.
@@ -37,7 +40,7 @@ class _Detokenized(Struct):
 
 
 class _Drawn(Struct):
-    token_logprobs: list[float]
+    token_logprobs: list[float] = []
     top_logprobs: list[dict[str, float]] = []
 
 
@@ -45,13 +48,9 @@ class _Choice(Struct):
     token_ids: list[int] | None = None
     logprobs: _Drawn | None = None
 
-    def last_scores(self, tokens: list[int]) -> list[float]:
-        """Their logprobs at its last step, or none if any is missing."""
-        steps = self.logprobs.top_logprobs if self.logprobs else []
-        try:
-            return [steps[-1][f"token_id:{token}"] for token in tokens]
-        except LookupError:
-            return []
+    @property
+    def drawn(self) -> _Drawn:
+        return self.logprobs or _Drawn()
 
 
 class _Scored(Struct):
@@ -68,32 +67,41 @@ async def identify(client: VllmClient, alphabet: Tokens) -> EngineModel:
         words = spelled.prompt.split()
         if len(words) != len(prompt) or not all(map(_WORD.fullmatch, words)):
             raise OtherModel("its vocabulary is not that of the fleet's tokenizer")
-    logprobs = (await _score(client, prompt, prompt)).last_scores(prompt)
+    logprobs = await _fingerprint(client, prompt)
     body = {"prompt": prompt, "max_tokens": 1}
     rendered = await _if_offered(client, f"{COMPLETIONS}/render", body, list[_Rendered])
     defaults = rendered[0].sampling_params if rendered else None
-    return EngineModel(client.model_source, tuple(logprobs), defaults, noise=await _noise_of(client, prompt))
+    return EngineModel(client.model_source, logprobs, defaults, noise=await _noise_of(client, prompt))
 
 
 async def identify_adapter(client: VllmClient, alphabet: Tokens, name: str, noise: float) -> EngineModel:
-    prompt, source = _prompt_in(alphabet), client.adapters.get(name, "")
-    logprobs = (await _score(client, prompt, prompt, model=name)).last_scores(prompt)
-    return EngineModel(source, tuple(logprobs[-_ADAPTER_LOGPROBS:]), None, noise=noise)
+    source = client.adapters.get(name, "")
+    return EngineModel(
+        source, await _fingerprint(client, _prompt_in(alphabet), model=name), None, noise=noise
+    )
 
 
-async def _noise_of(client: VllmClient, prompt: list[int]) -> float:
-    """Compares the logprobs of a decode step with those of a prefill that ends at the same place.
+async def _fingerprint(client: VllmClient, tokens: list[int], **options: Any) -> tuple[float, ...]:
+    """One logprob after each of many prompts, since rounding can move all those of one prompt a long way."""
+    return _last_logprobs(await _score(client, _pairs_of(tokens), tokens, **options))
+
+
+async def _noise_of(client: VllmClient, tokens: list[int]) -> float:
+    """Compares the logprobs of decode steps with those of prefills that end at the same places.
 
     In half precision they may agree and still differ in another batch. Its logits give it away, since they lie on
     a coarse grid, and so do the gaps between two logprobs.
     """
-    drawn = await _score(client, prompt, prompt, max_tokens=_DECODED_TOKENS)
-    again = await _score(client, prompt + (drawn.token_ids or [])[:-1], prompt)
-    decoded, prefilled = drawn.last_scores(prompt), again.last_scores(prompt)
-    if not (decoded and prefilled):
+    prompts = _pairs_of(tokens)
+    if not (drawn := await _score(client, prompts, tokens, max_tokens=2)):
         return MOST_NOISE
-    noise = fmean([abs(one - other) for one, other in zip(decoded, prefilled, strict=True)])
-    steps = [(one - other) / _HALF_PRECISION_GRID for one, other in pairwise(prefilled)]
+    longer = [prompt + (each.token_ids or [])[:1] for prompt, each in zip(prompts, drawn, strict=True)]
+    again = await _score(client, longer, tokens, logprobs=_TOP_LOGPROBS)
+    tops = [top.values() for each in again for top in each.drawn.top_logprobs if len(top) >= _TOP_LOGPROBS]
+    if not (steps := [(one - other) / _HALF_PRECISION_GRID for top in tops for one, other in pairwise(top)]):
+        return MOST_NOISE
+    pairs = zip(_last_logprobs(drawn), _last_logprobs(again), strict=True)
+    noise = median([abs(one - other) for one, other in pairs])
     is_half = 2 * sum([abs(step - round(step)) < 0.02 for step in steps]) > len(steps)
     return min(max(noise, is_half * _HALF_PRECISION_NOISE), MOST_NOISE)
 
@@ -101,67 +109,75 @@ async def _noise_of(client: VllmClient, prompt: list[int]) -> float:
 async def samples_plainly(client: VllmClient, alphabet: Tokens) -> bool:
     """Whether defaults that an engine does not show are seen to be neither greedy nor a penalty."""
     prompt = _prompt_in(alphabet)
-    drawn = (
-        await _draw(client, prompt, max_tokens=16, ignore_eos=True, logprobs=1, **_NO_PENALTIES)
-    ).logprobs
-    steps = zip(drawn.token_logprobs, drawn.top_logprobs, strict=False) if drawn else ()
+    drawn = (await _draw(client, prompt, max_tokens=16, ignore_eos=True, logprobs=1, **_NO_PENALTIES)).drawn
+    steps = zip(drawn.token_logprobs, drawn.top_logprobs, strict=False)
     if not any(own < max(top.values(), default=own) for own, top in steps):
         return False
     # A token that has been said once races one that has not, and a bias makes that very close. Any penalty would
-    # then turn a narrow win into a loss, or the reverse.
-    if (first := await _race(client, prompt, 0.0, _NO_PENALTIES)) is None:
+    # then turn a narrow win into a loss, or the reverse. The winner's logprob shows that rounding did not.
+    win, loss = [await _race(client, prompt, bias, _NO_PENALTIES) for bias in (_SURE_BIAS, -_SURE_BIAS)]
+    if not (win and loss and win.has_won and not loss.has_won):
         return False
-    for left_out, margin in product(_NO_PENALTIES, (_LEAST_PENALTY, -_LEAST_PENALTY)):
+    for left_out, (margin, due) in product(_NO_PENALTIES, [(_LEAST_PENALTY, win), (-_LEAST_PENALTY, loss)]):
         stated = {name: 0 for name in _NO_PENALTIES if name != left_out}
-        raced = await _race(client, prompt, margin - first.lead, stated)
-        if not (raced and abs(raced.lead - margin) < _LEAST_PENALTY / 2 and raced.has_won == (margin > 0)):
+        raced = await _race(client, prompt, margin + loss.logprob - win.logprob, stated)
+        if not (
+            raced and raced.has_won == due.has_won and abs(raced.logprob - due.logprob) < abs(margin) / 4
+        ):
             return False
     return True
 
 
 class _Race(NamedTuple):
-    lead: float  # Of the token that was said before, with its bias and before any penalty.
-    has_won: bool
+    has_won: bool  # Of the token that was said before.
+    logprob: float  # The winner's, before any bias or penalty.
 
 
 async def _race(
     client: VllmClient, prompt: list[int], bias: float, penalties: dict[str, int]
 ) -> _Race | None:
     said, other = pair = sorted(set(prompt))[:2]
-    options = {
-        "allowed_token_ids": pair,
-        "logprob_token_ids": pair,
-        "logprobs": 0,
-        "logit_bias": {said: bias},
-    }
+    options = {"allowed_token_ids": pair, "logprobs": 0, "logit_bias": {said: bias}}
     options |= {"max_tokens": 2, "min_tokens": 1, "stop_token_ids": [other], "temperature": 0}
     choice = await _draw(client, prompt, **options, **penalties)
-    try:
-        top = (choice.logprobs.top_logprobs if choice.logprobs else [])[1]
-        lead = top[f"token_id:{said}"] - top[f"token_id:{other}"] + bias
-    except LookupError:
+    if choice.token_ids not in ([said, said], pair) or not choice.drawn.token_logprobs:
         return None
-    tokens = choice.token_ids
-    return _Race(lead, tokens == [said, said]) if tokens in ([said, said], pair) else None
+    return _Race(choice.token_ids != pair, choice.drawn.token_logprobs[-1])
 
 
 def _prompt_in(alphabet: Tokens) -> list[int]:
     return [int(token) for token in Random(0).choices(alphabet, k=_PROMPT_TOKENS)]
 
 
-async def _score(client: VllmClient, prompt: list[int], tokens: list[int], **options: Any) -> _Choice:
-    """Not by `prompt_logprobs`: beside any other request, that kills a CPU engine that has LoRA enabled."""
-    wanted = {"logprobs": 0, "logprob_token_ids": sorted(set(tokens))}
-    greedy = {"max_tokens": 1, "temperature": 0, "ignore_eos": True}
-    return await _draw(client, prompt, **wanted | greedy | options)
+def _pairs_of(tokens: list[int]) -> list[list[int]]:
+    return [list(pair) for pair in pairwise(tokens + tokens[:1])]
+
+
+def _last_logprobs(choices: list[_Choice]) -> tuple[float, ...]:
+    return tuple([choice.drawn.token_logprobs[-1] for choice in choices])
+
+
+async def _score(
+    client: VllmClient, prompts: list[list[int]], tokens: list[int], **options: Any
+) -> list[_Choice]:
+    """After each prompt, the likeliest of those tokens and its logprob. Nothing if any is missing."""
+    greedy = {"allowed_token_ids": sorted(set(tokens)), "logprobs": 0, "max_tokens": 1, "temperature": 0}
+    choices = await _draw_each(client, prompts, **greedy | _NO_PENALTIES | options)
+    return choices if [bool(each.drawn.token_logprobs) for each in choices] == [True] * len(prompts) else []
 
 
 async def _draw(client: VllmClient, prompt: list[int], **options: Any) -> _Choice:
+    return next(iter(await _draw_each(client, prompt, **options)), _Choice())
+
+
+async def _draw_each(
+    client: VllmClient, prompt: list[int] | list[list[int]], **options: Any
+) -> list[_Choice]:
     """Its salt is new, since what is cached may have come from other weights."""
     body = {"prompt": prompt, "cache_salt": (PROBE_SALT + os.urandom(8)).hex(), "repetition_penalty": 1}
     body |= {"return_token_ids": True, "return_tokens_as_token_ids": True} | options
     scored = await _if_offered(client, COMPLETIONS, body, _Scored)
-    return scored.choices[0] if scored and scored.choices else _Choice()
+    return scored.choices if scored else []
 
 
 async def _if_offered(client: VllmClient, path: str, body: dict[str, Any], kind: type[T]) -> T | None:
