@@ -39,9 +39,17 @@ One request could so have kept a pod from every other tenant. So in a fleet of s
 decode time from the others. It holds in full against its own tenant's streams and prefills, which are declined there. Memory that is
 reserved counts against its tenant's share.
 
+That half was also given away when nobody needed it. Servers pack their streams, so another tenant's went beside the tight reply while other
+servers stood idle. A pod now reports that it has such a promise (`Load` has one more field), and a new request is planned without those pods
+first. No pod declines anything more, and there is no such preference if it would lose a cache hit, or if over half of a region's decoders have one.
+Replies with 1.15 to 2.2 times the time that they need alone, on two or four simulated servers beside another tenant's work, missed 20 times in 180, and now 6.
+The cost fell on the other tenant only where its long prefills nearly filled the fleet: 84% were accepted where 97% had been, and on two servers 59% where 69% had.
+`lanternfall sim --scale 0.025 --seed 11 --warmup 30 --seconds 30 --workload peak` gives the same figures as before, since it makes no such promise.
+The test is `test_another_tenants_streams_are_not_packed_beside_a_tight_deadline_while_other_pods_have_room`, and the two after it guard the other tenant.
+
 What is left cannot be fixed on one pod. A reply that needs over half of it, and another tenant that comes later, cannot both be served. To
 keep the promise would let one request shut the others out, and to make none would refuse it on an idle fleet, where it nearly always ends in
 time. One case of `test_among_several_tenants_later_prefills_do_not_make_a_very_tight_deadline_be_missed` is expected to fail, and shows the miss.
 
 **Known issue.** In a fleet of several tenants, a reply whose deadline needs much quicker tokens than `tpot_ms` can be accepted and still miss
-it beside other tenants' work, so allow `tpot_ms` for each token.
+it if other tenants' work has no other pod to go to, is cached on that one, or comes in its first half second, so allow `tpot_ms` for each token.

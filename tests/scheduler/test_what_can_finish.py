@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.scheduler.admission import QuotaStatus
-from tests.scheduler.rig import Rig, memory_of
+from tests.scheduler.rig import Rig, memory_of, text
 
 SERVER = {"engine": "server", "lanes": 1}
 UNKNOWN_LENGTH = {"ignore_eos": False}
@@ -121,6 +121,39 @@ def test_among_several_tenants_later_prefills_do_not_make_a_very_tight_deadline_
     rig.run_for(0.3)
     burst(rig, 40, 4000, 2, gap_s=0.2, tenant=tenant)
     assert hurried.outcome == "length"
+
+
+@pytest.mark.parametrize("pods", [2, 4])
+def test_another_tenants_streams_are_not_packed_beside_a_tight_deadline_while_other_pods_have_room(pods):
+    rig = Rig(decode=pods, **SERVER)
+    hurried = rig.ask(50, 500, deadline_s=15)
+    rig.run_for(0.5)
+    assert burst(rig, 200, 50, 300, gap_s=0.06, tenant="small") == ["length"] * 200
+    assert hurried.outcome == "length"
+
+
+def test_but_they_go_there_once_the_others_are_full():
+    rig = Rig(decode=2, decode_d_ms=5, decode_e_ms=2, **SERVER)
+    hurried = rig.ask(50, 2000, deadline_s=20)
+    rig.run_for(0.5)
+    assert hurried.accepted and len(burst(rig, 26, 50, 300, gap_s=0.1, tenant="small")) == 26
+
+
+def test_nor_does_a_tight_deadline_cost_another_tenant_its_cache_hit():
+    rig = Rig(decode=2, **SERVER)
+    first = rig.ask(text(1500), 1, tenant="small")
+    rig.finish()
+    (other,) = (pod for host, pod in rig.world.pods() if host.me.name != first.placements[0].prefill_pod)
+    other.open = False
+    rig.run_for(0.5)
+    rig.ask(50, 500, deadline_s=15)
+    rig.run_for(0.5)
+    other.open = True
+    other.hardware.evict(1.0)
+    rig.run_for(0.5)
+    again = rig.ask(text(1500), 1, tenant="small")
+    rig.finish()
+    assert again.cached_tokens == 1408
 
 
 def test_flex_work_that_has_time_for_a_token_is_accepted_by_an_idle_fleet():

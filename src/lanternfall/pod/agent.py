@@ -150,6 +150,7 @@ class StatusReporter:
             fabric_fill=self._fabric_fill,
             host_fill=occupancy.host,
             lent_s=prefills.lent_s,
+            is_hurried=prefills.is_hurried,
             replicates=pod.engine.replicates,
             window_tokens=pod.engine.window_tokens,
             fault=pod.engine.fault,

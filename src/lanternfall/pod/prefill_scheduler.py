@@ -201,6 +201,11 @@ class PrefillScheduler:
         return is_tighter and task.work_s > self.step_target_s and not self.prefill_lanes()
 
     @property
+    def is_hurried(self) -> bool:
+        """Whether it would take other tenants' work that breaks a promise. Schedulers then look elsewhere first."""
+        return any(step_s < self.step_target_s for step_s, _ in self._promised_steps_s.values())
+
+    @property
     def is_empty(self) -> bool:
         return not (self._streams or self.promised_s or self.queue.tasks)
 

@@ -146,6 +146,8 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     model: EngineModel | None = None  # A real engine's, once it has shown it.
     # Set by a scheduler of its region: it has only just woken from a long stall, and may be about to stall again.
     is_waking: bool = False
+    # One of its replies needs quicker steps than it would keep beside other tenants' work.
+    is_hurried: bool = False
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):

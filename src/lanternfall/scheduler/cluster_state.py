@@ -176,6 +176,7 @@ class RegionState:
     decoders: list["PodState"] = field(default_factory=list)
     light_pods: list["PodState"] = field(default_factory=list)  # The least occupied third.
     light_decoders: list["PodState"] = field(default_factory=list)
+    hurried: list["PodState"] = field(default_factory=list)  # As in `Load`, unless most decoders are.
     decode_pool: list["PodState"] = field(default_factory=list)
     next_decoders: list["PodState"] = field(default_factory=list)  # Racks, and then the servers on standby.
     has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
@@ -404,6 +405,8 @@ class ClusterState:
         """Redraws a region's short lists and prices from all of its pods."""
         region.pods = usable = [pod for pod in pods if pod.up and pod.load.open]
         region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
+        hurried = [pod for pod in decoders if pod.load.is_hurried]
+        region.hurried = hurried if 2 * len(hurried) <= len(decoders) else []
         region.stall_s = median_low([pod.load.stall_s for pod in pods if pod.up] or [0.0])
         prefillers = self._assign_roles(region)
         region.light_pods = _lightest(prefillers, "occupancy")

@@ -121,7 +121,23 @@ class JointPlanner(Planner):
         self._recovery = Recovery(rng)
 
     def plan(self, routing: RoutingRequest) -> Plan | None:
-        cluster_state, overlap = self.cluster_state, OverlapScores(self.cluster_state, routing.hashes)
+        overlap = OverlapScores(self.cluster_state, routing.hashes)
+        if (spared := self._spared(routing, overlap)) and (
+            plan := self._plan(replace(routing, avoid=routing.avoid | spared), overlap)
+        ):
+            return plan
+        return self._plan(routing, overlap)
+
+    def _spared(self, routing: RoutingRequest, overlap: OverlapScores) -> set[str]:
+        """Pods whose tight deadlines new work would break. They are left alone if that costs it no cache hit."""
+        hurried = [pod for region in self.cluster_state.regions.values() for pod in region.hurried]
+        if not hurried or routing.urgency < Urgency.NEW:
+            return set()
+        elsewhere = next((blocks for pod, blocks in overlap.blocks.items() if pod not in hurried), 0)
+        return {pod.name for pod in hurried if overlap.blocks.get(pod, 0) <= elsewhere}
+
+    def _plan(self, routing: RoutingRequest, overlap: OverlapScores) -> Plan | None:
+        cluster_state = self.cluster_state
         pods = [*overlap.best_from(cluster_state.local), *self._some(cluster_state.local.light_pods)]
         if remote := self._cheaper_region(routing, overlap):
             pods += [*overlap.by_region.get(remote, ())[:1], *self._some(remote.light_pods)]
