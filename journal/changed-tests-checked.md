@@ -109,3 +109,24 @@ These were read by someone who wrote none of them.
 | The small tenant in a flood | Stricter: every one of 64 runs must reach 0.95, where one had to, and the rest 0.85 | By reading |
 | A tight deadline among later prefills is now two cases | The old case is unchanged, and no longer expected to fail. The new one, of another tenant, is | Eleven other mixes of its own tenant's prefills passed too |
 | A recovery's quick steps, and a reply that runs on while it is replayed | Both passed without their fixes, and a third never replayed a running reply. All were changed | Each now fails without its fix |
+
+## All other tests and the audit, from 02e2491 to ff18761
+
+Every line that was changed or removed was read by someone who wrote none of them. No test's case was dropped, but six things were looser, and are restored.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `test_sizing.py` no longer asserted that a small surge leaves the room halved | **Looser.** Restored | Its last assertion could have passed without the large surge. It passes as it was |
+| `test_resumes.py` declared the pod gone as soon as it was hedged, and not once the other engine had been asked | **Looser** for the old cases. Restored for them | Only the two cases that also lose their scheduler need it, since no engine may then be asked |
+| `test_campaign.py` counted rare paths and forgeries over old and wide seeds together, and repeated only a wide seed | **Looser**, in all three. Restored | The old seeds meet the old bounds alone |
+| The audit stopped asking about a lawful `unknown` 40 s after the last fault, and not 180 s after it was due | **Looser:** it would miss one that later turns false. Restored, but for runs of under a minute | A new case in `test_excuses.py`. CI's run stays short, since the wait alone outlasted its time limit |
+| The rest of the audit | Stricter. It has no excuse that 0.2.0's lacked, except for requests of kinds that are new | By reading. Two requests in five now have 15 s, and so need not complete, but a run is twice as long |
+| `test_lease.py`: the backup is made, and the standby cut off, just at the rival's first claim | As strict | The old file passes unchanged, with its expected failures. With the old `Lease`, both of those still fail, as do ten new cases |
+| `test_changing_counts.py`: real pacers in place of a formula | Stricter for nodes that have met. The old case is still expected to fail | Planted: ignoring others' counts fails |
+| `test_rpc.py`: the newer twin keeps sending | As strict | The old form passes too. Planted: an older twin that is told and goes on sending fails |
+| `test_corrected_hits.py`, `test_admission.py`: the hit is read at the client, or in `Replay` | As strict | Planted: dropping corrections fails 8 of 10, both old stories among them |
+| `test_resume.py`: a completed reply's pod has until 0.6 s before the deadline, and not 0.3 s | The behaviour changed, [on purpose](bug-w11-end-of-reply-cannot-be-fetched.md), and the bound is as exact | By reading. Only replies that no scheduler keeps have less time than in 0.2.0 |
+| `test_true_outcomes.py`: a resume never dates the first token | The old expectation was wrong, since two histories leave the same records | By reading |
+| `test_costly_input.py` stubs the loop's use of CPU | As strict. The stub no longer tolerates a missing method | `test_saturation.py` tests the real one |
+| The store: `test_replicas.py` writes true checksums and no empty `floors`, and `test_last_copies.py` reads settings as JSON and grows a stream of one copy | As strict, or stricter | By reading: missing floors and empty ones are the same to the reader |
+| Settings, the request log, nginx, exposure and vLLM's other tests | Expected failures became passing tests of the same case, and what is left of each has a new one. The case of a resume that finds its attempt still running is now a test of its own | By reading. `test_vllm_pauses.py` allows 27 tokens after its start, where it allowed 30 in all. No test of real engines was run |

@@ -133,7 +133,7 @@ async def test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_t
     await site.open(completion())
     del site.api_server._check_cpu_time
     monkeypatch.setattr(site.api_server._saturation, "is_saturated", lambda cpu_s: True)
-    monkeypatch.setattr(LoopSaturation, "recent_use", lambda loop: cores, raising=False)
+    monkeypatch.setattr(LoopSaturation, "recent_use", lambda loop: cores)
     quotas = site.api_server.quotas.of_tenant
     uses = {quotas["bob"].cpu: 0.9 * cores, quotas["ada"].cpu: light * cores}
     monkeypatch.setattr(CpuBudget, "recent_use", lambda cpu, now_s: uses.get(cpu, 0.0))

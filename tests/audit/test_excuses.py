@@ -333,7 +333,10 @@ def test_the_shipped_client_must_complete_a_call_that_is_not_streamed():
     assert list(sdks.shipped_client_completes(record, exchange))
 
 
-async def test_an_unknown_outcome_is_asked_for_until_the_faults_are_long_over_and_no_longer(monkeypatch):
+@pytest.mark.parametrize(("from_s", "asked_until_s"), [(0, 100), (-580, 246)], ids=["briefly", "at length"])
+async def test_an_unknown_outcome_is_asked_for_until_the_faults_are_long_over_and_no_longer(
+    monkeypatch, from_s, asked_until_s
+):
     async def sleep(for_s):
         now_s[0] += max(for_s, 0)
 
@@ -342,13 +345,13 @@ async def test_an_unknown_outcome_is_asked_for_until_the_faults_are_long_over_an
 
     (record, exchange), now_s = alone("quitting", done=False, closed="left"), [3]
     record.until_s, record.faults, exchange.lookups = 20, [Fault("partition", 15, 60, [])], []
-    clients = traffic.Traffic(None, ORACLE, record, Random(0), 40)
+    record.from_s, clients = from_s, traffic.Traffic(None, ORACLE, record, Random(0), 40)
     with monkeypatch.context() as patch:
         patch.setattr(traffic, "monotonic", lambda: now_s[0])
         patch.setattr(asyncio, "sleep", sleep)
         patch.setattr(clients, "look_up", look_up)
         await clients.ask_request_log(exchange)
-    assert 100 < now_s[0] <= 105
+    assert asked_until_s < now_s[0] <= asked_until_s + 5
     assert any("had no final outcome" in line for line in outcomes.is_known(record, exchange))
 
 

@@ -74,7 +74,7 @@ def test_half_of_that_room_is_given_up_after_a_long_calm_and_kept_again_after_a_
     assert set(rig.pods) == pods and len(pods) < 0.85 * at_first and rig.launches.total() == launches
     assert surge(rig, 1.2) > 0.99
     rig.run(600)
-    surge(rig, 1.45)
+    assert surge(rig, 1.45) < 0.95
     rig.run(2000)
     assert surge(rig, 1.45) > 0.98
 

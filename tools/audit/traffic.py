@@ -30,6 +30,7 @@ REQUEST_LOG_TIMEOUT_S = 180  # Beyond when an outcome is due, for a store that i
 TIGHT_S = 15  # The deadline of two requests in five, so that some fall in the middle of a failover.
 BURST_REFUSALS = 50  # Enough to end a burst.
 _PREFIX_STEP_TOKENS = 32
+_BRIEF_RUN_S = 60  # A longer one has time to see whether an `unknown` turns into something false.
 
 
 def prefixes(tokens: list[int]) -> Iterator[int]:
@@ -194,7 +195,8 @@ class Traffic:
             if sum(lookup.final for lookup in exchange.lookups) >= 2:
                 return
             if not (last := exchange.lookups[-1]).final:
-                if last.unknown and has_settled(self.record, last.at_s):
+                is_brief = self.record.until_s - self.record.from_s < _BRIEF_RUN_S
+                if is_brief and last.unknown and has_settled(self.record, last.at_s):
                     return  # The judge says whether it may stay so.
                 await asyncio.sleep(5)
 

@@ -131,7 +131,8 @@ async def resume_without_its_pod(
 ) -> Heard:
     lose_pod(rig, number)
     resumed = asyncio.create_task(rig.sites[1].run(body, last_event_id=event_id, **headers))
-    await eventually(lambda: rig.engines[1 - number].calls or is_hedged(rig.sites[1]))
+    may_not_race = rig.sites[0].core.io.me.name not in rig.nodes  # Nobody knows what was sent.
+    await eventually(lambda: rig.engines[1 - number].calls or (may_not_race and is_hedged(rig.sites[1])))
     while not resumed.done():  # Each message to a dead pod fails, and the resume may not have sent one yet.
         rig.sites[1].core.on_peer_down(rig.pods[number].io.me.name)
         await asyncio.wait([resumed], timeout=1)

@@ -20,10 +20,8 @@ RARE_PATHS = (
     "busy",
     "deadline_exceeded",
     "stop",
-    "hits corrected",
-    "deferred",
-    "deferred to the end",
 )
+RARER_PATHS = ("hits corrected", "deferred", "deferred to the end")
 
 
 def seeds(count):
@@ -37,8 +35,9 @@ def failures(reports):
 def test_a_short_campaign_keeps_every_promise_and_reaches_the_rare_paths():
     reports = [run_seed(seed) for seed in (*range(60), *seeds(25))]
     assert failures(reports) == {}
-    seen = sum((report.seen for report in reports), Counter())
-    assert [path for path in RARE_PATHS if not seen[path]] == []
+    for paths, among in (RARE_PATHS, reports[:60]), (RARER_PATHS, reports):
+        seen = sum((report.seen for report in among), Counter())
+        assert [path for path in paths if not seen[path]] == []
 
 
 @pytest.mark.parametrize("seed", [180024, 901453, 902139, 904044, 904691])
@@ -49,11 +48,12 @@ def test_a_seed_that_once_held_memory_for_a_minute_passes(seed):
 def test_forged_messages_crash_no_core():
     reports = [run_seed(seed, hostile=True) for seed in (*range(12), *seeds(4))]
     assert failures(reports) == {}
-    assert sum(report.seen["forgeries"] for report in reports) > 20_000
+    assert sum(report.seen["forgeries"] for report in reports[:12]) > 20_000
 
 
-def test_a_seed_repeats_exactly():
-    assert run_seed(FIRST_WIDE_SEED) == run_seed(FIRST_WIDE_SEED) != run_seed(FIRST_WIDE_SEED + 1)
+@pytest.mark.parametrize("seed", [3, FIRST_WIDE_SEED])
+def test_a_seed_repeats_exactly(seed):
+    assert run_seed(seed) == run_seed(seed) != run_seed(seed + 1)
 
 
 PLANTED = {
