@@ -24,7 +24,7 @@ from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, UNREAD, ApiError
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.ids import IdSigner, event_stem
 from lanternfall.api.preprocessor import ParsedRequest
-from lanternfall.api.request_log.records import ENDINGS, Event, Outline, Record, Status
+from lanternfall.api.request_log.records import ENDINGS, Event, Outline, Record, Status, outline_after_moves
 from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.tokenizer import IncrementalDetokenizer, Tokenizer
@@ -198,6 +198,7 @@ class ResponseStream:
         self.slot: int | None = None
         self.accepted = self.closed = self._is_held = False
         self.accepted_s = self.first_token_s = 0.0
+        self._unsafe_moves = 0
         self.move_to = ""  # The hint that goes with its refusal, if it is refused.
         resumed = parsed.resume_token
         position, digest, self.end = (
@@ -245,6 +246,18 @@ class ResponseStream:
         if self.accepted:
             self._owner.records.write(self.record("moved", placement=placement))
             self._renew_id()
+            if self.parsed.is_resumable and self.parsed.request.sampling:
+                self._hold_until_move_is_safe()
+
+    def _hold_until_move_is_safe(self) -> None:
+        """The old attempt may be running on with other tokens, and only that record keeps a resume from those."""
+
+        def go_on() -> None:
+            self._unsafe_moves -= 1
+            self.on_flow()
+
+        self._unsafe_moves, self.sse_encoder.write = self._unsafe_moves + 1, None
+        self._owner.request_log.when_safe(go_on, self.parsed.request.give_up_s, can_resume=True)
 
     def note_cache_hit(self, cached_tokens: int) -> None:
         """The engine's own figure. After a failover it may include some of the reply, which is left out."""
@@ -264,6 +277,9 @@ class ResponseStream:
                     request.resume, sent=outline.sent, decode_pod=outline.decode_pod
                 )
                 self._outline = replace(outline, sent=None)
+        if not request.resume.is_sure and (moved := outline_after_moves(records)):
+            request.resume = dataclasses.replace(request.resume, decode_pod=moved.decode_pod)
+            self._outline = moved if moved.decode_pod else self._outline
         self._sign()
 
     def _correct_plan(self, cached_tokens: int) -> None:
@@ -381,7 +397,7 @@ class ResponseStream:
             self.connection.transport.abort()
 
     def on_flow(self) -> None:
-        if self.closed or not self.accepted:
+        if self.closed or self._unsafe_moves or not self.accepted:
             return
         try:
             if self.end:  # A reply is not completed into a connection that has died.

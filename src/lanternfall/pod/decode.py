@@ -34,6 +34,7 @@ from lanternfall.protocol.messages import (
     Migrate,
     PassthroughDeltas,
     Replay,
+    Reply,
     TokenFrame,
     passthrough_messages,
 )
@@ -51,12 +52,22 @@ class ReplayBuffer:
         self.replies: OrderedDict[str, tuple[float, bytes, int]] = OrderedDict()
         self._deltas: dict[str, list[Delta]] = {}  # Only passthrough replies have these.
         self.hit_tokens: dict[str, int] = {}  # As in `DecodeStream`.
+        self._not_begun: OrderedDict[str, float] = OrderedDict()  # Likewise, when each expires.
+
+    def note_waiting(self, reply: Reply | None, now_s: float) -> None:
+        """On a real engine, a resume must tell a reply that has no token yet from one that is forgotten."""
+        if reply and reply.sampling:
+            self._not_begun.pop(reply.request_id, None)
+            if not (reply.so_far or reply.resumed):
+                self._not_begun[reply.request_id] = now_s + REPLAY_BUFFER_S
 
     def keep(
         self, request_id: str, tokens: bytes, end: int, now_s: float, deltas: list[Delta] | None = None
     ) -> None:
         if deltas is not None:
             self._deltas[request_id] = deltas
+        if tokens:
+            self._not_begun.pop(request_id, None)
         self.replies.pop(request_id, None)
         self.replies[request_id] = now_s + REPLAY_BUFFER_S, tokens, end
 
@@ -65,6 +76,8 @@ class ReplayBuffer:
             request_id, _ = self.replies.popitem(last=False)
             self._deltas.pop(request_id, None)
             self.hit_tokens.pop(request_id, None)
+        while self._not_begun and next(iter(self._not_begun.values())) < now_s:
+            self._not_begun.popitem(last=False)
 
     def pass_through_again(self, attach: Attach) -> list[PassthroughDeltas]:
         deltas = self._deltas.get(attach.request_id)
@@ -77,6 +90,8 @@ class ReplayBuffer:
     def replay(self, attach: Attach) -> Iterator[Replay]:
         """It has no tokens if the request was never here, or has been forgotten."""
         _, tokens, end = self.replies.get(attach.request_id, (0.0, b"", GOES_ON))
+        if not tokens and attach.request_id in self._not_begun:
+            return iter([Replay(attach.attempt, 0, b"", end, running=False, has_not_begun=True)])
         return replay_of(attach, tokens, end, self.hit_tokens.get(attach.request_id), running=False)
 
 

@@ -47,6 +47,8 @@ class Jobs:
 
     def expire(self) -> None:
         now_s = self._io.now_s()
+        for job in self.by_attempt.values():
+            self._streams.replay_buffer.note_waiting(job.offer.reply, now_s)
         for job in [job for job in self.by_attempt.values() if job.expires_s < now_s]:
             if not self._is_only_slow(job, now_s):
                 self._fail(job, DeclineReason.BROKEN)
@@ -123,6 +125,7 @@ class Jobs:
         subscribers = self._pod.kv_publisher.subscribers_for(self._pod.region_of(offer.scheduler))
         job = Job(offer, downstream, sequence, now_s, answer, expires_s, subscribers, offer.have_blocks)
         self.by_attempt[offer.attempt] = job
+        self._streams.replay_buffer.note_waiting(offer.reply, now_s)
         return job
 
     def _admit(self, job: Job, cached_blocks: int, onward: tuple[Hop, ...]) -> DeclineReason | None:

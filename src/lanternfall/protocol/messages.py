@@ -287,6 +287,7 @@ class Replay(Message):
     replica_holder: str = ""
     cached_tokens: TokenCount | None = None  # The request's cache hit, if this pod knows it.
     is_last: bool = True  # Of the pieces in which a long reply is sent.
+    has_not_begun: bool = False  # The pod was offered the reply's start, and has made no token of it.
 
 
 class Claimed(Message):

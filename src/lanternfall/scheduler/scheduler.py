@@ -448,8 +448,8 @@ class Scheduler(Node):
             self._on_cache_hit(sender, CacheHit(replay.attempt, replay.cached_tokens))
         stream = self.sequencer.find(replay.attempt)
         if stream and replay.is_last and stream.has_attempt(replay.attempt) and not stream.was_replayed:
-            # An attempt that stopped short may have had a successor elsewhere.
-            stream.was_replayed = replay.running or not (replay.position or replay.tokens)
+            # An attempt that stopped short, or that the pod has forgotten, may have had a successor elsewhere.
+            stream.was_replayed = replay.running or replay.has_not_begun
             stream.took_over = replay.running and not stream.offers
         if stream and stream.hedge and stream.hedge.attempt == replay.attempt:
             self.hedging.on_replay(stream, stream.hedge, replay)

@@ -247,7 +247,7 @@ class Stream:
     is_deferred: bool = False  # It is flex work that waits for idle pods, or that started on them.
     throttled: bool = False  # Its tenant is over its share.
     was_granted: bool = False  # A pod has taken it on, or kept it, for this connection.
-    was_replayed: bool = False  # The pod that was asked has sent all of a running attempt, or has nothing.
+    was_replayed: bool = False  # The pod that was asked has sent all of a running attempt, or never began.
     took_over: bool = False  # And its attempt was still running, so no client can have had more.
     has_claimed_again: bool = False  # It is a resume that has once taken its stream back from another.
     was_hung_up: bool = False  # It is a resume that a working pod had let go of, as a client can arrange.

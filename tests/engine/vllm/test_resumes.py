@@ -2,9 +2,12 @@
 
 import asyncio
 from operator import eq
+from types import SimpleNamespace
 
 import pytest
 
+from lanternfall.api.request_log import copies
+from lanternfall.api.request_log.records import Record, outline_after_moves
 from lanternfall.scheduler import scheduler
 from tests.api.rig import Heard, Site, completion, eventually
 from tests.engine.vllm.fake_vllm import reply_to
@@ -182,7 +185,6 @@ async def test_with_every_connection_accounted_for_a_reply_is_made_again_from_an
     assert (again.tokens, again.ending) == (reply_to(BODY), "length")
 
 
-@pytest.mark.xfail(strict=True, reason="A pod that has restarted is like one that never made a token.")
 async def test_a_resume_from_the_first_event_sends_no_other_tokens_after_its_pod_has_restarted(rig):
     site, heard, number = await begin(rig)
     del rig.nodes[site.core.io.me.name]
@@ -246,15 +248,21 @@ async def test_a_resume_follows_plain_sampling_to_the_pod_that_continued_it(rig)
     assert (again.tokens[: len(heard.tokens)], again.ending) == (heard.tokens, "length")
 
 
-UNAWARE = pytest.param(
-    "was cut off",
+def cut(site: Site, *names: str) -> None:
+    send, take = site.core.io.send, site.core.on_message
+    site.core.io.send = lambda to, message: to in names or send(to, message)
+    site.core.on_message = lambda sender, message: sender in names or take(sender, message)
+
+
+UNWITNESSED = pytest.param(
+    "was cut off, like the other scheduler",
     marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="To that pod it looks as if only its scheduler had died."
+        strict=True, raises=AssertionError, reason="Nobody who is left knows of the move."
     ),
 )
 
 
-@pytest.mark.parametrize("first_pod", ["lost its engine", UNAWARE])
+@pytest.mark.parametrize("first_pod", ["lost its engine", "was cut off", UNWITNESSED])
 async def test_a_pod_that_a_stream_has_left_does_not_vouch_for_what_was_sent(rig, first_pod):
     """The stream is continued elsewhere with a new seed. A later attempt happens to repeat the first."""
     rig.set_all(repeats_itself=False, token_s=0.02)
@@ -267,11 +275,7 @@ async def test_a_pod_that_a_stream_has_left_does_not_vouch_for_what_was_sent(rig
     if first_pod == "lost its engine":
         first.fails_with, first.breaks_after = 500, 60
     else:
-        send = site.core.io.send
-        site.core.io.send = lambda to, message: to == name or send(to, message)
-        site.core.on_message = lambda sender, message, take=site.core.on_message: (
-            sender == name or take(sender, message)
-        )
+        cut(site, name, *([rig.sites[1].core.io.me.name] if "scheduler" in first_pod else []))
         site.core.on_peer_down(name)
         site.core.on_peer_down(name)
     await heard.until(lambda heard: len(heard.tokens) > 70)
@@ -279,6 +283,58 @@ async def test_a_pod_that_a_stream_has_left_does_not_vouch_for_what_was_sent(rig
     rig.set_all(quirk=0, fails_with=0, token_s=0.0)
     again = await rig.sites[1].run(body, last_event_id=event_id)
     assert all(map(eq, again.tokens, heard.tokens[count:]))
+
+
+@pytest.mark.parametrize("adopt_s", [0.0, 600.0], ids=["adopted", "held"])
+async def test_a_resume_is_served_by_the_pod_that_a_lost_scheduler_had_moved_it_to(rig, monkeypatch, adopt_s):
+    monkeypatch.setattr(copies, "ADOPT_S", adopt_s)
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site, body = await rig.start(), completion(200)
+    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
+    lose_pod(rig, int(bool(rig.engines[1].calls)))
+    await heard.until(lambda heard: len(heard.tokens) > 40)
+    del rig.nodes[site.core.io.me.name]
+    again = await rig.sites[1].run(body, last_event_id=heard.marks[0][0])
+    assert (again.tokens[: len(heard.tokens)], again.ending) == (heard.tokens, "length")
+
+
+@pytest.mark.parametrize("more", [{}, {"logprobs": 1}], ids=str)
+async def test_no_token_follows_a_move_until_that_is_safely_on_record(rig, monkeypatch, more):
+    site, body, held = await rig.start(), BODY | more, []
+    rig.set_all(token_s=0.02)
+    heard = await (await site.open(body)).until(lambda heard: len(heard.tokens) > 5)
+    (stream,) = site.api_server.streams.open.values()
+    with monkeypatch.context() as patch:
+        patch.setattr(site.api_server.streams.request_log, "when_safe", lambda go, *_, **__: held.append(go))
+        lose_pod(rig, int(bool(rig.engines[1].calls)))
+        sent_tokens = stream.sse_encoder.position
+        rig.set_all(token_s=0.0)
+        await eventually(lambda: not site.core.open_streams)
+    assert stream.sse_encoder.position == sent_tokens
+    for go in held:
+        go()
+    assert outcome(await heard.until()) == reply_to(BODY)
+
+
+MOVES = {
+    "on the first connection": ([(0, 1, "moved", "b"), (0, 1, "moved", "c"), (1, 2, "resumed", "")], "c"),
+    "for a resume that has ended": ([(1, 2, "moved", "b"), (1, 2, "cancelled", "")], "b"),
+    "for a resume that may have had more than its pod has made": ([(1, 2, "moved", "b")], ""),
+    "on two connections, whose order is not known": ([(0, 1, "moved", "b"), (1, 2, "moved", "c")], ""),
+}
+
+
+@pytest.mark.parametrize(("history", "wanted"), MOVES.values(), ids=MOVES)
+def test_which_pod_knows_what_a_stream_that_moved_was_sent(history, wanted):
+    records = [
+        Record("id", 0, event, at_ms, "s", number, placement=pod and placed_on(pod), connection=connection)
+        for at_ms, (number, connection, event, pod) in enumerate(history)
+    ]
+    assert outline_after_moves(records[::-1]).decode_pod == wanted
+
+
+def placed_on(pod: str) -> SimpleNamespace:
+    return SimpleNamespace(prefill_pod=pod, decode_pod=pod, transport="recompute", reason="")
 
 
 async def test_a_resume_that_hangs_up_leaves_no_attempt_that_is_still_catching_up(rig):

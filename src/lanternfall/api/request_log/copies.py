@@ -14,13 +14,13 @@ The keys of calls travel with the records (see `api.calls`), so both peers know 
 import asyncio
 import random
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from contextlib import suppress
 from math import inf
 from zlib import crc32
 
-from lanternfall.api.request_log.records import Record, find, split
+from lanternfall.api.request_log.records import Record, find, split, unpack
 from lanternfall.api.request_log.wal import GATHER_S, Safeguard
 from lanternfall.protocol.messages import KeepRecords, RecordsKept, RecordsStored
 from lanternfall.protocol.node import Node
@@ -32,6 +32,7 @@ _ANSWER_S = (
 _PROBE_S = 0.25
 _FAR_GATHER_S = 0.01
 _MAX_UNSENT = 50_000  # Records. Beyond that, the oldest rest on this scheduler's disk alone.
+_MAX_MOVED, _MAX_MOVES_EACH = 4096, 4
 _MESSAGE_BYTES = 64 * 1024  # One for each round trip must keep up with a busy scheduler.
 
 Call = tuple[bytes, bytes]  # Its key, and its first event id.
@@ -190,6 +191,8 @@ class CopyHolder:
         self._node, self._adopt, self._note_call, self._is_registered = node, adopt, note_call, is_registered
         # By process and first record, so that a message which is sent again is held once. Oldest first.
         self._held: dict[tuple[int, float], tuple[float, KeepRecords]] = {}
+        # Adopted, by request id, oldest first. A resume needs them even while the store is away.
+        self._moves: OrderedDict[str, list[Record]] = OrderedDict()
         self._is_closed = False
         node.handlers |= {KeepRecords: self._on_keep, RecordsStored: self._on_stored}
 
@@ -199,7 +202,8 @@ class CopyHolder:
         return next((received_s for received_s, keep in self._held.values() if keep.has_trace), inf)
 
     def find(self, request_id: str) -> list[Record]:
-        return [record for _, keep in self._held.values() for record in find(keep.records, request_id)]
+        held = [record for _, keep in self._held.values() for record in find(keep.records, request_id)]
+        return self._moves.get(request_id, []) + held
 
     def adopt_overdue(self) -> None:
         while self._held:
@@ -209,6 +213,15 @@ class CopyHolder:
             del self._held[key]
             for _, record in split(keep.records):
                 self._adopt(record)
+                if b"moved" in record:
+                    self._note_moves(unpack(record))
+
+    def _note_moves(self, records: list[Record]) -> None:
+        for record in records:
+            if record.event == "moved":
+                self._moves[record.id] = [*self._moves.get(record.id, [])[-_MAX_MOVES_EACH:], record]
+                if len(self._moves) > _MAX_MOVED:
+                    self._moves.popitem(last=False)
 
     def close(self) -> None:
         self._is_closed = True

@@ -153,7 +153,7 @@ class Reader:
 
         async with asyncio.TaskGroup() as tasks:
             reading = tasks.create_task(read())
-            question = await self._ask(signed_id, takes_over=True, within_s=within_s)
+            question = await self._ask(signed_id, takes_over=True, wants_copies=True, within_s=within_s)
             if has_all := not question.silent and all(question.recalls_whole.values()):
                 reading.cancel()
         records += question.records

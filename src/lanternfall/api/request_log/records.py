@@ -92,6 +92,19 @@ def all_have_ended(records: list[Record]) -> bool:
     return has_first and all((record.scheduler, record.connection) in ended for record in records)
 
 
+def outline_after_moves(records: list[Record]) -> Outline | None:
+    """Where the stream went last, if it has moved. It names no pod if none is sure to have all that was sent."""
+    moves = [record for record in records if record.event == "moved"]
+    if not (last := max(moves, key=lambda record: record.at_ms, default=None)) or not last.placement:
+        return None
+    connections, plan = {(record.scheduler, record.connection) for record in moves}, last.placement
+    has_ended = any(r.event in ENDINGS and (r.scheduler, r.connection) in connections for r in records)
+    # Two schedulers' times do not order their moves, and an attempt for a resume may still be catching up.
+    if len(connections) > 1 or (last.connection_number and not has_ended):
+        return Outline("", "", "", "")
+    return Outline(plan.prefill_pod, plan.decode_pod, plan.transport, plan.reason)
+
+
 def summarize(records: list[Record]) -> Record | None:
     """What the records add up to, if none is missing.
 
