@@ -322,6 +322,33 @@ async def test_a_call_that_has_had_no_answer_says_that_it_has_no_later_event(pro
     assert [b"x-is-latest: 1" in head for head in heads if head.startswith(b"post")] == [False, True]
 
 
+@both_clients
+async def test_a_resume_outlasts_a_proxy_that_gives_it_to_a_frozen_scheduler_again_and_again(proxy, call):
+    async def freeze(head, far, near):
+        if proxy.posts == 1:
+            near.write(head)
+        elif proxy.posts > 10:
+            await proxy.pass_on(head, far, near)
+        else:
+            await asyncio.sleep(60)
+
+    proxy.answer, timeouts = freeze, ClientTimeouts(silence_s=100, admission_s=0.2, outage_s=15)
+    assert text_of(await call([proxy.url], ASK | {"stream": True}, timeouts)) == REPLY
+
+
+@both_clients
+async def test_a_resume_that_is_always_slow_to_be_answered_is_still_waited_for(proxy, call):
+    async def delay(head, far, near):
+        if proxy.posts == 1:
+            near.write(head)
+        else:
+            await asyncio.sleep(0.5)
+            await proxy.pass_on(head, far, near)
+
+    proxy.answer, timeouts = delay, ClientTimeouts(silence_s=100, admission_s=0.2)
+    assert text_of(await call([proxy.url], ASK | {"stream": True}, timeouts)) == REPLY
+
+
 async def test_the_key_of_a_call_finds_nothing_of_another_tenant(site):
     ours = await site.run(completion(), "ada", x_call_key="same")
     theirs = await site.run(completion(), "bob", x_call_key="same", x_sent_before="1")

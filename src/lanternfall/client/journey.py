@@ -49,6 +49,7 @@ _NEARLY_DUE_S = 3.0
 _WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
 _MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would have given up even sooner.
 _MAX_HELD_BACK_S = 3600.0
+_SHORT_TRIES = 4
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
 _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
@@ -120,7 +121,7 @@ class Journey:
         self._patient_until_s = monotonic() + self._patience_s
         self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
         self._failures = self._timeouts_seen = self._redirects = self._mute_connections = 0
-        self._failing_since_s = 0.0
+        self._failing_since_s, self._short_tries = 0.0, 0
         self._moves: threading.Semaphore | None = None
         self._partial = self._unconfirmed = b""
         self._resumed_from = b""  # Until the first event has shown that this connection goes on from there.
@@ -223,7 +224,7 @@ class Journey:
         self._partial = self._unconfirmed = b""
         headers = first.headers.copy()
         del headers["host"]
-        wait_s = self._timeouts.first_byte_s(self._timeouts_seen, self.left_s)
+        wait_s = self._timeouts.first_byte_s(0 if self._short_tries else self._timeouts_seen, self.left_s)
         limits = {**first.extensions.get("timeout", {}), "connect": max(wait_s, self.silence_s)}
         if self.streamed or self._waits_for_reply:
             # A proxy that compresses events holds them back, and the heartbeats with them.
@@ -306,6 +307,7 @@ class Journey:
             kept = [(name, value) for name, value in headers.multi_items() if name not in _FRAMING]
             self._call.headers = httpx2.Headers(kept)
             self._call.event_id = headers.get("x-resume-from", "").encode()
+        self._short_tries = 0
         if self.streamed:
             self._patient_until_s = math.inf
         # If only headers come, a proxy may be holding the events back.
@@ -341,7 +343,8 @@ class Journey:
             self._failing_since_s = now_s
         # A search that found nobody has tried them all.
         self._failures += 1 if self.endpoint else count - self._failures % count
-        self._timeouts_seen += isinstance(error, httpx2.TimeoutException)
+        if isinstance(error, httpx2.TimeoutException):
+            self._note_timeout()
         if error and not isinstance(error, httpx2.ConnectError | httpx2.ConnectTimeout):
             self._call.may_be_accepted = True
         is_timeout, self.fell_silent = self.fell_silent or isinstance(error, httpx2.TimeoutException), False
@@ -365,9 +368,19 @@ class Journey:
             if isinstance(error, httpx2.TransportError):
                 raise error
             raise httpx2.ReadError("no scheduler would take the request") from error
-        if self._failures % count or self._failures == 1:
+        has_waited = self._short_tries and isinstance(error, httpx2.TimeoutException)
+        if self._failures % count or self._failures == 1 or has_waited:
             return 0.0
         return max(min(random.uniform(0.1, 0.5), self.wait_s / 8), 0.0)
+
+    def _note_timeout(self) -> None:
+        """A proxy may give try after try to a frozen scheduler, so a resume makes short ones between the long."""
+        if self._short_tries:
+            self._short_tries -= 1
+            return
+        self._timeouts_seen += 1
+        if self.begun and self.endpoint and not self.endpoint.sends_early_heartbeats:
+            self._short_tries = _SHORT_TRIES
 
     def _max_silent_s(self) -> float:
         """How long a new request goes on trying while it hears nothing.
