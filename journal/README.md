@@ -308,6 +308,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
 - [A lost correction left a false cache hit in the usage](bug-new-a-lost-correction-leaves-a-false-hit.md)
 - [One lost probe could keep a mended link closed to KV cache for 40 minutes](bug-new-a-lost-probe-keeps-a-link-closed.md)
+- [Behind nginx, one frozen scheduler of two failed streams of the shipped client](bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md)
 - [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md) (**partly fixed**)
 - [A resume after a failover reported the later attempt's cache hit](bug-new-a-resume-reports-a-later-hit.md)
 - [A resume waited up to 10 s for the store or a peer](bug-new-a-resume-waited-for-its-trace.md) (**partly fixed**)
@@ -318,6 +319,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
 - [A small body became a huge prompt](bug-new-deep-json-grows-in-a-template.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
+- [The shipped Envoy cut off a slow reader](bug-new-envoy-cuts-off-a-slow-reader.md)
 - [A reply's `top_logprobs` were false if another request asked for `logprob_token_ids`](bug-new-false-top-logprobs.md)
 - [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
 - [Slow or cut-off servers kept all work from one that was well](bug-new-hindered-servers-hide-one-that-is-well.md)

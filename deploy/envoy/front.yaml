@@ -18,6 +18,8 @@ static_resources:
                 # A reply that is not streamed is silent until it is whole. The scheduler enforces the deadline.
                 stream_idle_timeout: 0s
                 request_timeout: 30s
+                # By default, what a slow reader has left of a reply is dropped 1 s after its connection is to close.
+                delayed_close_timeout: 0s
                 http_filters:
                   # Only the body says whether a reply is streamed, and only a streamed one can be hedged.
                   - name: envoy.filters.http.json_to_metadata
