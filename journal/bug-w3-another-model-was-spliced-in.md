@@ -35,11 +35,14 @@ LoRA enabled. Then they were asked for with `logprob_token_ids`, which [spoiled 
 They also all came after one prompt, and their mean gap was judged. That shut honest engines out. A mixture of experts
 with 16 layers and random weights was run in bfloat16 with two attention kernels, and they differed by over 0.06 after
 67% of prompts, and by over 0.3 after 21%. So there are now 32 short prompts, and the lower quartile of the gaps is judged.
-On prompts of four tokens that passed 0.06 in none of 20,000 draws. An adapter that seems to differ is measured twice.
+On prompts of four tokens that passed 0.06 in none of 20,000 draws. The pod's have two. An adapter that seems to differ is measured twice.
 
-What is left cannot be seen from outside. Only vLLM's development routes show the weights, a change that is smaller than
-the rounding moves no answer more than the rounding does, and an engine with no start time in its metrics leaves no
-trace of a swap.
+An engine with no start time in its metrics, as with several API servers, leaves no trace of a swap. So it is examined
+again after each answer, as such an adapter is.
+
+What is left cannot be seen from outside. Only vLLM's development routes show the weights, and a change that is smaller
+than the rounding moves no answer more than the rounding does, so any limit that caught it would shut honest engines
+out. A load is counted only once it is over, and an adapter's never, so no look can vouch for the token before it.
 
 **Test.** `tests/engine/vllm/test_one_model.py`, in which
 `test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed` is expected to fail. The review's
@@ -48,10 +51,10 @@ trace of a swap.
 **Cost.** Engines must be started with the same `--model` and precision, and the model changes only when all pods and schedulers stop
 together. A scheduler makes no offer for 0.4 s after it first hears of an engine. Each status and offer has about 400
 more bytes, and a status 350 for each adapter. Each call to an engine has a connection of its own, and is followed by a read of two metrics (1 ms), and an
-examination takes 0.4 s on a CPU. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
+examination takes 0.4 s on a CPU. With no start time, each first token waits for a shorter one. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
 `Serving` meanwhile, and requests got `503`. It now waits for its pods, for up to 2 minutes
 (`tests/cluster/test_without_the_lab.py::test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_it`).
 
-**Known issue.** Give each version of a model its own path: new weights at the same path are taken for the original if
-they move its logprobs by little more than its own rounding does, or if a proxy swaps their engine in without one failed
-call and its metrics show no start time. Likewise never overwrite an adapter's files.
+**Known issue.** Give each version of a model its own path, and restart an engine to change its weights: new weights at the same path
+are taken for the original if they move its logprobs by little more than its own rounding does, and a stream that is
+running while weights or an adapter are loaded may be sent their tokens before it fails.

@@ -142,7 +142,7 @@ class FakeVllm:
         self.compiled: asyncio.Event | None = None  # If there is one, a new grammar takes until it is set.
         self.compiling, self._grammars = 0, set[str]()
         self.boots = 0  # When this rises, what it was doing stops without a word, as at a power cut.
-        self.started_s = 1e9  # As its metrics show it.
+        self.started_s = 1e9  # As its metrics show it. With several API servers they show none.
         self.first_scoring_s = 0.0  # vLLM compiles some code the first time that it is asked for logprobs.
         self.bad_gateways = 0  # A proxy in front of it answers so many replies with a 502.
         self.hangs_up = False  # On every health check.
@@ -200,7 +200,7 @@ class FakeVllm:
         if http.path.rstrip("/") == "/metrics":
             config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
             lines = (
-                f"process_start_time_seconds {self.started_s}",
+                f"process_start_time_seconds {self.started_s}" if self.started_s else "",
                 f"vllm:cache_config_info{{{self.cache_config},{config}}} 1.0",
                 f"vllm:kv_cache_usage_perc {self.used}",
                 f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',

@@ -101,6 +101,20 @@ async def test_the_first_answer_of_an_engine_that_a_proxy_swapped_in_is_not_used
     assert outcome(await waiting) != reply_to(GREEDY | {"weights": 1})
 
 
+@pytest.mark.parametrize(("why", "other"), OTHERS.items(), ids=OTHERS)
+async def test_nor_is_it_if_neither_engine_shows_when_it_started(rig, why, other):
+    del rig.engines[1]
+    rig.set_all(started_s=0)
+    site, (engine,), (pod,) = await rig.start(), rig.engines, rig.pods
+    own = {name: getattr(engine, name) for name in other}
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+    rig.set_all(**other)
+    waiting = asyncio.create_task(site.run(GREEDY))
+    await eventually(lambda: waiting.done() or why in pod.engine.fault)
+    rig.set_all(**own)
+    assert outcome(await waiting) in (reply_to(GREEDY), "engine_error")
+
+
 async def test_no_prompt_is_taken_from_an_engine_that_a_proxy_swapped_in(rig, monkeypatch):
     monkeypatch.setattr(health, "CHECK_INTERVAL_S", 0.5)
     del rig.engines[1]

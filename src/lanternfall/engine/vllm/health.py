@@ -7,7 +7,7 @@ serves. Once the pod has had work for the fleet's model, an engine that comes ba
 
 Behind a proxy an engine can be replaced without one failed call. So no answer is used until a look at the engine's
 *stamp*, begun after that answer came, shows that it has not been. Loading an adapter over another leaves no trace,
-so where the engine allows that, the adapter is examined again too.
+so where the engine allows that, the adapter is examined again too. So is the model, if the stamp has no start time.
 """
 
 import asyncio
@@ -75,7 +75,7 @@ SCRAPE_INTERVAL_S = 2.0  # Each costs the engine's HTTP server over 10 ms, durin
 SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
-_ADAPTER_TRIES = 2  # It may be examined at every answer, so even the rarest rounding would be met in the end.
+_TRIES = 2  # An engine may be examined at every answer, so even the rarest rounding would be met in the end.
 _NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to hand over its work"
 _TIMING_LEASE = "it is finding out how long its engine keeps KV cache for a hand-off"
 _NO_LEASE = (
@@ -120,10 +120,10 @@ class EngineHealth:
         self._since_s: dict[
             str, float
         ] = {}  # When each adapter was first served, and with no name the model.
-        self.reloads_adapters = self.reloads_weights = False
+        self.reloads_adapters = self.reloads_weights = self._shows_start = False
         self._stamp: object = None
         self._looking, self._looked_s = asyncio.Lock(), -inf
-        self._looking_at_adapter, self._adapter_looked_s = asyncio.Lock(), dict[str, float]()
+        self._examining, self._examined_s = asyncio.Lock(), dict[str, float]()
         self._is_pinned = False  # Whether `_model` is the fleet's, and so is kept whatever the engine does.
         self._doubt: EngineError | None = None  # Why it may have restarted since its model was last seen.
         self._away_since_s: float | None = None
@@ -171,18 +171,29 @@ class EngineHealth:
             await asyncio.sleep(CHECK_INTERVAL_S / 10)
         if stamp not in (None, self._stamp):
             raise EngineError("it was replaced while it was being examined")
+        if not self._shows_start:
+            await self._examine_again("")
         if adapter and self.reloads_adapters:
-            await self._look_at_adapter(adapter)
+            await self._examine_again(adapter)
 
-    async def _look_at_adapter(self, name: str) -> None:
+    async def _examine_again(self, name: str) -> None:
         """Callers share this too, or a burst of answers would fill the engine's steps with examinations."""
         asked_s = time.monotonic()
-        async with self._looking_at_adapter:
-            if self._adapter_looked_s.get(name, -inf) <= asked_s:
+        async with self._examining:
+            if self._examined_s.get(name, -inf) <= asked_s:
                 began_s = time.monotonic()
                 await self._client.check()
-                await self._examine_adapter(name)
-                self._adapter_looked_s[name] = began_s
+                await (self._examine_adapter(name) if name else self._check_same_model())
+                self._examined_s[name] = began_s
+
+    async def _check_same_model(self) -> None:
+        for _ in range(_TRIES):
+            if not (known := self._model) or not known.logprobs:
+                return
+            if not (await identify(self._client, self._alphabet, known.noise)).difference_from(known):
+                return
+        self._is_known, self._doubt = False, self._doubt or EngineError("it may have another model")
+        raise EngineError("it seems to have been replaced")
 
     async def _look(self) -> None:
         """Reads its stamp, and doubts its model if that is new. Callers that wait together share one look."""
@@ -201,7 +212,7 @@ class EngineHealth:
             stamp = started, sorted(_LOADS.findall(page)), client.model_source, client.adapters
             if stamp != self._stamp:
                 self._is_known, self._doubt = False, self._doubt or EngineError("it may have another model")
-            self._stamp, self._looked_s = stamp, began_s
+            self._stamp, self._looked_s, self._shows_start = stamp, began_s, bool(started)
 
     def note_failure(self, error: EngineError) -> None:
         """A request failed, and not by its own fault. The next check must prove the engine again."""
@@ -306,7 +317,7 @@ class EngineHealth:
         except EngineError:
             return  # It is never asked for one.
         if self._model and name in self._client.adapters:
-            for _ in range(_ADAPTER_TRIES):
+            for _ in range(_TRIES):
                 adapter = await identify_adapter(self._client, self._alphabet, name, self._model.noise)
                 if name in self._adapters and not adapter.difference_from(self._adapters[name]):
                     return

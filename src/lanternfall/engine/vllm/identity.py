@@ -61,7 +61,7 @@ class _Rendered(Struct):
     sampling_params: SamplingDefaults
 
 
-async def identify(client: VllmClient, alphabet: Tokens) -> EngineModel:
+async def identify(client: VllmClient, alphabet: Tokens, noise: float | None = None) -> EngineModel:
     prompt = _prompt_in(alphabet)
     if spelled := await _if_offered(client, "/detokenize", {"tokens": prompt}, _Detokenized):
         words = spelled.prompt.split()
@@ -71,7 +71,8 @@ async def identify(client: VllmClient, alphabet: Tokens) -> EngineModel:
     body = {"prompt": prompt, "max_tokens": 1}
     rendered = await _if_offered(client, f"{COMPLETIONS}/render", body, list[_Rendered])
     defaults = rendered[0].sampling_params if rendered else None
-    return EngineModel(client.model_source, logprobs, defaults, noise=await _noise_of(client, prompt))
+    noise = await _noise_of(client, prompt) if noise is None else noise
+    return EngineModel(client.model_source, logprobs, defaults, noise=noise)
 
 
 async def identify_adapter(client: VllmClient, alphabet: Tokens, name: str, noise: float) -> EngineModel:
