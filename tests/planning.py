@@ -21,6 +21,7 @@ _LONGEST = (
     "test_rollout.py",
     "test_audit.py",
     "test_last_copies.py",
+    "test_empty_logs.py",
     "test_store.py",
     "test_live.py",
     "test_browser.py",

@@ -256,7 +256,6 @@ async def test_a_stream_that_one_node_never_saw_survives_a_wipe_and_its_holders_
     store.until_all_hold(range(3))
 
 
-@pytest.mark.xfail(strict=False, reason="it depends on what the two had seen of other new streams, by chance")
 @pytest.mark.parametrize("has_an_empty_log", [False, True])
 async def test_a_stream_that_two_of_five_never_saw_survives_a_wipe_and_a_restart_of_all(
     start_cluster, has_an_empty_log

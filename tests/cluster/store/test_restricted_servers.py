@@ -103,3 +103,13 @@ async def is_succeeded_at_once(sites: list[StoreSite]) -> bool:
             eventually(lambda: leader.process.poll() is not None)
             info = await patiently(connection.ask, "$JS.API.STREAM.INFO.vault", b"")
     return info["cluster"].get("leader") == follower.site.name
+
+
+@pytest.mark.parametrize("who", [b"{}", b'{"user": "admission", "pass": ""}'], ids=["nobody", "no password"])
+async def test_a_restricted_server_takes_no_caller_without_the_secret(tmp_path, who):
+    async with restricted_server(sites_in(tmp_path)[0], can_be_dialled=True) as server:
+        reader, writer = await asyncio.open_connection(*server.address.split(":"))
+        await reader.readline()
+        writer.write(b"CONNECT %b\r\nPING\r\n" % who)
+        assert b"Authorization" in await reader.readline()
+        writer.close()

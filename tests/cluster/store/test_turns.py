@@ -180,12 +180,19 @@ def test_a_node_joins_running_peers_only_if_they_cannot_lead_and_have_nothing_th
     assert not groups_that_need(mine, [mine, mine])
     assert not groups_that_need(mine, [{"a": LogPosition(False, 2, 6)}, {}])
     assert not groups_that_need(copying, [{}, {}])
+    assert groups_that_need({"a": LogPosition()}, [{}, {}]) == {"a"}
+    assert not groups_that_need({"a": LogPosition()}, [mine, {}])
 
 
 def test_a_vote_is_lent_only_to_the_latest_log_of_a_group_that_no_majority_has():
     earlier, later = LogPosition(True, 1, 3), LogPosition(True, 1, 4)
     logs = {"w": {"a": later, "b": later}, "x": {"a": earlier, "b": later}, "y": {"b": later}, "z": {}}
-    assert stranded_groups(logs) == {"a": "w"}
+    assert stranded_groups(logs) == {"a": {"w"}}
+
+
+@pytest.mark.parametrize("latest", [LogPosition(True, 1, 3), LogPosition()], ids=["equal logs", "no logs"])
+def test_a_vote_is_lent_to_all_that_tie_since_each_region_knows_them_by_other_addresses(latest):
+    assert stranded_groups({"w": {"a": latest}, "x": {"a": latest}, "y": {}, "z": {}}) == {"a": {"w", "x"}}
 
 
 def test_restricted_servers_take_turns_to_restart_only_if_they_need_each_other():

@@ -97,8 +97,11 @@ def read_positions(disk: Path, last_seqs: Mapping[str, int]) -> dict[str, LogPos
     """`last_seqs` says how far each stream's messages go. One that is behind its own snapshot is not whole."""
     positions = {}
     for folder, stream in groups_in(disk).items():
-        term, index, state = _read_snapshot(folder)
-        terms = {seq: _LOG_ENTRY.unpack_from(entry)[0] for seq, entry in _log_entries(folder).items()}
+        snapshot, entries = None, dict[int, memoryview]()
+        while snapshot != (snapshot := _read_snapshot(folder)):  # A running server may compact it meanwhile.
+            entries = _log_entries(folder)
+        term, index, state = snapshot
+        terms = {seq: _LOG_ENTRY.unpack_from(entry)[0] for seq, entry in entries.items()}
         while index + 1 in terms:  # NATS drops whatever follows a hole.
             index, term = index + 1, terms[index + 1]
         looks_whole = last_seqs.get(stream, 0) >= _last_seq_in(state) if stream else folder.name == META_GROUP
@@ -222,10 +225,12 @@ def terms_kept(disk: Path, deaf_to: Collection[str]) -> Iterator[None]:
     terms = {
         path: read_if_present(path) for group in deaf_to for path in [disk / _DATA / _GROUPS / group / _TERM]
     }
-    yield
-    for path, term in terms.items():
-        if term and read_if_present(path) not in (None, term):
-            write_atomically(path, term, durably=True)
+    try:
+        yield
+    finally:
+        for path, term in terms.items():
+            if term and read_if_present(path) not in (None, term):
+                write_atomically(path, term, durably=True)
 
 
 def has_data(disk: Path) -> bool:

@@ -41,7 +41,7 @@ _EVERY_KEEPER, _WITH_LOGS = "replicas.all", b"logs"
 class Report(Struct):
     name: str = ""
     replicas: Replicas = {}
-    logs: dict[str, disk.LogPosition] = {}  # If asked: for each Raft group in which it has any.
+    logs: dict[str, disk.LogPosition] = {}  # If asked: by Raft group.
 
 
 async def ask(site: StoreSite, address: str, name: str, *, with_logs: bool = False) -> Report:
@@ -193,7 +193,10 @@ class Keeper:
             if request.data == _WITH_LOGS:
                 last_seqs = {name: replica.last_seq for name, replica in report.replicas.items()}
                 positions = disk.read_positions(self._site.disk, last_seqs)
-                report.logs = {group: each for group, each in positions.items() if each.last_index}
+                in_use = disk.groups_of(self._site.disk, set(last_seqs))
+                report.logs = {
+                    group: each for group, each in positions.items() if each.last_index or group in in_use
+                }
             await request.respond(msgspec.msgpack.encode(report))
 
         async def hear(reply: Msg) -> None:

@@ -8,6 +8,7 @@ import logging
 from collections.abc import Sequence
 from contextlib import closing, suppress
 from enum import StrEnum
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -65,6 +66,11 @@ class PeerStatus(Struct):
         silence = f", and has no answer from {', '.join(self.absent)}" if self.absent else ""
         return f"waits for {self.waits_for or 'the other store nodes'}{silence}"
 
+    @property
+    def logs(self) -> dict[str, LogPosition]:
+        """The positions that are not empty."""
+        return {group: each for group, each in self.positions.items() if each.last_index}
+
     def may_know_more_than(self, other: "PeerStatus") -> bool:
         return self.has_leftovers or any(
             position.is_past(other.positions.get(group, LogPosition()))
@@ -82,6 +88,16 @@ class PeerStatus(Struct):
             self.positions.get(META_GROUP, LogPosition()),
             self.rank,
         )
+
+
+class Loan(NamedTuple):
+    """Of a waiting node's vote. Peers are named by their addresses."""
+
+    stranded: set[str]  # The Raft groups that need it.
+    holders: set[str]  # Of their latest logs.
+    teachers: set[str]  # They have the latest list of streams. Any other, if elected, could delete one.
+    running: set[str]
+    groups: set[str]  # All that any node has.
 
 
 def known_groups(*statuses: PeerStatus) -> set[str]:
@@ -118,26 +134,57 @@ def groups_that_need(mine: dict[str, LogPosition], running: Sequence[dict[str, L
         are_few = 2 * sum(each.looks_whole for each in theirs) <= len(theirs)
         return are_few and not any(each.is_past(mine[group]) for each in theirs)
 
-    return {group for group, position in mine.items() if position.looks_whole and is_needed(group)}
+    whole_or_empty = (group for group, each in mine.items() if each.looks_whole or not each.last_index)
+    return set(filter(is_needed, whole_or_empty))
 
 
 def may_need_a_lender(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
-    """Whether most nodes are open, the logs of the rest are known, and one is blank."""
-    return (
-        2 * sum(bool(peer.server_name) for peer in peers) > len(peers)
-        and all(each.has_compared for each in (me, *peers) if each.disk_status == DiskStatus.OLD)
-        and any(each.disk_status == DiskStatus.BLANK for each in (me, *peers))
+    """Whether most nodes are open, and the logs of the rest are known."""
+    return 2 * sum(bool(peer.server_name) for peer in peers) > len(peers) and all(
+        each.has_compared for each in (me, *peers) if each.disk_status == DiskStatus.OLD
     )
 
 
-def stranded_groups(logs: dict[str, dict[str, LogPosition]]) -> dict[str, str]:
-    """Those of which no majority has any log, each with the peer that has the latest. `logs` are every peer's."""
-    holders: dict[str, list[tuple[LogPosition, str]]] = {}
-    for peer, positions in logs.items():
-        for group, position in positions.items():
-            if position.last_index:
-                holders.setdefault(group, []).append((position, peer))
-    return {group: max(each)[1] for group, each in holders.items() if 2 * len(each) <= len(logs)}
+def may_have_to_lend(peer: PeerStatus, groups: set[str]) -> bool:
+    """Whether it waits, and has no log to vote with in one of them."""
+    return peer.disk_status == DiskStatus.BLANK or (
+        peer.disk_status == DiskStatus.OLD and not groups <= peer.logs.keys()
+    )
+
+
+def latest_in(group: str, logs: dict[str, dict[str, LogPosition]]) -> set[str]:
+    """The peers with its latest log, though that be empty. No tie is broken, since a winner may need every vote."""
+    held = {peer: positions[group] for peer, positions in logs.items() if group in positions}
+    return {peer for peer in held if held[peer] == max(held.values())}
+
+
+def stranded_groups(logs: dict[str, dict[str, LogPosition]]) -> dict[str, set[str]]:
+    """Those of which no majority has any log, each with the peers that have the latest. `logs` are every peer's."""
+    return {
+        group: latest_in(group, logs)
+        for group in set().union(*logs.values())
+        if 2 * sum(bool(each.get(group, LogPosition()).last_index) for each in logs.values()) <= len(logs)
+    }
+
+
+def choose_loan(
+    me: PeerStatus, peers: dict[str, PeerStatus], running: dict[str, dict[str, LogPosition]]
+) -> Loan | None:
+    """`peers` are all of them, and `running` has the logs of those that are open. Both are by address."""
+    if any(peer.server_name and at not in running for at, peer in peers.items()):
+        return None
+    logs = {at: running.get(at) or peer.logs for at, peer in peers.items()}
+    mine = {*me.logs, *me.joined & me.positions.keys()} if me.disk_status == DiskStatus.OLD else ()
+    holders = {
+        group: are_open
+        for group, latest in stranded_groups(logs).items()
+        if (are_open := latest & running.keys()) and group not in mine
+    }
+    if not (holders and (teachers := latest_in(META_GROUP, logs) & running.keys())):
+        return None
+    chosen = holders[min(holders)]
+    stranded = {group for group in holders if holders[group] >= chosen}
+    return Loan(stranded, chosen, teachers, set(running), known_groups(me).union(*logs.values()))
 
 
 def restarts_before(peer: PeerStatus, me: PeerStatus) -> bool:

@@ -37,20 +37,22 @@ from lanternfall.cluster.store import disk, keeper, salvage
 from lanternfall.cluster.store.disk import META_GROUP, LogPosition, require_capacity, wait_for_room
 from lanternfall.cluster.store.peers import (
     DiskStatus,
+    Loan,
     PeerStatus,
     any_waits_with_data,
     ask_status,
     awaits_leftovers,
+    choose_loan,
     groups_that_need,
     groups_to_join,
     holds_all,
     known_groups,
+    may_have_to_lend,
     may_learn_first,
     may_need_a_lender,
     must_start_again,
     need_a_damaged_vote,
     restarts_before,
-    stranded_groups,
 )
 from lanternfall.cluster.store.queries import commit_to_all, list_streams, others_have_any, until_level
 from lanternfall.cluster.store.replicas import Reader, Replicas, sole_copies, streams_lacking
@@ -193,8 +195,6 @@ class Admission:
         """Returns once the node may vote in every group, or with False if it turns out to have lost messages."""
         site, me, replicas = self.site, self.me, self._up_to_snapshots()
         groups, makes_way = known_groups(me), False
-        # NATS counts the vote of an empty log only when all agree, so it is harmless, and may be needed.
-        empty = {group for group, position in me.positions.items() if not position.last_index}
 
         async def until_more_to_join() -> None:
             nonlocal makes_way
@@ -226,22 +226,19 @@ class Admission:
                 await rest(_POLL_S)
 
         async def until_asked_to_lend() -> None:
-            """Its server votes in the groups that it has, but cannot learn of others."""
             await rest(_ELECTING_S)
-            while (await self._find_stranded())[2].keys() <= empty:
-                pass
+            await self._find_stranded()
 
         async def commit_where_needed(connection: StoreConnection) -> set[str]:
-            """A group in which it votes already may be waiting for a blank node, which needs this one open."""
-            spared = sole_copies(replicas)
-            if not self._has_lost and any(peer.disk_status == DiskStatus.BLANK for peer in self._peers):
+            """A group in which it votes already may be waiting for a lender, which needs this one open."""
+            spared, committed = sole_copies(replicas), set[str]()
+            if not self._has_lost and any(may_have_to_lend(peer, me.joined) for peer in self._peers):
                 with suppress(TimeoutError):
-                    return await asyncio.wait_for(
-                        commit_to_all(connection, me.wait_for, spared), 2 * _ELECTING_S
-                    )
+                    async with asyncio.timeout(2 * _ELECTING_S):
+                        return await commit_to_all(connection, me.wait_for, spared, committed)
                 groups_here = disk.groups_in(site.disk).items()
                 spared |= {stream for group, stream in groups_here if stream and group.name in me.joined}
-            return await commit_to_all(connection, me.wait_for, spared)
+            return await commit_to_all(connection, me.wait_for, spared, committed)
 
         async def commit_and_compare(server: RestrictedServer | None) -> None:
             connection = server.connection() if server else site.connection_to(site.peers)
@@ -263,25 +260,25 @@ class Admission:
 
         lends = False
         while not makes_way and (groups - me.joined or self._has_lost):
-            if lends or not (me.joined or empty):
+            if lends or not me.joined:
                 waits = [commit_and_compare(None), until_more_to_join(), self._rescue_stranded()]
                 if lends:  # For one turn, since its own groups may need it again.
                     waits.append(rest(_LENDING_S))
                 if await _first_of(*waits) == 0:
                     break
                 lends = False
+                groups.update(known_groups(me))  # It has not joined those of which it learned as it lent.
                 continue
-            deaf_to = groups - me.joined - empty
+            deaf_to = groups - me.joined
             async with restricted_server(site, can_be_dialled=True, deaf_to=deaf_to) as server:
                 waits = [commit_and_compare(server), until_asked_to_lend(), until_more_to_join()]
-                if META_GROUP in deaf_to and me.joined:
+                if META_GROUP in deaf_to:
                     waits.append(server.until_it_obstructs())
                 ending = await _first_of(*waits, server.raise_on_exit())
                 is_done, lends = ending == 0, ending == 1
                 if is_done and not self._has_lost:  # A damaged node may be leading, so it does not linger.
                     await self._until_its_turn()
-                if me.joined:
-                    await server.hand_over()
+                await server.hand_over()
             if is_done:
                 break
         return not self._has_lost
@@ -424,64 +421,60 @@ class Admission:
     async def _rescue_stranded(self) -> None:
         """Lends a vote where the others cannot commit because too few of them have any log. It never returns.
 
-        That happens to a node that was away when a stream was made, and NATS then wants every vote. Two empty logs
-        could elect each other, so this node first learns of the stream while it is deaf to all streams, and then
-        votes with a route to the holder of the latest log alone.
+        That happens if nodes went away as a stream was made, and NATS then wants every vote. Two empty logs
+        could elect each other, as could two that were half filled. So this node first learns of the stream while it
+        is deaf to all streams, and then votes. Each time it has routes only to the holders of the latest log.
         """
         site, me = self.site, self.me
 
-        async def lend(holder: str, stranded: set[str], groups: set[str]) -> None:
+        async def lend(loan: Loan) -> None:
             connection = site.connection_to(site.peers)
             async with connection.kept():
                 await list_streams(connection)
-                async with restricted_server(site, can_be_dialled=False, deaf_to=groups - {META_GROUP}):
-                    while not stranded <= {folder.name for folder in disk.groups_in(site.disk)}:
-                        await rest(_POLL_S)
-                async with restricted_server(
-                    site, can_be_dialled=False, deaf_to=groups - stranded, only=holder
-                ):
-                    await rest(_LENDING_S)
+            async with restricted_server(
+                site, can_be_dialled=False, deaf_to=loan.groups - {META_GROUP}, only=loan.teachers
+            ):
+                give_up_at_s = time.monotonic() + _LENDING_S  # Another peer may have come to lead.
+                while not loan.stranded <= {folder.name for folder in disk.groups_in(site.disk)}:
+                    if time.monotonic() > give_up_at_s:
+                        return
+                    await rest(_POLL_S)
+            async with restricted_server(
+                site, can_be_dialled=False, deaf_to=loan.groups - loan.stranded, only=loan.holders
+            ):
+                await rest(_LENDING_S)
 
         async def until_one_restarts(addresses: Collection[str]) -> None:
             while all(peer.server_name for at, peer in (await self._ask_peers()).items() if at in addresses):
                 await rest(_POLL_S)
 
         while True:
-            groups, running, holders = await self._find_stranded()
-            holder = holders[min(holders)]
-            stranded = {group for group in holders if holders[group] == holder}
-            log.warning("too few nodes have these Raft groups", extra={"groups": sorted(stranded)})
+            loan = await self._find_stranded()
+            log.warning("too few nodes have these Raft groups", extra={"groups": sorted(loan.stranded)})
             disk.note_learning(site.disk)
             me.is_learning = True
             try:
-                await _first_of(lend(holder, stranded, groups), until_one_restarts(running))
+                await _first_of(lend(loan), until_one_restarts(loan.running))
             finally:
-                if me.disk_status == DiskStatus.OLD:
-                    now = self._read_positions(self.replicas or {})
-                    me.positions |= {group: now[group] for group in now.keys() & {META_GROUP, *stranded}}
+                if me.disk_status == DiskStatus.OLD:  # It may have confirmed writes.
+                    now = self._read_positions(self.reader.read())
+                    unchanged = me.positions.keys() - {META_GROUP, *loan.stranded}
+                    me.positions |= {group: now[group] for group in now.keys() - unchanged}
                 me.is_learning = False
 
-    async def _find_stranded(self) -> tuple[set[str], set[str], dict[str, str]]:
-        """Waits until it can lend a vote. Gives all groups, the open peers, and whom to vote for in which group."""
+    async def _find_stranded(self) -> Loan:
+        """Waits until it can lend a vote."""
         me = self.me
         while True:
             await rest(_STRANDED_S)
             peers = await self._ask_peers()
             if len(peers) < len(self.site.peers) or not may_need_a_lender(me, list(peers.values())):
                 continue
-            running = await self._logs_of_open_peers()
-            logs = {at: peer.positions for at, peer in peers.items() if not peer.server_name} | running
-            mine = me.positions if me.disk_status == DiskStatus.OLD else {}
-            holders = {
-                group: holder
-                for group, holder in stranded_groups(logs).items()
-                if holder in running and not mine.get(group, LogPosition()).last_index
-            }
-            if holders and len(logs) == len(peers):
-                return known_groups(me).union(*logs.values()), set(running), holders
+            if loan := choose_loan(me, peers, await self._logs_of_open_peers()):
+                return loan
 
     async def _logs_of_open_peers(self) -> dict[str, dict[str, LogPosition]]:
-        """By address, and then for each group in which it has any. It leaves out a peer that does not say."""
+        """By address, and then by Raft group. It leaves out a peer that does not say."""
         logs = {}
         for address, peer in (await self._ask_peers()).items():
             with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):

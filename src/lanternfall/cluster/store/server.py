@@ -167,14 +167,14 @@ class RestrictedServer:
 
 @asynccontextmanager
 async def restricted_server(
-    site: StoreSite, *, can_be_dialled: bool, deaf_to: Collection[str] = (), only: str | None = None
+    site: StoreSite, *, can_be_dialled: bool, deaf_to: Collection[str] = (), only: Collection[str] = ()
 ) -> AsyncIterator[RestrictedServer]:
     """Runs one. If it cannot be dialled it dials every peer, so two such never meet, or elect each other.
 
     Its routes carry no message of the Raft groups in `deaf_to`, where it is as good as switched off, and bring it
-    no direct read. `only` is the client address of the one peer to dial.
+    no direct read. `only` has the client addresses of the peers to dial, if not all.
     """
-    dialled = None if can_be_dialled else [only] if only else site.peers
+    dialled = None if can_be_dialled else list(only or site.peers)
     settings, groups = _settings(site, dialled), [f"$NRG.*.{group}" for group in sorted(deaf_to)]
     settings["cluster"]["permissions"] = {"import": {"deny": [*groups, _DIRECT_READS]}}
     if groups:

@@ -1,0 +1,92 @@
+"""Whom a node that lends its vote can hear. Its peers and its servers here are stand-ins."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, nullcontext
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from lanternfall.cluster.store import disk, rejoin
+from lanternfall.cluster.store.disk import META_GROUP, LogPosition
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus
+from lanternfall.cluster.store.server import StoreSite
+
+EARLIER, LATER = LogPosition(True, 1, 3), LogPosition(True, 1, 4)
+LOGS = {
+    "holder": {META_GROUP: LATER, "stranded": LATER, "other": LATER},
+    "second": {META_GROUP: LATER, "other": LATER},
+    "laggard": {META_GROUP: EARLIER, "other": LATER},
+}
+
+
+async def for_ever(*_: object) -> None:
+    await asyncio.Event().wait()
+
+
+@pytest.fixture
+async def servers(tmp_path, monkeypatch) -> list[SimpleNamespace]:
+    """The first four that a node runs, whose disk was rolled back to before two streams were made."""
+    started, enough = list[SimpleNamespace](), asyncio.Event()
+
+    @asynccontextmanager
+    async def restricted_server(_: StoreSite, **options: object) -> AsyncIterator[Mock]:
+        started.append(server := SimpleNamespace(**options))
+        if META_GROUP not in server.deaf_to:
+            for group in ("stranded", "other"):
+                (tmp_path / "jetstream/$SYS/_js_" / group).mkdir(parents=True, exist_ok=True)
+        if len(started) == 4:
+            enough.set()
+        waits = {"raise_on_exit": for_ever, "until_it_obstructs": for_ever, "hand_over": AsyncMock()}
+        yield Mock(connection=lambda: Mock(kept=nullcontext), **waits)
+
+    stand_ins = {"restricted_server": restricted_server, "commit_to_all": for_ever}
+    times = {"_STRANDED_S": 0, "_ELECTING_S": 0, "_LENDING_S": 1}
+    for name, value in (stand_ins | times | {"list_streams": AsyncMock()}).items():
+        monkeypatch.setattr(rejoin, name, value)
+    monkeypatch.setattr(StoreSite, "connection_to", lambda *_: Mock(kept=nullcontext))
+    peers = {name: PeerStatus(DiskStatus.RUNNING, server_name=name) for name in LOGS}
+    peers["blank"] = PeerStatus(DiskStatus.BLANK)
+    node = rejoin.Admission(StoreSite("me", 0, ["me", *peers], [], "", 0, 0, tmp_path, b""))
+    positions = {META_GROUP: EARLIER, "joined": EARLIER}
+    node.me = PeerStatus(DiskStatus.OLD, positions=positions, has_compared=True, joined={"joined"})
+    node._ask_peers, node._logs_of_open_peers = AsyncMock(return_value=peers), AsyncMock(return_value=LOGS)
+    rejoining = asyncio.create_task(node._rejoin())
+    try:
+        await asyncio.wait_for(enough.wait(), 30)
+    finally:
+        rejoining.cancel()
+        await asyncio.wait([rejoining])
+    return started
+
+
+def test_a_lender_cannot_elect_a_peer_whose_list_of_streams_lacks_one(servers):
+    learning, lending = servers[1:3]
+    assert META_GROUP not in learning.deaf_to and learning.only == {"holder", "second"}
+    assert "stranded" not in lending.deaf_to and lending.only == {"holder"}
+
+
+def test_a_lender_stays_out_of_the_groups_of_which_it_learned_as_it_lent(servers):
+    assert servers[3].can_be_dialled and servers[3].deaf_to == {META_GROUP, "stranded", "other"}
+
+
+def test_a_log_that_is_compacted_while_it_is_read_does_not_seem_shorter(tmp_path, monkeypatch):
+    (snapshots := tmp_path / "jetstream/$SYS/_js_" / META_GROUP / "snapshots").mkdir(parents=True)
+
+    def compact(_: Path) -> dict[int, memoryview]:
+        (snapshots / "snap.1.4").write_bytes(disk._SNAPSHOT.pack(1, 4, 0))
+        return {}
+
+    monkeypatch.setattr(disk, "_log_entries", compact)
+    assert disk.read_positions(tmp_path, {}) == {META_GROUP: LATER}
+
+
+def test_a_deaf_servers_terms_are_put_back_though_it_is_cancelled(tmp_path):
+    (term := tmp_path / "jetstream/$SYS/_js_/group/tav.idx").parent.mkdir(parents=True)
+    term.write_bytes(b"1")
+    with pytest.raises(asyncio.CancelledError), disk.terms_kept(tmp_path, {"group"}):
+        term.write_bytes(b"9")
+        raise asyncio.CancelledError
+    assert term.read_bytes() == b"1"
