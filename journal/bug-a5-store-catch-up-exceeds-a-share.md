@@ -13,20 +13,21 @@ share.
 store --fleet`. The Kubernetes manifests give every region's store that option. Without it the window is 1 MiB: a store
 starts before any fleet is published, and the window is set as its server starts.
 
-Ordinary writes and reads, and the replay of a Raft
-log's last few MB, are still not paced: NATS has no setting for them. The lead is a pacing relay in front of the routes.
-It was not built, since on a narrow link Raft's heartbeats would queue behind the copying, and a store that loses its
-leader is the worse fault. Nor is pacing the writers enough. On `servers`, the store's quota on the narrowest link is
-17 MB a second, or 0.36 MB for each of 48 schedulers, and the log allows 1 KB for each request. Over 360 requests a
-second, a scheduler's backlog might never drain, and records would be lost. The store needs a larger quota first. Neither
-way has been tried in code.
+A scheduler's backlog of records, after the store has been away, went at a megabyte for each round trip. It now shrinks no faster than that scheduler's part of the
+store's quota on the narrowest link. Records are counted before they are compressed, which leaves room for the store's own copies. A scheduler that is stopping does not wait.
 
-**Test.** `tests/link/test_store_copying.py`, whose last two tests are expected to fail. `store_catch_up_exceeds_link_share`
+New records, reads, and the replay of a Raft log's last few MB are still not paced: NATS has no setting for them. New records cannot be held to the quota without
+losing some. On `servers` it is 17 MB a second, or 0.36 MB for each of 48 schedulers, and the log allows 1 KB for each request. Over 360 requests a
+second, a backlog might never drain. The store needs a larger quota first. A pacing relay in front of the routes was not built, since on a narrow link Raft's
+heartbeats would queue behind the copying, and a store that loses its leader is the worse fault.
+
+**Test.** `tests/link/test_store_copying.py`, two of whose tests are expected to fail. `store_catch_up_exceeds_link_share`
 exits with 0.
 
 **Cost.** A blank node takes longer to be whole: about 70 s for the script's 60 MB. By arithmetic it copies 7 to 40 MB a
 second between the shipped fleets' regions. On Kubernetes the fleet file has moved to `base/`, and a store does not start
-on one that is invalid.
+on one that is invalid. After an outage of the store a backlog drains more slowly, and outcomes become final that much later: by arithmetic, a busy scheduler of `servers`
+needs longer than the outage lasted, and one of `laptop` ships 7 MB a second.
 
 **Known issue.** The store's own traffic is only partly paced, so on a link under about 10 Gb/s between store nodes give
 `lanternfall store` its `--fleet`, and leave slack under the share that you pay for.

@@ -365,7 +365,7 @@ _KINDS = {
     "control": _SenderKind(32_000, 2),  # Gates, controllers and the cloud.
     # Started by hand, in any role. It sends only while it holds a quota lease.
     "guest": _SenderKind(600_000, 10),
-    "store": _SenderKind(300_000, 13),  # The store and its clients. Only its copying is paced.
+    "store": _SenderKind(300_000, 13),  # The store and its clients. Only copying and backlogs are paced.
 }
 _KIND_OF_ROLE = {
     "scheduler": "scheduler",

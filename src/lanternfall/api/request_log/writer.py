@@ -7,6 +7,7 @@ that was never written from one that has not arrived.
 
 import asyncio
 import logging
+import math
 import time
 from collections import OrderedDict
 from collections.abc import Callable
@@ -29,6 +30,7 @@ from lanternfall.api.request_log.records import Record, pack, split, unpack
 from lanternfall.api.request_log.refill import Refills
 from lanternfall.api.request_log.traces import ResumeTraces
 from lanternfall.api.request_log.wal import HOLD_S, Safeguard, WriteAheadLog, read
+from lanternfall.config.fleet import Fleet, LinkQuotas
 from lanternfall.protocol.messages import KeepReply, RecordsKept
 from lanternfall.protocol.node import Node, starting_nodes
 from lanternfall.runtime.process import CrashNote, DiskThread, rest, write_atomically
@@ -418,7 +420,7 @@ RECENT_REQUESTS = 32_768
 KEPT_REQUESTS = 100  # However old, for the dashboard's list.
 RECENT_S = 90.0  # Once the store has them, records are kept only in case it is about to go away.
 _MESSAGE_RECORDS = 1000
-_LAST_SYNC_S = 2.0
+_LAST_SYNC_S, _PACING_S = 2.0, 0.05
 _NOTHING = (0.0, b"")
 
 
@@ -479,6 +481,12 @@ class HeldEndings:
             log.exception("an ending could not be written")
 
 
+def _part_of_store_quota(fleet: Fleet) -> float:
+    """One scheduler's, in bytes a second. Each record goes to every store node, so any link may carry it."""
+    quotas = (LinkQuotas(fleet, link).sender_quota("store").bytes_per_s for link in fleet.links)
+    return min(quotas, default=math.inf) / max(sum(region.schedulers for region in fleet.regions), 1)
+
+
 class Writer:
     """Gets this scheduler's records to the store, which no request waits for.
 
@@ -525,6 +533,7 @@ class Writer:
         self._caught_up_s = time.monotonic()  # The store has all that this process wrote before then.
         self._vouched_s = self._caught_up_s  # And every trace that it was sent before then.
         self._is_shipping = True  # The latest attempt did not fail.
+        self._backlog_bytes_per_s = _part_of_store_quota(node.config.fleet)
         self._forgotten_s = 0.0  # When the newest record that `_recent` had no room for was written.
         self.watermark = WatermarkReporter(
             node, archive, clock, folder, lambda: self._vouched_s, self._traces, crash_note
@@ -619,6 +628,7 @@ class Writer:
         self._others_copies.close()
         self.wal.ask_for_sync()
         closed_s = time.monotonic()
+        self._backlog_bytes_per_s = math.inf  # This disk may never be read again.
         with suppress(StoreAway, OSError):  # `TimeoutError` is an `OSError`.
             async with asyncio.timeout(within_s):
                 await self._ship()
@@ -648,6 +658,8 @@ class Writer:
             _, (self._recalls_since_s, _) = self._recent.popitem(last=False)
 
     async def _ship_closed(self) -> None:
+        """It paces how fast a backlog shrinks. A pace for all records might never catch up with new ones."""
+        started_s, backlog_bytes = time.monotonic(), self.wal.size_bytes
         while self.wal.closed:
             if not self._archive.is_connected:  # Spares reading the file twice a second for a whole outage.
                 raise StoreAway
@@ -658,6 +670,10 @@ class Writer:
                 self.watermark.note_loss(since_s=self._vouched_s)
             await self._publish(packed)
             self.wal.drop_oldest()
+            while self.wal.closed and time.monotonic() < started_s + (
+                (backlog_bytes - self.wal.size_bytes) / self._backlog_bytes_per_s
+            ):
+                await rest(_PACING_S)
 
     async def _publish(self, packed: bytes) -> None:
         pages: dict[int, list[bytes]] = {}
