@@ -1,6 +1,6 @@
 # Callers with no secret can make a store node grow
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** the project's developers; how is not recorded
 
@@ -10,16 +10,20 @@ any number of them. Measured, each costs 16 KB at the client port, 45 KB there w
 
 **Cause.** These listeners are NATS's own.
 
-**Fix.** `max_connections` was tried. It does not cover the route port or the monitor, and at the client port it counts
-strangers with our nodes, so a few idle ones shut the nodes out, which is worse. The best lead is a listener of ours in
-front of the three. It would need to know the secret's place in NATS's protocol, inside TLS too, and all of the store's
-traffic would pass through Python. The shipped NetworkPolicy opens the monitor to nobody, and the others only to the
-cluster. `up` has no monitor.
+**Fix.** NATS's monitor now listens on loopback alone. At `--monitor-port` a small process of ours answers `/healthz`, for at most 64 callers of
+4 KB each. `up` has no monitor.
 
-**Test.** `tests/cluster/store/test_strangers.py::test_strangers_cannot_make_a_store_node_grow_with_their_number` is
-expected to fail. The review has no script for it.
+Two ways were tried for the other ports, and both are worse than the bug:
 
-**Cost.** None known.
+- `max_connections` does not cover the route port, and at the client port it counts strangers with our nodes, so a few idle ones shut the nodes out.
+- A relay in front cannot see the secret inside TLS, so it took a connection that NATS had kept for 11 s for one of ours. It allowed 256 younger ones, and the
+  oldest from the busiest address made way. Under 6,000 strangers, server and relay held 70 to 78 MB, against 177. But strangers from many addresses left 1 of 5 of our nodes
+  connected, where all 5 stay without the relay. And with no stranger at all, 400 nodes that came at once kept pushing each other out: 5,809 connections in 15 s.
 
-**Known issue.** A flood of connections with no secret can fill a store node's memory, so open its ports only to the
-cluster's own machines, as `deploy/kubernetes` does.
+The lead is a relay that ends TLS itself and checks the password, in both of NATS's protocols. All of the store's traffic would pass through it.
+
+**Test.** `tests/cluster/store/test_strangers.py`, whose last test is expected to fail. The review has no script for it.
+
+**Cost.** `--monitor-port` starts one more process, and offers none of NATS's other pages, such as `/varz`. `/healthz` takes 0.1 s longer, and ignores a query.
+
+**Known issue.** A flood of connections with no secret at a store node's ports for clients and routes can fill its memory, so open them only to the cluster's own machines, as `deploy/kubernetes` does.

@@ -299,7 +299,7 @@ def store(
     # journal/bug-new-strangers-at-the-stores-ports.md.
     monitor_port: Annotated[
         int | None,
-        Option(min=1, max=65535, help="The port of NATS's monitor and /healthz, which need no key."),
+        Option(min=1, max=65535, help="The port of /healthz, which needs no key."),
     ] = None,
     tls: TlsDirectory = None,
     # Gain: copying to a peer keeps to the links' shares, and not to 1 MiB a round trip; not measured alone.

@@ -2,38 +2,96 @@
 
 import socket
 import subprocess
+import sys
 import time
+import urllib.error
+import urllib.request
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
+from typing import NamedTuple
 
 import psutil
 import pytest
 
 from lanternfall.cluster.layout import FreePorts
-from lanternfall.cluster.store import server
 from tests.cluster.live import eventually
 
 pytestmark = pytest.mark.live
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="NATS bounds each such connection, but not their number"
-)
-def test_strangers_cannot_make_a_store_node_grow_with_their_number(tmp_path):
-    ports = FreePorts("127.0.0.1")
-    port, route, monitor = ports.take(), ports.take(), ports.take()
-    places = [f"127.0.0.1:{port}"], [f"127.0.0.1:{route}"]
-    site = server.StoreSite("s", 0, *places, "127.0.0.1", port, route, tmp_path, b"s", monitor_port=monitor)
+class Running(NamedTuple):
+    process: psutil.Process
+    ports: dict[str, int]
+
+    def status_of(self, path: str) -> int:
+        try:
+            with urllib.request.urlopen(
+                f"http://127.0.0.1:{self.ports['monitor']}{path}", timeout=10
+            ) as answer:
+                return answer.status
+        except urllib.error.HTTPError as refusal:
+            return refusal.code
+
+
+@pytest.fixture
+def node(tmp_path) -> Iterator[Running]:
+    free = FreePorts("127.0.0.1")
+    ports = {"clients": free.take(), "monitor": free.take()}
+    (secret := tmp_path / "secret").write_text("0123456789abcdef" * 4)
+    command = [sys.executable, "-m", "lanternfall", "store", "--name=s", f"--secret-file={secret}"]
+    command += [f"--store=127.0.0.1:{ports['clients']}", f"--monitor-port={ports['monitor']}"]
+    with subprocess.Popen([*command, f"--state={tmp_path / 'disk'}"]) as process:
+        try:
+            running = Running(psutil.Process(process.pid), ports)
+            eventually(lambda: running.status_of("/healthz") == 200)
+            yield running
+        finally:
+            process.kill()
+
+
+def flood(node: Running, port: str, callers: int, said: bytes, slack_bytes: int) -> None:
+    def held_bytes() -> int:
+        return sum(each.memory_info().rss for each in processes)
+
+    processes = node.process, *node.process.children()
+    limit_bytes = held_bytes() + slack_bytes
     with ExitStack() as stack:
-        nats = stack.enter_context(subprocess.Popen(server._command(site, server._settings(site))))
-        stack.callback(nats.kill)
-        eventually(lambda: socket.create_connection(("127.0.0.1", monitor))).close()
-        memory = psutil.Process(nats.pid).memory_info
-        limit_bytes = memory().rss + 32 * 2**20
-        for _ in range(200):
+        for _ in range(callers):
             with suppress(OSError):
-                caller = stack.enter_context(socket.create_connection(("127.0.0.1", monitor), 10))
-                caller.sendall(b"GET / HTTP/1.1\r\nA: " + b"a" * 1_000_000)
-            assert memory().rss < limit_bytes
+                stack.enter_context(socket.create_connection(("127.0.0.1", node.ports[port]), 10)).sendall(
+                    said
+                )
+            assert held_bytes() < limit_bytes
         for _ in range(50):
             time.sleep(0.1)
-            assert memory().rss < limit_bytes
+            assert held_bytes() < limit_bytes
+
+
+def test_strangers_cannot_make_a_store_node_grow_with_their_number(node):
+    flood(node, "monitor", 200, b"GET / HTTP/1.1\r\nA: " + b"a" * 1_000_000, 32 * 2**20)
+
+
+def test_the_monitor_tells_only_of_health_has_room_for_a_probe_and_ends_with_the_server(node):
+    with ExitStack() as stack:
+        address = "127.0.0.1", node.ports["monitor"]
+        idle = [stack.enter_context(socket.create_connection(address, 3)) for _ in range(100)]
+        assert (node.status_of("/healthz"), node.status_of("/connz")) == (200, 404)
+        with suppress(ConnectionResetError):
+            assert idle[0].recv(1) == b""
+    children = node.process.children()
+    node.process.kill()
+
+    def have_ended() -> bool:
+        with suppress(psutil.NoSuchProcess):
+            return all(each.status() == psutil.STATUS_ZOMBIE for each in children if each.is_running())
+        return False
+
+    eventually(have_ended)
+
+
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="NATS bounds each such connection, but not their number"
+)
+def test_nor_can_they_at_the_port_for_clients(node):
+    """It passes only on a machine so slow that the first have timed out before the last has called."""
+    flood(node, "clients", 900, b"CONNECT " + b"a" * 4000, 8 * 2**20)

@@ -60,6 +60,7 @@ from lanternfall.cluster.store.server import (
     RestrictedServer,
     StoreSite,
     become_server,
+    behind_our_monitor,
     catch_up_bytes_in,
     restricted_server,
     stores_served_by,
@@ -92,6 +93,7 @@ def become_store(site: StoreSite) -> NoReturn:
     if site.peers and not disk.is_vouched_for(site.disk):
         asyncio.run(admission.run())
     disk.seal(site.disk)
+    site = behind_our_monitor(site)
     if site.peers:
         keeper.start(site, admission.reader, may_be_behind=admission.may_be_behind)
     become_server(site, may_be_behind=admission.may_be_behind)

@@ -9,6 +9,7 @@ import math
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import sysconfig
@@ -26,6 +27,7 @@ from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.layout import LOOPBACK, FreePorts, Setup, Spec
+from lanternfall.cluster.store import monitor
 from lanternfall.cluster.store.disk import MIN_FREE_BYTES, terms_kept
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
@@ -95,6 +97,17 @@ def become_server(site: StoreSite, *, may_be_behind: bool) -> NoReturn:
         settings["authorization"]["users"][0]["permissions"] = {"publish": {"deny": [_DIRECT_READS]}}
     command = _command(site, settings)
     os.execve(command[0], command, _GO_SETTINGS | os.environ)
+
+
+def behind_our_monitor(site: StoreSite) -> StoreSite:
+    """Call just before this process becomes the server. Gives the site with another port for NATS's own monitor."""
+    if not site.monitor_port:
+        return site
+    with socket.create_server((site.bind_host, site.monitor_port)) as listener:
+        nats_port = FreePorts(LOOPBACK).take()
+        command = [sys.executable, "-I", "-S", monitor.__file__, str(nats_port)]
+        subprocess.Popen(command, stdin=listener.fileno(), preexec_fn=partial(die_with, os.getpid()))
+    return replace(site, monitor_port=nats_port)
 
 
 def allow_direct_reads(site: StoreSite, server_pid: int) -> None:
@@ -269,7 +282,7 @@ def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str
         "ping_interval": "2s",
     }
     if site.monitor_port:
-        settings["http"] = f"{site.bind_host}:{site.monitor_port}"
+        settings["http"] = f"{LOOPBACK}:{site.monitor_port}"
     if tls := site.tls:
         files = {"ca_file": str(tls.ca_file), "cert_file": str(tls.cert_file), "key_file": str(tls.key_file)}
         settings["tls"] = cluster["tls"] = files | {"verify": True, "timeout": 5}

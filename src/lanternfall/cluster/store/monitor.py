@@ -1,0 +1,68 @@
+"""Answers `/healthz` in place of NATS's monitor, which listens on loopback alone.
+
+That asks for no key, tells a great deal, and holds over a megabyte for each caller, however many there are. Here
+a few may stay, with a few kilobytes each, and the oldest makes way. NATS is asked one question at a time.
+
+Like `watchdog`, this runs as a script, in an interpreter of its own that imports nothing else of ours.
+"""
+
+import asyncio
+import signal
+import socket
+import sys
+from contextlib import closing, suppress
+
+MAX_CALLERS = 64
+_HEAD_BYTES, _STAY_S, _REUSE_S = 4096, 5.0, 0.1
+_NOT_FOUND, _UNAVAILABLE = (
+    b"HTTP/1.0 %b\r\nContent-Length: 0\r\n\r\n" % status
+    for status in (b"404 Not Found", b"503 Service Unavailable")
+)
+
+
+class Monitor:
+    def __init__(self, nats_port: int) -> None:
+        self._nats_port = nats_port
+        self._callers: list[asyncio.StreamWriter] = []  # Oldest first.
+        self._asking: asyncio.Task[bytes] | None = None
+
+    async def serve(self, listener: socket.socket) -> None:
+        await (await asyncio.start_server(self._greet, sock=listener, limit=_HEAD_BYTES)).serve_forever()
+
+    async def _greet(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if len(self._callers) >= MAX_CALLERS:
+            self._callers.pop(0).transport.abort()
+        self._callers.append(writer)
+        with suppress(OSError, EOFError, asyncio.LimitOverrunError):
+            async with asyncio.timeout(_STAY_S):
+                head = await reader.readuntil(b"\r\n\r\n")
+                is_known = head.startswith((b"GET /healthz ", b"GET /healthz?"))
+                writer.write(await self._health(writer) if is_known else _NOT_FOUND)
+                writer.close()
+                await writer.wait_closed()
+        writer.transport.abort()
+        self._callers = [each for each in self._callers if each is not writer]
+
+    async def _health(self, caller: asyncio.StreamWriter) -> bytes:
+        """A caller that has made way waits no more, or a server that is slow would let them pile up."""
+        if self._asking is None or self._asking.done():
+            self._asking = asyncio.create_task(self._ask_nats())
+        asking = self._asking
+        while not (asking.done() or caller.is_closing()):
+            await asyncio.wait([asking], timeout=_REUSE_S)
+        return asking.result() if asking.done() else b""
+
+    async def _ask_nats(self) -> bytes:
+        await asyncio.sleep(_REUSE_S)  # All who call meanwhile share the answer.
+        with suppress(OSError):
+            async with asyncio.timeout(_STAY_S):
+                reader, writer = await asyncio.open_connection("127.0.0.1", self._nats_port)
+                with closing(writer):
+                    writer.write(b"GET /healthz HTTP/1.0\r\n\r\n")
+                    return await reader.read()
+        return _UNAVAILABLE
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # It ends with the server.
+    asyncio.run(Monitor(int(sys.argv[1])).serve(socket.socket(fileno=sys.stdin.fileno())))
