@@ -196,7 +196,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [L17: One vanished snapshot stopped the store](bug-l17-lost-snapshot.md)
 - [L18: Two nodes waited for ever on a teacher that was rolled back](bug-l18-teacher-rolled-back.md)
 - [L19: An old store node opened its port before it had caught up](bug-l19-answers-before-catching-up.md)
-- [L20: A stream that one node had never seen needed an operator](bug-l20-stream-that-a-node-never-saw.md) (**partly fixed**)
+- [L20: A stream that one node had never seen needed an operator](bug-l20-stream-that-a-node-never-saw.md)
 
 ### Security
 
@@ -333,6 +333,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)
 - [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md) (**partly fixed**)
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
-- [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**open**)
+- [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**partly fixed**)
+- [A store node with an empty log, or that had lent its vote, could elect a laggard](bug-new-empty-or-lent-votes.md)
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)

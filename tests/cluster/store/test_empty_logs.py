@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import signal
 from contextlib import suppress
 from pathlib import Path
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from lanternfall.cluster.store.disk import groups_of, read_positions
 from tests.cluster.live import eventually, named, small_fleet
 from tests.cluster.store.test_last_copies import Store
+from tests.cluster.store.test_rejoin import greeting
 from tests.cluster.store.test_store import patiently
 
 pytestmark = pytest.mark.live
@@ -99,3 +101,23 @@ async def test_a_stream_that_only_its_leader_had_logged_gets_one_again_though_no
         for node in {*range(2 + has_heard)} - {leader}:
             empty(store.disks[node])
     store.until_all_hold(range(1))
+
+
+async def test_a_node_with_an_earlier_log_lends_its_vote_too(start_cluster, tmp_path):
+    """The two that run, one with an empty log, were let in while the third's disk was blank."""
+    store = started(start_cluster, 3)
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    await store.freeze(1)
+    shutil.copytree(store.disks[1], tmp_path / "backup")
+    store.signal(signal.SIGCONT, 1)
+    await store.append(range(1, 2))
+    store.until_all_hold(range(2))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        empty(store.disks[2])
+        store.erase(1)
+    eventually(lambda: greeting(store.cluster, 0) == greeting(store.cluster, 2) == b"INFO", within_s=120)
+    with store.stopped(signal.SIGKILL, 1):
+        store.erase(1)
+        shutil.copytree(tmp_path / "backup", store.disks[1], dirs_exist_ok=True)
+    store.until_all_hold(range(2))

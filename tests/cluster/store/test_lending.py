@@ -11,7 +11,7 @@ import pytest
 
 from lanternfall.cluster.store import disk, rejoin
 from lanternfall.cluster.store.disk import META_GROUP, LogPosition
-from lanternfall.cluster.store.peers import DiskStatus, PeerStatus
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, choose_loan
 from lanternfall.cluster.store.server import StoreSite
 
 EARLIER, LATER = LogPosition(True, 1, 3), LogPosition(True, 1, 4)
@@ -70,6 +70,24 @@ def test_a_lender_cannot_elect_a_peer_whose_list_of_streams_lacks_one(servers):
 
 def test_a_lender_stays_out_of_the_groups_of_which_it_learned_as_it_lent(servers):
     assert servers[3].can_be_dialled and servers[3].deaf_to == {META_GROUP, "stranded", "other"}
+
+
+LENDERS = {
+    "an empty log": (LogPosition(), set(), True),
+    "an earlier log": (EARLIER, set(), True),
+    "a later log": (LogPosition(True, 2, 1), set(), False),
+    "a damaged replica": (EARLIER._replace(looks_whole=False), set(), False),
+    "a vote there already": (EARLIER, {"stranded"}, False),
+}
+
+
+@pytest.mark.parametrize(("mine", "joined", "lends"), LENDERS.values(), ids=LENDERS)
+def test_whether_a_node_lends_that_has(mine, joined, lends):
+    me = PeerStatus(DiskStatus.OLD, positions={"stranded": mine}, joined=joined)
+    running = {name: LOGS[name] for name in ("holder", "second")}
+    peers = {name: PeerStatus(DiskStatus.RUNNING, server_name=name) for name in running}
+    assert bool(choose_loan(me, peers, running)) == lends
+    assert not choose_loan(me, peers, {"holder": LOGS["holder"]})  # The second may have a later log.
 
 
 def test_a_log_that_is_compacted_while_it_is_read_does_not_seem_shorter(tmp_path, monkeypatch):

@@ -174,11 +174,17 @@ def choose_loan(
     if any(peer.server_name and at not in running for at, peer in peers.items()):
         return None
     logs = {at: running.get(at) or peer.logs for at, peer in peers.items()}
-    mine = {*me.logs, *me.joined & me.positions.keys()} if me.disk_status == DiskStatus.OLD else ()
+
+    def may_follow(group: str, holders: set[str]) -> bool:
+        if me.disk_status != DiskStatus.OLD or group not in me.positions:
+            return True
+        mine, theirs = me.positions[group], logs[min(holders)][group]
+        return group not in me.joined and (not mine.last_index or (mine.looks_whole and mine <= theirs))
+
     holders = {
         group: are_open
         for group, latest in stranded_groups(logs).items()
-        if (are_open := latest & running.keys()) and group not in mine
+        if (are_open := latest & running.keys()) and may_follow(group, are_open)
     }
     if not (holders and (teachers := latest_in(META_GROUP, logs) & running.keys())):
         return None
