@@ -1,6 +1,11 @@
 """A scheduler that its clients can reach, and that can reach no pod."""
 
-from tests.scheduler.rig import Rig
+from math import inf
+
+import pytest
+
+from lanternfall_lab.emulation.events import Partition, Slow
+from tests.scheduler.rig import Rig, pod_of
 
 
 def test_a_scheduler_that_is_cut_off_from_the_other_nodes_lets_its_streams_go():
@@ -23,3 +28,66 @@ def test_streams_stay_while_no_scheduler_has_a_pod():
     rig.tamper = lambda sender, to, message: message
     rig.finish()
     assert (client.outcome, rig.clients.seen["resumes"]) == ("length", 0)
+
+
+@pytest.mark.parametrize("prompt", [100, 8000], ids=["decoding", "prefilling"])
+def test_a_region_that_is_cut_off_with_a_pod_that_has_all_but_stopped_lets_its_streams_go(prompt):
+    rig = Rig(decode=1, regions=2, schedulers=2)
+    client = rig.ask(prompt, 200, deadline_s=60)
+    rig.run_for(0.3)
+    rig.faults.apply(Partition(regions=("r0",), for_s=inf))
+    rig.faults.strike(pod_of(client), Slow(factor=1000, for_s=inf))
+    rig.finish()
+    assert (client.outcome, pod_of(client)) == ("length", "r1-pod-0")
+
+
+@pytest.mark.parametrize(("factor", "is_cut"), [(1000, False), (10, True)], ids=["everywhere", "only slow"])
+def test_streams_stay_if_every_pod_crawls_or_theirs_is_only_slow(factor, is_cut):
+    rig = Rig(decode=1, regions=2)
+    client = rig.ask(100, 200, deadline_s=120)
+    rig.run_for(0.3)
+    for host, _ in rig.world.pods():
+        rig.faults.strike(host.me.name, Slow(factor=factor, for_s=15))
+    if is_cut:
+        rig.faults.apply(Partition(regions=("r0",), for_s=15))
+    rig.finish()
+    assert (client.outcome, rig.clients.seen["resumes"]) == ("length", 0)
+
+
+def blind(rig, schedulers, pods):
+    for scheduler in schedulers:
+        for pod in pods:
+            rig.faults.cut(scheduler, pod, inf)
+            rig.faults.cut(pod, scheduler, inf)
+
+
+def pods_known_to(scheduler, region):
+    return [pod.name for pod in scheduler.cluster_state.regions[region].pods]
+
+
+@pytest.mark.parametrize("hidden", [["r1-pod-0", "r1-pod-1"], ["r1-pod-1"]], ids=["all", "one"])
+@pytest.mark.parametrize("victim", range(3))
+def test_a_scheduler_that_is_cut_off_from_its_pods_hides_none_from_other_regions(victim, hidden):
+    rig = Rig(regions=2, schedulers=3)
+    blind(rig, [f"r1-scheduler-{victim}"], hidden)
+    rig.run_for(2.5)
+    for _ in range(50):
+        rig.run_for(0.1)
+        assert all(len(pods_known_to(each, "r1")) == 2 for each in rig.schedulers()[:3])
+
+
+def test_nor_does_a_regions_only_one_once_they_report_to_the_others():
+    rig = Rig(decode=1, regions=2)
+    blind(rig, ["r1-scheduler-0"], ["r1-pod-0"])
+    client = rig.ask(100, 200, deadline_s=30)
+    rig.run_for(1)
+    rig.cluster.kill("r0-pod-0")
+    rig.run_for(12)
+    for _ in range(50):
+        rig.run_for(0.1)
+        assert pods_known_to(rig.schedulers()[0], "r1") == ["r1-pod-0"]
+    rig.finish()
+    assert client.outcome == "length"
+    rig.cluster.kill("r1-pod-0", silently=True)
+    rig.run_for(2)
+    assert not rig.schedulers()[0].has_pods()

@@ -179,6 +179,8 @@ class AllKeys(Message):
 class Follow(Message):
     """Asks a scheduler of another region for summaries, for the next few seconds."""
 
+    if_over: tuple[int, int] | None = None  # Only if they would show more decoders than that, or else pods.
+
 
 class Summary(Message):
     number: Id

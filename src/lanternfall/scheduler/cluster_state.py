@@ -160,6 +160,7 @@ _DIALLING_ROUND_TRIPS = 6  # One connection for the offer, and then another for 
 # A server's one lane is busy whenever anything waits, and a single long prompt makes a queue of seconds.
 _SERVER_QUEUE_SCALE_S, _SERVER_MAX_OCCUPANCY = 1.0, 5.0
 _MAX_FABRIC_FILL = 0.8
+_CRAWLING_STEP_S, _CRAWLING_TPOTS = 1.0, 10
 # Of a context. The rest is likely to be a prefix that the pod holds for other streams.
 _OWN_MEMORY_SHARE = 0.75
 # Servers' queues swing more, and a steeper price would send requests to another region for nothing.
@@ -235,6 +236,11 @@ class PodState:
         """Whether even a stream alone would fall behind there, as the pod itself judges it."""
         slowdown = self.load.slowdown
         return slowdown > 1.5 and slowdown * self.profile.step_s(0, 0) > self.objectives.step_target_s
+
+    @property
+    def is_crawling(self) -> bool:
+        step_s = self.load.slowdown * self.profile.step_s(0, 0)
+        return self.is_too_slow and step_s > max(_CRAWLING_STEP_S, _CRAWLING_TPOTS * self.objectives.tpot_s)
 
     def is_cut_from(self, other: "PodState", now_s: float) -> bool:
         return other.name in self.cuts and now_s < self.cuts[other.name][0]

@@ -727,6 +727,11 @@ class Dispatcher:
     def has_pods(self) -> bool:
         return any(pod.up for region in self._cluster_state.regions.values() for pod in region.decoders)
 
+    def can_serve(self) -> bool:
+        """A pod that has all but stopped is no more reason for clients to stay here than a frozen one."""
+        regions = self._cluster_state.regions.values()
+        return any(pod.up and not pod.is_crawling for region in regions for pod in region.decoders)
+
     def _awaits_news(self) -> bool:
         now_s = self._io.now_s()
         has_lost_all = not self.has_pods() and now_s < self.had_pods_s + _AWAIT_NEWS_S

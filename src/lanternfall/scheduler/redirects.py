@@ -164,7 +164,7 @@ class Isolation:
 
     def tick(self) -> None:
         io, sequencer = self._node.io, self._sequencer
-        if self._dispatcher.has_pods() or not sequencer.by_request:
+        if self._dispatcher.can_serve() or not sequencer.by_request:
             self._held_until_s, self._no_better_s = {}, {}
             return
         now_s, others = io.now_s(), [name for name in self._node.names_of("scheduler") if name != io.me.name]
@@ -278,7 +278,7 @@ class PartitionDetector:
             self._dispatcher.refuse(stream)
 
     def on_ping(self, sender: str, _: Ping) -> None:
-        self._io.send(sender, Pong(self._dispatcher.has_pods()))
+        self._io.send(sender, Pong(self._dispatcher.can_serve()))
 
     def on_pong(self, sender: str, pong: Pong) -> None:
         self._isolation.on_pong(sender, pong)

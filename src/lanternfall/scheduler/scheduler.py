@@ -172,7 +172,7 @@ class Scheduler(Node):
         self.pod_health.set_objectives(fleet.objectives)
 
     def has_pods(self) -> bool:
-        return self.dispatcher.has_pods()
+        return self.dispatcher.can_serve()
 
     def start(self) -> None:
         self.dispatcher.had_pods_s = self.started_s = self._watched_s = self.io.now_s()
@@ -206,10 +206,10 @@ class Scheduler(Node):
             if (
                 request.sampling
                 and len(left := self._left_running[request.tenant]) > _MAX_LEFT_RUNNING
-                and self.has_pods()
+                and self.dispatcher.has_pods()
             ):
                 self._cancel_unless_claimed(request.tenant, next(iter(left)))
-            if request.flex and self.has_pods() and self.dispatcher.flex.defers(stream):
+            if request.flex and self.dispatcher.has_pods() and self.dispatcher.flex.defers(stream):
                 return
             self.partitions.watch_admission(stream)
             self.dispatcher.admit(stream)
@@ -546,7 +546,7 @@ class Scheduler(Node):
         now_s = self.io.now_s()
         stood_still_s, self._watched_s = now_s - self._watched_s - _WATCH_INTERVAL_S, now_s
         self.dispatcher.lag_s = max(min(stood_still_s, _WATCH_INTERVAL_S), self.dispatcher.lag_s * _LAG_DECAY)
-        if self.dispatcher.has_pods():
+        if self.dispatcher.can_serve():
             self.dispatcher.had_pods_s = now_s
         if stood_still_s > _WATCH_INTERVAL_S:  # The frames are probably waiting to be read.
             self.sequencer.extend_all(stood_still_s)

@@ -2,9 +2,10 @@
 
 A pod is believed alive only on direct evidence, never because the store lists it, so serving goes on without
 the store. A scheduler subscribes to one scheduler in each other region, and to another when that one goes quiet.
+One that is cut off from its own pods does not go quiet, so while pods are missing the others are asked for more.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from lanternfall.protocol.control_messages import (
@@ -13,12 +14,13 @@ from lanternfall.protocol.control_messages import (
     KeyChanges,
     LinkReport,
     LinkState,
+    Load,
     Resync,
     Status,
     Summary,
 )
 from lanternfall.protocol.messages import AskCacheTargets, CacheTargets
-from lanternfall.protocol.node import Node
+from lanternfall.protocol.node import POD_ROLES, Node
 from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodState, RegionState
 from lanternfall.scheduler.failover import STALLS_ALLOWED, PodHealth
 
@@ -34,6 +36,11 @@ _MIN_RESYNC_INTERVAL_S = 20.0
 _MAX_FORWARDED_BYTES = 400_000  # A summary must fit the sender's quota on the link. Keys are only hints.
 
 
+def _extent(loads: list[Load]) -> tuple[int, int]:
+    """How much of its region a summary shows. Pods that decode count first."""
+    return sum([load.decodes for load in loads]), len(loads)
+
+
 class StateSync:
     def __init__(
         self,
@@ -47,6 +54,9 @@ class StateSync:
         self._node, self._io, self._cluster_state = node, node.io, cluster_state
         self._on_pod_lost = on_pod_lost
         self._direct: dict[str, dict[str, PodState]] = defaultdict(dict)  # Pods that report here, by region.
+        self._direct_s: dict[str, float] = {}  # When each of those last did, if it is in another region.
+        self._extents: dict[str, tuple[int, int]] = {}  # Of each region's last summary.
+        self._follows = 0
         self._summarised: dict[str, list[PodState]] = {}
         # By region: the scheduler that we follow, and since when.
         self._followed: dict[str, tuple[str, float]] = {}
@@ -96,6 +106,8 @@ class StateSync:
             return
         load = self._pod_health.on_status(status.load) if region is cluster_state.local else status.load
         pod = self._direct[region.spec.name][sender] = cluster_state.report(region, load, now_s)
+        if region is not cluster_state.local:
+            self._direct_s[sender] = now_s
         if load.ejected and load.streams:
             self._on_ejected(pod)
         if pod is not known and not region.pods:
@@ -147,6 +159,8 @@ class StateSync:
 
     def _follow(self) -> None:
         cluster_state, now_s = self._cluster_state, self._io.now_s()
+        listed = Counter([each.region for each in self._node.members.values() if each.role in POD_ROLES])
+        self._follows += 1
         for name, region in cluster_state.regions.items():
             followed, since_s = self._followed.get(name, ("", float("-inf")))
             if region is cluster_state.local:
@@ -160,18 +174,30 @@ class StateSync:
                 )
                 self._followed[name] = followed, now_s
             self._io.send(followed, Follow())
+            decoders, pods = self._extents.get(name, (0, 0))
+            if name in self._summary_heard_s and (pods < listed[name] or (region.spec.pods and not decoders)):
+                others = [other for other in self._node.names_of("scheduler", name) if other != followed]
+                if others:
+                    self._io.send(others[self._follows % len(others)], Follow(if_over=(decoders, pods)))
         if self._io.rng.random() < 0.05:
             for pod in [pod for pod in cluster_state.pods.values() if now_s - pod.heard_s > _FORGET_POD_S]:
                 cluster_state.drop(pod)
                 self._pod_health.forget(pod.name)
                 self._direct[pod.region.spec.name].pop(pod.name, None)
+                self._direct_s.pop(pod.name, None)
 
-    def on_follow(self, sender: str, _: Follow) -> None:
-        self._followers[sender] = self._io.now_s() + _FOLLOW_LASTS_S
+    def on_follow(self, sender: str, follow: Follow) -> None:
+        if follow.if_over is None or _extent(self._own_loads()) > follow.if_over:
+            self._followers[sender] = self._io.now_s() + _FOLLOW_LASTS_S
+
+    def _own_loads(self) -> list[Load]:
+        return [
+            pod.load_for_others or pod.load for pod in self._direct[self._io.me.region].values() if pod.up
+        ]
 
     def _send_summaries(self) -> None:
         local, now_s = self._cluster_state.local, self._io.now_s()
-        loads = [pod.load_for_others or pod.load for pod in self._direct[local.spec.name].values() if pod.up]
+        loads = self._own_loads()
         self._followers = {name: until_s for name, until_s in self._followers.items() if until_s > now_s}
         self._summaries_sent += 1
         self._has_bad_news = False
@@ -187,20 +213,33 @@ class StateSync:
 
     def on_summary(self, sender: str, summary: Summary) -> None:
         cluster_state, member, now_s = self._cluster_state, self._node.members.get(sender), self._io.now_s()
-        if member is None or self._followed.get(member.region, ("",))[0] != sender:
+        if member is None or member.region not in self._followed:
             return
+        extent = _extent(summary.loads)
+        if self._followed[member.region][0] != sender:
+            if extent <= self._extents.get(member.region, (0, 0)):
+                return
+            self._followed[member.region] = sender, now_s
         last_sender, last_number = self._summary_numbers.get(member.region, ("", 0))
         # A far lower number means that the sender restarted.
         if sender == last_sender and 0 <= last_number - summary.number < 5:
             return
         self._summary_numbers[member.region] = sender, summary.number
+        self._extents[member.region] = extent
         region = cluster_state.regions[member.region]
         pods = [cluster_state.report(region, load, now_s) for load in summary.loads]
         for pod in pods:
             if pod.load.ejected and pod.load.streams:
                 self._on_ejected(pod)
+        # A pod that none of its own schedulers answers reports to all the others.
+        pods += [
+            pod
+            for name, pod in self._direct[member.region].items()
+            if pod.up and pod.heard_s != now_s and now_s - self._direct_s[name] < _POD_SILENT_S
+        ]
+        shown = set(pods)
         for pod in self._summarised.get(member.region, ()):
-            if pod.heard_s != now_s:
+            if pod not in shown:
                 if cluster_state.pods.get(pod.name) is pod:
                     self.lose(pod)
                 pod.up = False
