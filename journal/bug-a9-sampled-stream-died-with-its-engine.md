@@ -11,8 +11,8 @@ killed.
 
 **Fix.** The reply is still made again first, so an engine that repeats itself gives the same sample. If that differs,
 and the first attempt is gone or stays silent, plain sampling goes on from the last delivered token with a new seed, and
-does so again if that attempt never begins. A resume does so only if it took a running attempt over, since it then has
-all that any client may have.
+does so again if that attempt never begins. A resume does so only if no client can have more: it took a running attempt
+over, or every connection is accounted for, or it has `X-Is-Latest`. The request must not be on record as ended.
 
 The model's defaults count, and only vLLM's `/v1/completions/render` shows them. Without that route the pod tests them.
 A draw that is not the likeliest token shows that they are not greedy. Then a token that has been said races one that has
@@ -20,16 +20,16 @@ not, with a bias that leaves 0.0001 between them, each way and for each penalty.
 when the margin was measured, so rounding can make the test inconclusive, but not wrong. On vLLM in bfloat16 it passed the stock
 defaults, and caught a penalty of 0.001.
 
-A resume that finds its attempt gone is not continued. The tokens that were sent were only in that attempt and at the
-scheduler that sent them, and a digest cannot give them back. A client's own text does not show that its reply had not
-ended.
+A resume that finds its attempt gone takes the tokens from the pod, or else from its client's text, if that gives the
+digest in its event id. Without either it cannot be continued, since a digest cannot give the tokens back.
 
 **Test.** `tests/engine/vllm/test_unseeded_replies.py`, in which
-`test_plain_sampling_outlives_its_connection_and_its_engine_together` is expected to fail. The review's
+one case of `test_plain_sampling_outlives_its_scheduler_and_its_pod_together` is expected to fail. The review's
 `sampled_stream_dies_with_its_engine` now exits with 0.
 
 **Cost.** The pause includes making the reply again as far as its first difference. The test of defaults adds 0.3 s to a
 pod's start.
 
 **Known issue.** On an engine that does not repeat itself, a sampled stream with no seed still ends with
-`resume_mismatch` if its engine is lost while its client has no connection.
+`resume_mismatch` if its pod is lost while its client has no connection, unless the client sends back its text, as ours
+does, and that tokenises as it was made.

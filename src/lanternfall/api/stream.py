@@ -271,6 +271,8 @@ class ResponseStream:
         assert request.resume is not None
         if is_all:
             request.resume = dataclasses.replace(request.resume, is_sure=True)
+        if any(record.event in ("completed", "failed") for record in records):
+            request.resume = dataclasses.replace(request.resume, has_ended=True)
         for outline in [record.inherited for record in records]:
             if outline and outline.sent and outline.sent[0] > request.resume.furthest[0]:
                 request.resume = dataclasses.replace(

@@ -303,6 +303,7 @@ class Resume:
     sent: tuple[int, int] | None = None
     # Whether no client can have more than `furthest`: this one says so, or every connection is accounted for.
     is_sure: bool = False
+    has_ended: bool = False  # A connection is on record as completed or failed, so nothing new may be added.
 
     @property
     def furthest(self) -> tuple[int, int]:

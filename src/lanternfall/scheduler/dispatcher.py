@@ -25,6 +25,7 @@ from lanternfall.protocol.node import Node
 from lanternfall.protocol.request import (
     DIVERGED,
     ENGINE_DIED,
+    GOES_ON,
     HASH_BYTES,
     TOKEN_BYTES,
     EngineFailure,
@@ -466,11 +467,14 @@ class Dispatcher:
     def may_continue(self, stream: Stream) -> bool:
         """Whether a reply that could not be made again may go on from its last token instead.
 
-        Its client must have asked for no particular sample. And no client may have a later token, which only its
-        first connection can know, or one that has taken a running attempt over.
+        Its client must have asked for no particular sample. And no client may have a later token. A resume knows
+        that if it is sure or has taken a running attempt over, and it needs the tokens, from a pod or its client.
         """
         request, model = stream.request, self._cluster_state.fleet_model.model
-        has_furthest = not request.resume or (stream.took_over and not stream.silent_until)
+        has_furthest = not (resume := request.resume) or (
+            (stream.took_over or (resume.is_sure and not resume.has_ended))
+            and (not stream.silent_until or bool(resume.tokens and not resume.sent))
+        )
         if request.names_a_sample or not (has_furthest and request.sampling and model):
             return False
         return request.sampling.is_plain(SamplingDefaults() if model.samples_plainly else model.defaults)
@@ -558,8 +562,11 @@ class Dispatcher:
             self.fail_over(stream, None)
             return
         if failure == DIVERGED and self.may_continue(stream):
-            stream.continues_at = position
-            self.fail_over(stream, None)
+            if (resume := stream.request.resume) and stream.silent_until:
+                self._sequencer.take(stream, 0, resume.tokens, GOES_ON, self._io.now_s())
+            if self._sequencer.holds(stream):
+                stream.continues_at = self._sequencer.position(stream)
+                self.fail_over(stream, None)
             return
         if failure.is_permanent or stream.engine_failures >= MAX_ENGINE_FAILURES:
             self._sequencer.remove(stream)

@@ -1,15 +1,19 @@
 """A request with no seed names no particular sample, so plain sampling outlives engines that do not repeat it."""
 
 import asyncio
+from array import array
 from typing import Any
 
 import pytest
 
+from lanternfall.api import errors
+from lanternfall.api.preprocessor import Preprocessor
 from lanternfall.scheduler import dispatcher
 from tests.api.rig import Heard, completion, eventually
 from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
 from tests.engine.vllm.test_real_engine_paths import Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
+from tests.engine.vllm.test_resumes import resume_without_its_pod
 
 BODY = completion(40)
 ALL_STATED = {
@@ -100,19 +104,16 @@ async def test_a_resume_that_took_its_attempt_over_is_continued_beyond_all_that_
     )
 
 
-async def test_a_resume_that_finds_no_attempt_is_never_continued_since_its_client_may_have_had_later_tokens(
-    rig,
-):
+async def test_a_resume_that_finds_no_attempt_is_not_continued_if_its_client_may_have_had_later_tokens(rig):
     del rig.engines[1]
     site = await rig.start()
     rig.set_all(repeats_itself=False, token_s=0.02, breaks_after=30)
     heard = await (await site.open(BODY)).until(lambda heard: heard.tokens)
-    await heard.response.aclose()
+    del rig.nodes[site.core.io.me.name]
     await eventually(lambda: not rig.pods[0].jobs_now)
     assert (await rig.sites[1].run(BODY, last_event_id=heard.marks[-1][0])).ending == "resume_mismatch"
 
 
-@pytest.mark.xfail(strict=True, reason="Only the attempt that was lost had all that any client may have.")
 async def test_plain_sampling_outlives_its_connection_and_its_engine_together(rig):
     del rig.engines[1]
     site = await rig.start()
@@ -121,6 +122,48 @@ async def test_plain_sampling_outlives_its_connection_and_its_engine_together(ri
     await heard.response.aclose()
     await eventually(lambda: not rig.pods[0].jobs_now)
     assert (await rig.sites[1].run(BODY, last_event_id=heard.marks[-1][0])).ending == "length"
+
+
+NO_TEXT = pytest.param(
+    False, marks=pytest.mark.xfail(strict=True, reason="A digest cannot give the tokens back.")
+)
+
+
+@pytest.mark.parametrize("sends_text", [True, NO_TEXT])
+async def test_plain_sampling_outlives_its_scheduler_and_its_pod_together(rig, monkeypatch, sends_text):
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site = await rig.start()
+    heard = await (await site.open(BODY)).until(lambda heard: len(heard.tokens) > 5)
+    if sends_text:  # The fake engine's tokens are not those that their text would be given.
+        monkeypatch.setattr(Preprocessor, "_delivered", lambda *_: array("I", heard.tokens).tobytes())
+    number = int(bool(rig.engines[1].calls))
+    del rig.nodes[site.core.io.me.name]
+    again = await resume_without_its_pod(rig, number, heard.marks[-1][0], BODY, x_is_latest="1")
+    other = rig.engines[1 - number]
+    assert (again.tokens, again.ending, len(heard.tokens + again.tokens)) == (other.replies[-1], "length", 40)
+    assert other.calls[-1]["prompt"] == BODY["prompt"] + heard.tokens
+
+
+async def test_plain_sampling_that_has_completed_is_not_continued_in_another_way(rig, monkeypatch):
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    heard = await (await rig.start()).run(BODY)
+    (event_id, count), number = heard.marks[2], int(bool(rig.engines[1].calls))
+    monkeypatch.setattr(Preprocessor, "_delivered", lambda *_: array("I", heard.tokens[:count]).tobytes())
+    again = await resume_without_its_pod(rig, number, event_id, BODY, x_is_latest="1")
+    assert (again.tokens, again.ending) == ([], "resume_mismatch")
+
+
+async def test_nor_is_one_that_has_failed(rig):
+    del rig.engines[1]
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site = await rig.start()
+    heard = await (await site.open(BODY)).until(lambda heard: len(heard.tokens) > 5)
+    (stream,) = site.api_server.streams.open.values()
+    stream.parsed.request.may_resume = False  # So that its attempt is not left running.
+    stream.fail(errors.MISMATCH)
+    await heard.until()
+    await eventually(lambda: not rig.pods[0].jobs_now)
+    assert (await rig.sites[1].run(BODY, last_event_id=heard.marks[-1][0])).ending == "resume_mismatch"
 
 
 async def test_a_default_request_outlives_an_engine_that_does_not_show_its_defaults(rig):
