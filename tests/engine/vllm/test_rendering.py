@@ -1,6 +1,7 @@
 """A prompt that comes as text is made by an engine. `tests/real` compares the results with vLLM's own."""
 
 import time
+from itertools import count
 
 import pytest
 
@@ -29,6 +30,23 @@ async def test_a_reasoning_parser_is_noticed_without_being_named(rig, has_render
     rig.set_all(has_render_route=has_render_route, parses_reasoning=True)
     site = await rig.start()
     assert added_up((await site.run(CHAT | {"max_tokens": 10})).events)[0]["reasoning"]
+
+
+@pytest.mark.parametrize("calls_before", range(4))
+async def test_a_failed_health_check_during_a_rendering_hides_no_reasoning_parser_or_limit(rig, calls_before):
+    async def post_and_forget(*arguments, **options):
+        if next(calls) == calls_before:
+            pod.engine._on_restart()
+        return await post(*arguments, **options)
+
+    del rig.engines[1]
+    rig.set_all(has_render_route=False, parses_reasoning=True, default_max_tokens=10)
+    site, (pod,) = await rig.start(), rig.pods
+    post, calls = pod.engine._client.post, count(-1)  # The first finds that it has no render route.
+    pod.engine._client.post = post_and_forget
+    for _ in range(2):
+        heard = await site.run(CHAT)
+        assert (len(heard.tokens), bool(added_up(heard.events)[0].get("reasoning"))) == (10, True)
 
 
 async def test_a_chat_that_tokenize_would_get_wrong_is_refused(rig):

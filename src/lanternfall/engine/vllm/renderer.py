@@ -9,6 +9,7 @@ with the chat route, and the others are refused.
 import asyncio
 import logging
 from array import array
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from typing import Any
 
@@ -58,6 +59,16 @@ class _ChatAnswer(Struct):
     prompt_token_ids: list[int] | None = None
 
 
+@dataclass(slots=True)
+class _Known:
+    """What has been learned of one start of the engine."""
+
+    has_render_route: bool = True
+    agreeing_kinds: set[tuple[object, ...]] = field(default_factory=set)
+    default_max_tokens: int | None = None
+    parses_reasoning: bool = False
+
+
 class Renderer:
     def __init__(self, client: VllmClient, io: NodeIO) -> None:
         self._client, self._io = client, io
@@ -67,10 +78,7 @@ class Renderer:
 
     def forget(self) -> None:
         """Forgets what was learned about the engine, which may restart with other flags."""
-        self._has_render_route = True
-        self._agreeing_kinds: set[tuple[object, ...]] = set()
-        self._default_max_tokens: int | None = None
-        self._parses_reasoning = False
+        self._known = _Known()
 
     def on_render(self, sender: str, ask: Render) -> None:
         task = asyncio.create_task(self._answer(sender, ask))
@@ -80,9 +88,7 @@ class Renderer:
     async def _answer(self, sender: str, ask: Render) -> None:
         try:
             async with asyncio.timeout(_TIMEOUT_S):
-                answer = Rendered(ask.id, await self._render(ask), None)
-                if self._client.on_answer:
-                    await self._client.on_answer("")
+                answer = Rendered(ask.id, await self._render_by_one_engine(ask), None)
         except TimeoutError:
             return
         except EngineError as error:
@@ -94,23 +100,32 @@ class Renderer:
             answer = Rendered(ask.id, None, failure)
         self._io.send(sender, answer)
 
-    async def _render(self, ask: Render) -> RenderedPrompt:
+    async def _render_by_one_engine(self, ask: Render) -> RenderedPrompt:
+        """Starts again if the engine may have restarted between what was learned and its answer."""
+        while True:
+            prompt = await self._render(ask, known := self._known)
+            if self._client.on_answer:
+                await self._client.on_answer("")
+            if known is self._known:
+                return prompt
+
+    async def _render(self, ask: Render, known: _Known) -> RenderedPrompt:
         body = {name: value for name, value in msgspec.json.decode(ask.body).items() if value is not None}
         body.pop("model", None)  # Adapters share the base model's tokenizer and template.
         body.pop("cache_salt", None)  # The engine has rules for it, but will be sent one of ours.
         if not ask.is_for_chat_route:
             return RenderedPrompt(_packed(await self._tokenize(body)))
-        if self._has_render_route:
+        if known.has_render_route:
             try:
                 return await self._by_render_route(body)
             except EngineError as error:
                 if error.status not in (HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND):  # It is off, or too old.
                     raise
-                self._has_render_route = False
-        await self._check_that_tokenize_agrees(body)
+                known.has_render_route = False
+        await self._check_that_tokenize_agrees(body, known)
         has_limit = "max_tokens" in body or "max_completion_tokens" in body
-        max_tokens = None if has_limit else self._default_max_tokens
-        return RenderedPrompt(_packed(await self._tokenize(body)), max_tokens, self._parses_reasoning)
+        max_tokens = None if has_limit else known.default_max_tokens
+        return RenderedPrompt(_packed(await self._tokenize(body)), max_tokens, known.parses_reasoning)
 
     async def _by_render_route(self, body: Body) -> RenderedPrompt:
         answer = await self._client.post(f"{CHAT_COMPLETIONS}/render", body, _RenderAnswer)
@@ -129,13 +144,13 @@ class Renderer:
             asked["prompt"] = prompt if isinstance(prompt, str) else prompt[0]
         return (await self._client.post("/tokenize", asked, _TokenizeAnswer)).tokens
 
-    async def _check_that_tokenize_agrees(self, body: Body) -> None:
+    async def _check_that_tokenize_agrees(self, body: Body, known: _Known) -> None:
         """Asks both routes about a greeting with this chat's other fields, once for each kind of chat."""
         kind = (bool(body.get("tools")), *[_kind_of(body.get(name)) for name in _UNTOKENIZED_FIELDS])
-        if kind in self._agreeing_kinds:
+        if kind in known.agreeing_kinds:
             return
         async with self._probing:
-            if kind in self._agreeing_kinds:
+            if kind in known.agreeing_kinds:
                 return
             fields = ("tools", "chat_template_kwargs", *_UNTOKENIZED_FIELDS)
             probe = {name: body[name] for name in fields if name in body} | {"messages": _GREETING}
@@ -146,11 +161,11 @@ class Renderer:
             )
             if answer.prompt_token_ids != tokens:
                 raise EngineError("its /tokenize and its chat route give different prompts", _NEEDS_RENDER)
-            if not self._agreeing_kinds:
-                self._parses_reasoning = answer.usage.get("completion_tokens_details") is not None
+            if not known.agreeing_kinds:
+                known.parses_reasoning = answer.usage.get("completion_tokens_details") is not None
                 limit = await self._client.token_limit(CHAT_COMPLETIONS, probe)
-                self._default_max_tokens = self._unless_window(limit, len(tokens))
-            self._agreeing_kinds.add(kind)
+                known.default_max_tokens = self._unless_window(limit, len(tokens))
+            known.agreeing_kinds.add(kind)
 
     def _unless_window(self, max_tokens: int | None, prompt_tokens: int) -> int | None:
         """Drops a limit that is only the context window. Windows may differ, and a resume needs the same limit."""
