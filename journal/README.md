@@ -331,7 +331,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A region whose pods stalled for seconds at a time accepted requests that it could not finish](bug-new-long-stalls-are-noticed-late.md)
 - [A store disk that had lost its `floors` passed for one of 0.2.0](bug-new-lost-floors-hide-a-vanished-file.md)
 - [A call whose `200` was lost became two requests](bug-new-lost-status-line.md) (**partly fixed**)
+- [The shipped nginx started a deadline again](bug-new-nginx-restarts-a-deadline.md)
 - [One table's long election kept a cut-off region listed](bug-new-one-election-delays-every-expiry.md)
+- [After an engine paused, a chat showed its reasoning as its content](bug-new-reasoning-shown-as-content.md)
 - [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)
 - [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md) (**partly fixed**)
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)

@@ -112,6 +112,37 @@ async def test_behind_it_silent_requests_that_time_out_fail_nobody_else(rig, tmp
         assert (await nginx.run(large, x_padding="x" * 20_000)).tokens == expected([1, 2, 3], 20)
 
 
+@pytest.mark.skipif(not NGINX, reason="nginx is not installed")
+@pytest.mark.parametrize(
+    ("fault", "headers", "statuses"),
+    [
+        ("silent", {"X-Deadline-Ms": "3000"}, {200, 504}),
+        ("silent", {}, {200}),
+        ("dead", {"X-Deadline-Ms": "3000"}, {200}),
+    ],
+)
+async def test_behind_it_no_deadline_starts_again_at_a_second_scheduler(
+    rig, tmp_path, fault, headers, statuses
+):
+    site = await rig.start()
+    with socket.socket() as other, socket.socket() as filler:
+        other.bind(("127.0.0.1", 0))
+        if fault == "silent":  # Once its queue is full, the kernel drops what else comes.
+            other.listen(0)
+            filler.connect(other.getsockname())
+        away = replace(site, url=f"http://127.0.0.1:{other.getsockname()[1]}")
+        async with front(tmp_path, [site, away]) as nginx:
+            answers = [
+                await nginx.http.post(
+                    f"{nginx.url}/v1/completions",
+                    json=completion(),
+                    headers={"Authorization": "Bearer ada"} | headers,
+                )
+                for _ in range(4)
+            ]
+    assert {answer.status_code for answer in answers} == statuses
+
+
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")  # The SDK's, of this route.
 @pytest.mark.parametrize("is_killed", [False, True], ids=["whole", "broken"])
 async def test_the_python_sdk_tells_a_broken_stream_from_a_whole_one_behind_such_a_proxy(
