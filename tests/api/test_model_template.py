@@ -212,18 +212,48 @@ async def test_a_resume_that_may_be_rendered_for_every_zone_is_kept_off_the_even
     assert [thread is main_thread() for thread in threads] == [True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=ApiError, reason="an engine does not say what time it printed")
-def test_a_prompt_that_an_engine_made_by_its_own_clock_is_the_same_for_a_resume(fleet, tmp_path):
+FAR_OFF = pytest.param(
+    30,
+    marks=pytest.mark.xfail(
+        strict=True, raises=ApiError, reason="an engine does not say what time it printed"
+    ),
+)
+
+
+@pytest.mark.parametrize("lag_s", [1, 9, FAR_OFF])
+def test_a_prompt_that_an_engine_made_by_its_own_clock_is_the_same_for_a_resume(fleet, tmp_path, lag_s):
+    fleet = replace(fleet, regions=(replace(fleet.regions[0], engines=("http://engine",)),))
     (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%S') | int + 1) }}")
     id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
     preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer, lambda: 60_000_000.5)
     account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
-    later = RenderedPrompt(array("I", [1, 1]).tobytes())
+    later = RenderedPrompt(array("I", [1] * (1 + lag_s)).tobytes())
     first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, True, rendered=later)
     headers = {b"last-event-id": opening_id(id_signer, first)}
     resume = preprocessor.parse(HttpRequest(time.monotonic(), headers=headers, body=body), account, chat=True)
     assert resume.request.tokens == first.request.tokens
+
+
+@pytest.mark.parametrize(
+    ("limit", "parses_reasoning", "asks_engine"), [(None, True, False), (7, False, True), (7, True, True)]
+)
+def test_what_else_an_engine_said_of_a_prompt_does_not_stop_a_resume_after_midnight(
+    fleet, tmp_path, limit, parses_reasoning, asks_engine
+):
+    fleet = replace(fleet, regions=(replace(fleet.regions[0], engines=("http://engine",)),))
+    (tmp_path / "chat_template.jinja").write_text("{{ strftime_now('%Y') }}")
+    id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
+    now_s = datetime(2026, 12, 31, 23, 59, 30).timestamp()
+    preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer, lambda: now_s)
+    account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
+    body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
+    old, new = [RenderedPrompt(array("I", [year]).tobytes(), limit, parses_reasoning) for year in (2, 3)]
+    first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, True, rendered=old)
+    now_s += 60
+    http = HttpRequest(time.monotonic(), headers={b"last-event-id": opening_id(id_signer, first)}, body=body)
+    resume = preprocessor.parse(http, account, True, rendered=new if asks_engine else None).request
+    assert (resume.tokens, resume.sampling) == (old.tokens, first.request.sampling)
 
 
 def test_a_template_that_needs_bos_is_not_run_without_it(fleet, tmp_path):

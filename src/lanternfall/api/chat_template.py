@@ -38,6 +38,7 @@ _MARKER = re.compile("\0([0-9]+)\0")
 _REMEMBERED_LAYOUTS = 256
 _CLOCK_CALL = re.compile(r"""strftime_now\s*\((?:\s*(['"])([^'"\\]*)\1\s*\))?""")
 _ZONES_H = (*range(-12, 15), -9.5, -3.5, -2.5, 3.5, 4.5, 5.5, 5.75, 6.5, 8.75, 9.5, 10.5, 12.75, 13.75)
+_ENGINE_LAGS_S = (*range(11), -1, -2)
 _EPOCH = datetime(1970, 1, 1)
 _NO_TEMPLATE = "{{ raise_exception('the model has none, and the fleet file names none') }}"
 
@@ -129,7 +130,7 @@ def template_for(fleet: Fleet, encoder: Encoder) -> ChatEncoder:
         source = _NO_TEMPLATE if fleet.tokenizer else read_template(DEFAULT_TEMPLATE)
     files.check_special_tokens(source)
     try:
-        return ModelTemplate(encoder, source, files.special_tokens)
+        return ModelTemplate(encoder, source, files.special_tokens, fleet.has_real_engines)
     except TemplateError as error:
         raise InputError(f"chat template {fleet.chat_template or 'of the tokenizer'}: {error}") from None
 
@@ -158,8 +159,11 @@ class ModelTemplate:
     message is converted only if it is of a kind that the template cannot take.
     """
 
-    def __init__(self, encoder: Encoder, source: str, special_tokens: dict[str, str]) -> None:
+    def __init__(
+        self, encoder: Encoder, source: str, special_tokens: dict[str, str], has_real_engines: bool = False
+    ) -> None:
         """Raises `TemplateError` if the source does not compile."""
+        self._has_real_engines = has_real_engines
         formats = [pattern or "%c" for _, pattern in _CLOCK_CALL.findall(source)]
         self._clock_format = " ".join(formats) or "%c" * ("strftime_now" in source)
         self._encoder, self._template, self._special_tokens = encoder, _compile(source), special_tokens
@@ -171,7 +175,12 @@ class ModelTemplate:
         if not self._clock_format:
             return []
         here, utc = datetime.fromtimestamp(now_s), _EPOCH + timedelta(seconds=now_s)
-        clocks = (utc + timedelta(hours=hours) for hours in _ZONES_H)
+        clocks = [utc + timedelta(hours=hours) for hours in _ZONES_H]
+        if (
+            self._has_real_engines
+        ):  # One reads its own clock, a little later. Its zone is most likely one of two.
+            likeliest = [each + timedelta(seconds=lag_s) for lag_s in _ENGINE_LAGS_S for each in (here, utc)]
+            clocks = [*likeliest, *clocks, *(each + timedelta(seconds=1) for each in clocks)]
         by_print = {clock.strftime(self._clock_format): clock for clock in clocks}
         by_print.pop(here.strftime(self._clock_format), None)
         return list(by_print.values())

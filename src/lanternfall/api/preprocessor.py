@@ -5,7 +5,7 @@ import time
 import zlib
 from array import array
 from base64 import b64decode
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from hashlib import blake2s, sha256
@@ -172,7 +172,8 @@ class Preprocessor:
         chat: bool,
         read_elsewhere: Collection[str] = (),
         rendered: RenderedPrompt | None = None,
-        printed_at: Moment | None = None,
+        *,
+        is_guess: bool = False,
     ) -> ParsedRequest:
         options = read_options(
             http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
@@ -185,7 +186,7 @@ class Preprocessor:
         tokens = (
             rendered.tokens
             if rendered
-            else self._tokenize(options, chat, account.cache_domain, printed_at or first_arrived_s)
+            else self._tokenize(options, chat, account.cache_domain, first_arrived_s)
         )
         _refuse_other_routes_fields(options, chat)
         max_tokens = self._token_limit(
@@ -217,11 +218,11 @@ class Preprocessor:
             try:
                 resume_token = self._id_signer.read_resume_token(account.name, fingerprint, event_id)
             except ApiError:
-                if chat and not (rendered or printed_at):  # It may have been made in another time zone.
-                    template = _of_domain(self._templates, account.cache_domain)
-                    for clock in template.clocks_elsewhere(first_arrived_s):
-                        with suppress(ApiError):
-                            return self.parse(http, account, chat, read_elsewhere, printed_at=clock)
+                if chat and not is_guess:
+                    with suppress(ApiError):  # Our template may not take this chat.
+                        for guess in self._other_prompts(options, account, first_arrived_s, tokens, rendered):
+                            with suppress(ApiError):
+                                return self.parse(http, account, chat, read_elsewhere, guess, is_guess=True)
                 raise
             if not options.stream and (resume_token.position or resume_token.end):
                 raise invalid("stream", "must be true to resume a reply that was streamed")
@@ -286,6 +287,29 @@ class Preprocessor:
             is_resumable,
             b"" if resume else call_key(account.name, http),
         )
+
+    def _other_prompts(
+        self,
+        options: RequestOptions,
+        account: Account,
+        arrived_s: float,
+        tried: bytes,
+        rendered: RenderedPrompt | None,
+    ) -> Iterator[RenderedPrompt]:
+        """What a resume's chat may have been made into at first: by another clock, or by an engine.
+
+        An engine prints today's date, but what else it says of a prompt holds for yesterday's too.
+        """
+        said = [rendered or RenderedPrompt(b"")]
+        if self._has_real_engines and not rendered:
+            said.append(RenderedPrompt(b"", parses_reasoning=True))
+        template = _of_domain(self._templates, account.cache_domain)
+        clocks: list[Moment] = [arrived_s, *template.clocks_elsewhere(arrived_s)]
+        for clock in clocks:
+            is_tried = clock == arrived_s and not rendered
+            tokens = tried if is_tried else self._conversation(options, account.cache_domain, clock)
+            for each in said[is_tried:]:
+                yield msgspec.structs.replace(each, tokens=tokens)
 
     def _delivered(self, header: bytes, options: RequestOptions, account: Account) -> bytes:
         """The tokens of the text that the client says it has. They only save time, so a bad header is no error."""
