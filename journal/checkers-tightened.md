@@ -62,8 +62,7 @@ On 0.2.0, 20 s of the audit now fails, on a misdated first token and on an endin
   gaps as its witnesses. A restart now waits longer for that report.
 - **So did a wipe while the store was away, for three requests that arrived just after the restart.** That is the same
   witnessing, and part of [a known issue](bug-l12-a-restart-leaves-outcomes-unknown.md). The audit does not excuse it.
-- **Two schedulers still grew by 1.7 MB a minute after ten minutes.** This is not traced, and the audit does not excuse it.
-  Replies were then kept for ten minutes, and are now kept for two. It was not measured again.
+- **Two schedulers still grew by 1.7 MB a minute after ten minutes.** It is [fixed](bug-new-cancelled-reads-keep-pages.md), and the audit does not excuse it.
 - **Seven of 1,240 clients that hop had a live connection broken off.** In the three that were read, the client had left a resume
   at once, and its claim reached the pod after that of the next resume, since claims have no order. All completed by resuming
   again. It is [fixed](bug-new-an-older-resume-takes-a-stream.md), and the audit does not excuse it.

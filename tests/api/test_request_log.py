@@ -279,6 +279,18 @@ async def test_what_the_store_has_is_soon_forgotten_but_nothing_else(rig, store,
     assert await outcome(site, unshipped) == ("completed", False, 20)
 
 
+async def test_a_page_that_is_forgotten_is_freed_though_a_cancelled_read_still_refers_to_it(rig):
+    pages = archive.Archive(rig.store, FLEET)
+    await pages.prepare()
+    await pages.append(1, pack(record := Record("id", 1, "accepted", 0)))
+    await pages.read(1, "id")
+    page, reading = pages._pages[1], asyncio.ensure_future(pages.read(1, "id"))
+    await asyncio.sleep(0)
+    pages._forget_pages(unread_since_s=time.monotonic() + 1)
+    assert not page.packed
+    assert await reading == [record]  # One that was under way starts again.
+
+
 async def test_reading_the_store_leaves_nothing_for_the_collector_which_seldom_runs(rig):
     def subscriptions():
         return sum(type(each) is Subscription for each in gc.get_objects())

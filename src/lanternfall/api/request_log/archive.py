@@ -238,6 +238,8 @@ class Archive:
             if has_room and page.read_s >= unread_since_s:
                 return
             cached_bytes -= len(self._pages.pop(number).packed)
+            if not page.reading.locked():  # A cancelled read's traceback keeps the page, in a cycle.
+                page.through, page.packed = 0, bytearray()
 
     async def _last_sequence(self, page: int, may_create: bool = True) -> int:
         reply = await self.connection.ask_for_last(self._stream(self.shard_of(page)), self._subject(page))
