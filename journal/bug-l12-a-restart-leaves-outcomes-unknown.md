@@ -15,28 +15,31 @@ agreed to leave a gap instead (`guard.py`). One with no note does the same, but 
 need no such care, since without their own ending they are never final.
 
 A crash needs no disk at all. Each resume's record goes to a peer, whose own watermark covers it, and a note in the
-supervisor's memory says whether all have arrived (`traces.py`). A start within 9 s that finds this leaves no gap either, and only requests with a
+supervisor's memory says whether all have arrived (`traces.py`). A start that finds this, however much later, leaves no gap either, and only requests with a
 connection that never ended are `unknown`. [At first resumes waited for that](bug-new-a-resume-waited-for-its-trace.md). A gap that was owed, as a witness or for a lost
 record, once died with the process, so the note is blank until the store has it. Two restarts that overlap count as a gap, since one may have lost the other's
-traces. This takes the store not to lose a confirmed write within those same 9 s. A start now waits up to 3 s
+traces. The note also has the store's last receipts, so a start can tell if the store has since lost a trace or a gap. Without
+them only 9 s from the last watermark were covered, and so no crash while the store was away. A start now waits up to 3 s
 for the store, since one in another region took over 1 s, and the witnesses that were then needed left gaps.
 
 Live, with one scheduler killed or wiped every 15 s, 7 of 215 unfinished requests stayed `unknown`, where 152 of 295 had.
-With fifteen restarts in 90 s, many of them long or together, half still did.
+With fifteen restarts in 90 s, many of them long or together, half still did. Both were measured before long stops were covered.
 
-No fix for a stop of any length is possible. A scheduler that reaches nobody must sooner or later serve resumes. It then
+No fix for a long stop is possible without that note. A scheduler that reaches nobody must sooner or later serve resumes. It then
 leaves no trace, and if its disk is rolled back, the next process and every peer see exactly what they would after a
 long stop. Vouching for that made [a false final answer](bug-new-a-disk-swapped-twice-hides-a-resume.md). Raising
 `ALONE_S` covers longer stops, and holds the resumes of one that starts alone for as much longer. Nor can the usage be known of a
-connection that was open at a crash, unless every write to a client waited for a disk or a peer.
+connection that was open at a crash, unless every write to a client waited for a disk or a peer, and even then not whether the last write was made. Two overlapping
+restarts look the same whether or not one held the other's only trace, and a third copy would only move that to three.
 
 **Test.** `tests/api/test_short_crashes.py`, `tests/api/test_true_outcomes.py::test_an_orderly_restart_loses_no_outcome`
-and `test_a_disk_rolled_back_to_an_orderly_stop_hides_no_resume`. `test_a_long_orderly_stop_loses_no_outcome` is expected
+and `test_a_disk_rolled_back_to_an_orderly_stop_hides_no_resume`. `test_a_long_orderly_stop_loses_no_outcome`, which has no supervisor, is expected
 to fail. `restart_leaves_outcomes_unknown` exits with 0.
 
 **Cost.** After an orderly stop, a scheduler that reaches neither the store nor a witness answers resumes
 with `503`. One that cannot tell how it ended holds them for up to 10 s. Watermarks and copies have new fields.
 
-**Known issue.** Requests that hung up or failed stay `unknown`, with their usage only under `last_known`, if they were open at a scheduler when it was killed, or if during
-their lifetime a scheduler was down for over 9 s (after a kill, about 6 s), or was killed while the store was away, beside another restart, just as it took a resume, or with no `up` to restart it.
-A scheduler that starts without the store may count as down until it reaches it, for up to 10 s.
+**Known issue.** Requests that hung up or failed stay `unknown`, with their usage only under `last_known`, if they were open at a scheduler
+when it was killed, or if during their lifetime a scheduler was killed beside another restart, twice while the store was
+away, just as it took a resume, or with no `up` to restart it, or was stopped for over 9 s together with its `up`. A
+scheduler that starts without the store may count as down until it reaches it, for up to 10 s.

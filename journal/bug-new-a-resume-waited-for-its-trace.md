@@ -19,7 +19,10 @@ watermark has passed the restart. The note also says that the store lists the sc
 witness. This takes one name not to be run from two places at once.
 
 A start with no such note still waits. It cannot tell a crash from an orderly stop whose disk was swapped, and
-[serving at once then made a false final answer](bug-new-a-disk-swapped-twice-hides-a-resume.md).
+[serving at once then made a false final answer](bug-new-a-disk-swapped-twice-hides-a-resume.md). It reaches nobody and its disk may be swapped again,
+so nothing that it does can be seen later. Either it waits, or no orderly restart can ever be vouched for, which is L12 again.
+One whose disk shows an orderly stop goes on refusing after those 10 s. A newer fleet file may have dropped it, and readers then take it
+for gone, so a resume that it served would make a final answer false.
 
 **Test.** In `tests/api/test_short_crashes.py`: `test_a_scheduler_that_reaches_nobody_serves_a_resume_at_once_and_it_is_not_denied`
 and those after it. They replace four tests of the wait and the promise.

@@ -98,10 +98,55 @@ async def test_a_restart_waits_for_a_store_that_is_only_far_away(rig, heard, wip
     assert not watermark_of(site).needs_witness
 
 
-async def test_a_long_crash_leaves_it_unknown(rig, heard, wipe, monkeypatch):
-    wipe("b")
+async def restart_much_later(rig, monkeypatch):
     monkeypatch.setattr(FleetClock, "ahead_s", 100)
     await vouched(time.time() + 100, await rig.start("b"))
+
+
+@pytest.mark.parametrize("how", ["crash", "crash without the store", "orderly stop"])
+async def test_nor_does_a_long_one_under_one_supervisor(rig, heard, wipe, monkeypatch, how):
+    if how == "crash without the store":
+        lose_store(rig._sites["b"])
+    await stop(rig, rig._sites["b"]) if how == "orderly stop" else wipe("b")
+    await restart_much_later(rig, monkeypatch)
+    assert await in_the_end(rig, monkeypatch, heard) == CANCELLED
+
+
+async def test_a_long_crash_hides_no_resume(rig, heard, wipe, monkeypatch):
+    await resumed_at_b(rig, heard)
+    wipe("b")
+    await restart_much_later(rig, monkeypatch)
+    monkeypatch.setattr(copies, "ADOPT_S", 0)
+    assert await in_the_end(rig, monkeypatch, heard) == UNKNOWN
+
+
+async def test_nor_one_whose_trace_the_store_confirmed_and_then_lost(rig, heard, wipe, monkeypatch):
+    site, archive = rig._sites["b"], rig._sites["b"].api_server._writer._archive
+    watermark_of(site)._table.connection = StoreConnection([], b"", 1)
+    resumed = await site.open(completion(), last_event_id=heard.marks[-1][0])
+    site.api_server.streams.request_log.write = lambda record: None
+    site.core.emit(8)
+    site.core.emit(7)
+    assert (await resumed.until()).ending == "length"
+    holders = [each.api_server._writer._others_copies for each in rig._sites.values()]
+    await eventually(lambda: archive.last_confirmed and not any(each._held for each in holders))
+    await eventually(lambda: rig.crash_notes["b"].traced_process)
+    wipe("b")
+    for shard, confirmed in archive.last_confirmed.items():
+        assert (await archive._api("MSG.DELETE", shard, {"seq": confirmed.sequence}))["success"]
+    await restart_much_later(rig, monkeypatch)
+    assert await in_the_end(rig, monkeypatch, heard) == UNKNOWN
+
+
+async def test_nor_a_gap_that_the_store_confirmed_and_then_lost(rig, heard, wipe, monkeypatch):
+    watermark = watermark_of(rig._sites["b"])
+    old = await watermark._table.get("b")
+    assert watermark.try_to_leave_gap(before_ms=2**62)
+    await eventually(lambda: not watermark._losses_s)
+    wipe("b")
+    while not await watermark._table.put("b", old.value, revision=(await watermark._table.get("b")).revision):
+        pass
+    await restart_much_later(rig, monkeypatch)
     assert await in_the_end(rig, monkeypatch, heard) == UNKNOWN
 
 

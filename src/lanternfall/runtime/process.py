@@ -197,6 +197,7 @@ class CrashNote(ctypes.Structure):
 
     _fields_ = (
         ("traced_process", ctypes.c_uint64),  # See `api.request_log.traces`.
+        ("receipts", ctypes.c_char * 1024),  # Likewise.
         ("is_listed_as_running", ctypes.c_bool),  # The store cannot be taking it to have stopped.
     )
 

@@ -6,13 +6,24 @@ covers it. A reader then finds a connection with no ending, and only that one re
 
 No resume waits for its trace. Instead the `CrashNote`, which cannot be rolled back, says at every moment whether
 all have left one. A process that dies while they have not, or whose note is lost with its supervisor, leaves a gap.
+The note also has the store's last receipts, so the next process can tell if the store has lost a trace since.
 """
 
 import random
 from collections.abc import Callable, Sequence
 
+import msgspec
+
+from lanternfall.api.request_log.archive import Confirmed
 from lanternfall.api.request_log.copies import CopySender
 from lanternfall.runtime.process import CrashNote
+
+
+class Receipts(msgspec.Struct, frozen=True, array_like=True):
+    """The last that the store confirmed to a process."""
+
+    reported_ms: int = 0  # Of its watermark.
+    last_confirmed: dict[int, Confirmed] = {}
 
 
 class ResumeTraces:
@@ -23,8 +34,19 @@ class ResumeTraces:
     ) -> None:
         self._note, self._senders, self._stored_through_s = note, senders, stored_through_s
         self.predecessor = note.traced_process  # 0 unless all of its resumes left a trace.
-        self.process = note.traced_process = 1 + random.getrandbits(62)
+        self.inherited = msgspec.json.decode(note.receipts, type=Receipts) if self.predecessor else Receipts()
+        self.process = 1 + random.getrandbits(62)
         self._resumed_s, self._owes_gap = 0.0, False
+        self._write(Receipts())
+        note.traced_process = self.process
+
+    def note_receipts(self, receipts: Receipts) -> None:
+        self._write(receipts)
+        self.review()
+
+    def _write(self, receipts: Receipts) -> None:
+        self._note.traced_process = 0  # It may be killed between any two bytes.
+        self._note.receipts = msgspec.json.encode(receipts)
 
     def note_resume(self, written_s: float) -> None:
         """Before it is sent anything."""

@@ -28,7 +28,7 @@ from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed,
 from lanternfall.api.request_log.copies import CopyHolder, CopySender, FarCopySender
 from lanternfall.api.request_log.records import Record, pack, split, unpack
 from lanternfall.api.request_log.refill import Refills
-from lanternfall.api.request_log.traces import ResumeTraces
+from lanternfall.api.request_log.traces import Receipts, ResumeTraces
 from lanternfall.api.request_log.wal import HOLD_S, Safeguard, WriteAheadLog, read
 from lanternfall.config.fleet import Fleet, LinkQuotas
 from lanternfall.protocol.messages import KeepReply, RecordsKept
@@ -73,7 +73,7 @@ class Watermark(Struct, frozen=True, array_like=True):
     elsewhere, and for `ALONE_S` nor does one on another disk (see `guard`). So if the two notes match, and less
     time than that has passed, nothing can have been lost since.
 
-    Nor does a short crash, if every resume had left a trace in the store or at a peer (see `traces`).
+    Nor does a crash, however long, if every resume had left a trace in the store or at a peer (see `traces`).
     Records may then be lost, but none whose absence could mislead, unless that peer was restarting too.
 
     The entries and the records are in different streams, so a store that loses disks can keep an entry and lose
@@ -160,7 +160,7 @@ class WatermarkReporter:
         self.is_listed_as_stopped = self._stop_note is not None  # As far as this process knows.
         self._has_no_gap = self._is_stopping = self.has_registered = self._began_alone = False
         self._stopped_ms: int | None = None  # Of an orderly stop that both the store and the disk show.
-        self._traced_ms: int | None = None  # The last process's watermark, if all its resumes left traces.
+        self._traced: Watermark | None = None  # The last process's entry, if all its resumes left traces.
         self.started_ms = 0  # Known once the clock has been checked.
         self.through_ms = self.highest_ms = 0  # Of what the store may have, confirmed or not.
 
@@ -232,11 +232,13 @@ class WatermarkReporter:
             self._has_no_gap |= self._would_have_registered(stored)
             if stored and stored.has_stopped and self._stop_note == _stop_note_for(stored):
                 self._stopped_ms = stored.reported_ms
-            if stored and stored.process == self._traces.predecessor != 0:
-                self._traced_ms = stored.through_ms
+            is_latest = stored and stored.reported_ms >= self._traces.inherited.reported_ms
+            if stored and is_latest and stored.process == self._traces.predecessor != 0:
+                self._traced = stored
         is_dated = self._clock.has_heard_most
         if is_dated and stored and self._reported is None:
             await self._archive.inherit(stored.last_confirmed)
+            await self._archive.inherit(self._traces.inherited.last_confirmed)
         losses_s = list(self._losses_s)
         if is_dated:
             self.started_ms = self.started_ms or self._fleet_ms(self._started_s)
@@ -266,7 +268,12 @@ class WatermarkReporter:
         if is_dated:
             self._reported = watermark
             self._losses_s = [loss for loss in self._losses_s if loss not in losses_s]
+            self.note_receipts()
             self._traces.owe_gap(bool(self._losses_s))
+
+    def note_receipts(self) -> None:
+        reported_ms = self._reported.reported_ms if self._reported else 0
+        self._traces.note_receipts(Receipts(reported_ms, self._archive.last_confirmed))
 
     def _could_go_unnoticed(self) -> bool:
         """Whether a next process, if this one ended now, might still take the last stop for a short one."""
@@ -280,6 +287,14 @@ class WatermarkReporter:
         """With a tenth to spare, for the error of two clocks."""
         return at_ms is not None and -_CLOCK_ERROR_MS < self.started_ms - at_ms < 900 * ALONE_S
 
+    def _follows_traced_process(self, stored: Watermark) -> bool:
+        """False too if the store or the fleet's clock has gone back since."""
+        if not (traced := self._traced):
+            return False
+        return (
+            stored.reported_ms >= traced.reported_ms and self.started_ms > traced.through_ms - _CLOCK_ERROR_MS
+        )
+
     def _continued(self, stored: Watermark | None) -> Watermark:
         """The stored entry, with a gap for any time since that this process cannot vouch for."""
         if self._reported is None:
@@ -289,7 +304,7 @@ class WatermarkReporter:
             if self._has_no_gap:
                 return stored
             was_orderly = self._started_soon_after(self._stopped_ms)
-            if was_orderly or self._started_soon_after(self._traced_ms):
+            if was_orderly or self._follows_traced_process(stored):
                 return stored.with_restart(Restart(stored.through_ms, self.started_ms, was_orderly))
             return stored.with_gap(stored.through_ms, until_ms)
         if stored is None or stored.through_ms < self._reported.through_ms - _CLOCK_ERROR_MS:
@@ -649,7 +664,7 @@ class Writer:
         await self._ship_closed()
         self._caught_up_s = started_s
         self._vouched_s = max(self._vouched_s, min(started_s, oldest_trace_s))
-        self._traces.review()
+        self.watermark.note_receipts()
         for copies in self._senders:
             copies.note_stored(started_s)
         while (
