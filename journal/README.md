@@ -312,12 +312,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One lost probe could keep a mended link closed to KV cache for 40 minutes](bug-new-a-lost-probe-keeps-a-link-closed.md)
 - [Behind nginx, one frozen scheduler of two failed streams of the shipped client](bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md)
 - [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md) (**partly fixed**)
+- [A reply that was fetched again claimed a hit on its own prefill](bug-new-a-reply-made-again-hits-its-own-cache.md)
 - [A resume after a failover reported the later attempt's cache hit](bug-new-a-resume-reports-a-later-hit.md)
 - [A resume waited up to 10 s for the store or a peer](bug-new-a-resume-waited-for-its-trace.md) (**partly fixed**)
 - [A passthrough stream that was resumed from its last event had no `finish_reason`](bug-new-a-resumed-passthrough-has-no-finish-reason.md)
 - [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
 - [A resume that its client had left took the stream from the next one](bug-new-an-older-resume-takes-a-stream.md)
+- [Schedulers grew by over a megabyte a minute](bug-new-cancelled-reads-keep-pages.md)
 - [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
 - [A small body became a huge prompt](bug-new-deep-json-grows-in-a-template.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)

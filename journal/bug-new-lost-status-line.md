@@ -23,12 +23,14 @@ second request, which behind a load balancer goes to another scheduler: so, in t
 
 **Test.** `tests/api/test_one_call.py::test_a_call_whose_whole_answer_is_lost_is_still_one_request`,
 `test_a_try_that_is_overtaken_by_the_next_is_not_a_second_request`, `test_a_flood_of_keys_takes_bounded_memory`,
+`test_a_key_is_known_until_its_calls_deadline_however_far_that_is`,
 `test_so_it_is_though_that_whole_region_is_lost`, and `test_a_call_is_one_request_though_its_scheduler_is_lost_with_its_answer`,
 whose second case is expected to fail. The review has no script for it.
 
 **Cost.** Two headers and two messages, and about 200 bytes to two peers for each call. A request that leaves a frozen
 scheduler waits up to 0.3 s more, or a tenth of its time, which the simulator does not model. A scheduler keeps up to
-75,000 keys, its peers' included, for ten minutes.
+75,000 keys, its peers' included, for ten minutes or until the call's deadline, if that is later. Some such bound must remain.
 
-**Known issue.** If no byte of an answer reaches the shipped client, and the scheduler that wrote it is then out of reach together with both its copies, at a
-neighbour and in another region (or ten minutes, or 75,000 calls, have passed), the call is sent again and a reply that had already been completed is billed twice.
+**Known issue.** If no byte of an answer reaches the shipped client, and the scheduler that wrote it is then out of reach together with both
+its copies, at a neighbour and in another region (or each has seen 75,000 calls since), the call is sent again and a reply
+that had already been completed is billed twice.

@@ -21,7 +21,11 @@ and on saturated cores such resumes ended up to 0.19 s late.
 
 In a live run of 2,000 requests with deadlines of 3 s and frozen schedulers, no such resume failed or ended late.
 
-What is left cannot be fixed. A scheduler that hears from nobody who knows cannot tell a completed reply from one whose
+At first only plain replies of up to 16,384 tokens were kept, for two minutes. Now each is kept until its deadline, and so
+is a passthrough with up to 64 KiB of deltas. A longer plain reply is served only by its own scheduler and the neighbour,
+since a tenant could fill a link by asking for it. Some bound must remain, because no disk may hold a reply. Beyond it a pod is asked.
+
+The rest cannot be fixed. A scheduler that hears from nobody who knows cannot tell a completed reply from one whose
 client was told that it timed out, and it must still answer before the deadline. Nor can a reply be kept at every
 scheduler before it ends, since no ending may wait for one that is away.
 
@@ -29,10 +33,12 @@ scheduler before it ends, since no ending may wait for one that is away.
 `test_a_late_resume_of_a_completed_reply_needs_neither_a_pod_nor_its_scheduler` and those after it, and
 `test_a_resume_adds_nothing_to_a_reply_that_was_given_up`. That replaces two tests which expected the timeout for a
 reply that had completed. The review's `end_of_reply_cannot_be_fetched` and `lost_ending_not_fetched` exit with 0.
-`test_so_can_it_while_a_scheduler_is_silent` has a case that is expected to fail.
+`tests/engine/vllm/test_kept_passthroughs.py` has the passthroughs. `test_so_can_it_while_a_scheduler_is_silent` has a case that is expected to fail.
 
-**Cost.** Three messages, up to 32 MiB at each scheduler for two minutes, and each resumable reply's tokens once more within its region.
+**Cost.** Three messages, up to 32 MiB at each scheduler, and each resumable reply's tokens once more within its region. An open passthrough
+holds up to 64 KiB more, out of the room for prompts, while that is less than half full.
 A late resume costs two questions to every scheduler, and hears `resume_timed_out` up to 0.3 s later if one is silent.
 
-**Known issue.** A client that loses the end of a completed reply, and resumes in the last 1.5 s before its deadline, gets `resume_timed_out` if no scheduler
-that has the reply answers in time: because they are silent, or are far away in the last half second, or it is a passthrough, very long or no longer kept and its pod is too slow.
+**Known issue.** A client that loses the end of a completed reply, and resumes in the last 1.5 s before its deadline, gets `resume_timed_out`
+if no scheduler that has the reply answers in time: because they are silent, or are far away in the last half second, or it
+is very long or was crowded out of memory and its pod is too slow.

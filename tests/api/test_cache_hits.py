@@ -1,9 +1,11 @@
 """`cached_tokens` is the hit of the attempt that prefilled the prompt, and each plan's is that of its own."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
-from tests.api.rig import PLACEMENT, completion
+from tests.api.rig import PLACEMENT, completion, eventually
 
 COLD = replace(PLACEMENT, cached_tokens=0)
 # What follows a grant that quoted a hit of 2: a placement, a measured hit, or `None` for some tokens.
@@ -58,3 +60,47 @@ async def test_but_not_once_it_has_had_a_token_since_that_pod_may_be_running_a_l
     told, kept = (await heard.until()).events[-2], (await site.look_up(heard.id)).json()
     assert told["usage"] == kept["usage"]
     assert told["usage"]["prompt_tokens_details"]["cached_tokens"] == 1
+
+
+@pytest.mark.parametrize("is_quick", [True, False], ids=["made at once", "made slowly"])
+@pytest.mark.parametrize("streamed", [True, False])
+async def test_a_reply_that_is_made_again_from_its_start_has_the_hit_that_it_was_completed_with(
+    rig, monkeypatch, streamed, is_quick
+):
+    """The second attempt finds the KV cache that the first computed."""
+    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 30)  # So that a busy machine has time.
+    first, other = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
+    usage = {"stream_options": {"include_usage": True}} if streamed else {}
+    body, headers = completion(5, stream=streamed, **usage), {"x_resumable_whole": "1"}
+    heard = await first.open(body, **headers)
+    first.core.api_server.measured(first.core.last, 0)
+    first.core.emit(7)
+    await heard.until()
+
+    def make_again(request):
+        submit(request)
+        if is_quick:
+            finish(request)
+
+    def finish(request):
+        other.core.api_server.placed(request, PLACEMENT)
+        other.core.api_server.measured(request, 2)
+        other.core.emit(7)
+
+    submit, other.core.submit = other.core.submit, make_again
+    again = await other.open(body, last_event_id=heard.marks[0][0], **headers)
+    if not is_quick:
+        await eventually(lambda: not other.api_server.streams._inquiries)
+        finish(other.core.last)
+    assert (await again.until()).events[-2]["usage"] == heard.events[-2]["usage"]
+    assert heard.events[-2]["usage"]["prompt_tokens_details"]["cached_tokens"] == 0
+
+
+async def test_its_ending_does_not_wait_long_for_a_scheduler_that_is_silent(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.request_log.reader.ASK_S", 60)
+    monkeypatch.setattr("lanternfall.api.request_log.reader.STORE_S", 60)
+    first, other = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await (await first.open(completion())).until(lambda heard: heard.marks)
+    rig.kill(first)
+    async with asyncio.timeout(20):
+        assert (await other.run(completion(), last_event_id=heard.marks[0][0])).ending == "length"

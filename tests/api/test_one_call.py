@@ -365,6 +365,16 @@ async def test_the_key_of_a_long_call_is_kept_until_the_usual_deadline(site, mon
     assert (await site.run(completion(), x_call_key="long", x_sent_before="1")).id == first.id
 
 
+async def test_a_key_is_known_until_its_calls_deadline_however_far_that_is(site, monkeypatch):
+    first = await site.run(completion(), x_call_key="long", x_deadline_ms="3600000")
+    await site.run(completion(), x_call_key="usual")
+    later = SimpleNamespace(monotonic=lambda: time.monotonic() + 3000)
+    monkeypatch.setattr("lanternfall.api.calls.time", later)
+    await site.run(completion(), x_call_key="another")
+    assert (await site.run(completion(), x_call_key="long", x_sent_before="1")).id == first.id
+    assert len(site.api_server._writer.calls._accepted) == 2
+
+
 async def test_a_flood_of_keys_takes_bounded_memory(rig, monkeypatch):
     monkeypatch.setattr("lanternfall.api.calls._MAX_KEPT", 3)
     sites = [await rig.start(name) for name in "ab"]

@@ -4,6 +4,7 @@ import time
 from array import array
 from dataclasses import replace
 from functools import partialmethod
+from types import SimpleNamespace
 from zlib import crc32
 
 import httpx2
@@ -266,6 +267,28 @@ async def test_a_resume_that_a_kept_reply_ends_is_recorded_with_the_pods_that_ma
     await late.until()
     ending = unpack(other.api_server.streams.request_log.recall(heard.id))[-1]
     assert (ending.event, ending.inherited.decode_pod, ending.cached_tokens) == ("completed", "other", 1)
+
+
+async def test_a_reply_is_kept_until_its_deadline_and_no_longer(site, monkeypatch):
+    short, long = [await site.run(completion(), x_deadline_ms=ms) for ms in ("60000", "600000")]
+    later = SimpleNamespace(monotonic=lambda: time.monotonic() + 590)
+    monkeypatch.setattr("lanternfall.api.replies.time", later)
+    await site.run(completion())
+    replies = site.api_server.streams.request_log.replies
+    assert [bool(await replies.find(each.id)) for each in (short, long)] == [False, True]
+
+
+async def test_a_late_resume_of_a_long_reply_needs_no_pod_in_its_own_region(rig, monkeypatch, wide_margins):
+    first, neighbour, far = await rig.start_in_two_regions()
+    whole = await first.run(completion(17_000), x_deadline_ms="600000")
+    neighbour.core.stepping = True
+    set_clock(neighbour, monkeypatch, first.core.last, 0.2)
+    event_id, position = whole.marks[-3]
+    monkeypatch.setattr(neighbour.core, "submit", lambda request: None)
+    async with asyncio.timeout(10):
+        late = await neighbour.run(completion(17_000), last_event_id=event_id)
+    assert (late.tokens, late.ending) == (whole.tokens[position:], "length")
+    assert not await far.api_server.streams.request_log.replies.find(whole.id)
 
 
 async def test_kept_replies_take_bounded_memory(site, monkeypatch):

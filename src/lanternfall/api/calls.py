@@ -16,12 +16,15 @@ from dataclasses import dataclass, field
 from hashlib import blake2s
 
 from lanternfall.api.http import HttpRequest
+from lanternfall.api.ids import allowed_s
 from lanternfall.protocol.messages import AskCall, TellCall
 from lanternfall.protocol.node import Node
 
 _ASK_S = 0.3  # A round trip across the world. A scheduler that takes longer is probably why the client left.
 _ASK_SHARE = 0.1  # Of the time that the request has left.
-_KEPT_S, _MAX_KEPT = 600.0, 75_000  # As long as a call has by default. Two thirds are peers' keys.
+_MIN_KEPT_S = 600.0  # Otherwise until its deadline. A first try may be held up until after that.
+_MAX_KEPT = 75_000  # Two thirds are peers' keys.
+_SWEEP_S = 10.0
 
 
 def call_key(tenant: str, http: HttpRequest) -> bytes:
@@ -43,14 +46,20 @@ class _Question:
 class Calls:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._accepted: OrderedDict[bytes, tuple[float, bytes]] = OrderedDict()  # When, and with which id.
+        self._accepted: OrderedDict[bytes, tuple[float, bytes]] = OrderedDict()  # Until when, and which id.
+        self._sweep_at_s = 0.0
         self._questions: dict[int, _Question] = {}
         node.handlers |= {AskCall: self._on_ask, TellCall: self._on_tell}
 
     def note(self, key: bytes, event_id: bytes) -> None:
         accepted, now_s = self._accepted, time.monotonic()
-        accepted.setdefault(key, (now_s, event_id))
-        while accepted and (len(accepted) > _MAX_KEPT or next(iter(accepted.values()))[0] < now_s - _KEPT_S):
+        kept_s = max(allowed_s(event_id.partition(b".")[0].decode(errors="replace")), _MIN_KEPT_S)
+        accepted.setdefault(key, (now_s + kept_s, event_id))
+        if now_s > self._sweep_at_s:
+            self._sweep_at_s = now_s + _SWEEP_S
+            for old in [each for each, (until_s, _) in accepted.items() if until_s < now_s]:
+                del accepted[old]
+        while len(accepted) > _MAX_KEPT:
             accepted.popitem(last=False)
 
     async def find(self, key: bytes, left_s: float) -> bytes:

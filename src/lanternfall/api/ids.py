@@ -102,6 +102,12 @@ def read_unverified(request_id: str) -> RequestId | None:
     return RequestId(request_id, page, arrived_ms, arrived_ms + (high << 32 | low))
 
 
+def allowed_s(request_id: str) -> float:
+    """From a request's arrival to its deadline, as its id claims. 0 if that is no id."""
+    claimed = read_unverified(request_id)
+    return (claimed.deadline_ms - claimed.arrived_ms) / 1000 if claimed else 0.0
+
+
 class IdSigner:
     """Issues and verifies ids, with a key that every scheduler derives from the cluster's secret."""
 

@@ -231,6 +231,8 @@ class OutputProcessor:
             if request.sampling:
                 self._inquire(self._submit_as_only_connection(stream))
                 return
+            if not parsed.resume_token.position:
+                stream.awaits_hit = self._inquire(self._ask_for_final_hit(stream, wait_s)) is not None
         self.limits.submit(stream)
 
     def _inquire(self, inquiry: Coroutine[None, None, object]) -> asyncio.Task[object] | None:
@@ -241,6 +243,24 @@ class OutputProcessor:
         self._inquiries.add(task)
         task.add_done_callback(self._inquiries.discard)
         return task
+
+    async def _ask_for_final_hit(self, stream: ResponseStream, left_s: float) -> None:
+        """For a resume with no token, whose first event id need not show the hit that the reply was billed with."""
+
+        def stop_waiting() -> None:
+            stream.awaits_hit = False
+            if stream.closed or not stream.end:
+                return
+            if time.monotonic() > stream.parsed.request.deadline_s:  # This process was frozen.
+                stream.fail(errors.DEADLINE)
+            else:
+                stream.on_flow()
+
+        timer = asyncio.get_running_loop().call_later(min(_WORLD_TRIP_S, left_s), stop_waiting)
+        if completion := await self.find_completion(stream.parsed.signed_id, None):
+            stream.note_final_hit(completion.cached_tokens)
+        timer.cancel()
+        stop_waiting()
 
     async def _submit_as_only_connection(self, stream: ResponseStream) -> None:
         """A real engine may make another reply each time, and an event id covers only the tokens up to its event.
@@ -298,8 +318,7 @@ class OutputProcessor:
         self._inquire(self._extend_if_completed(stream.parsed))
 
     async def _finish_if_kept(self, stream: ResponseStream) -> None:
-        request = stream.parsed.request
-        if not request.is_passthrough and (reply := await self.request_log.replies.find(request.id)):
+        if reply := await self.request_log.replies.find(stream.parsed.request.id):
             started_s = time.monotonic()
             stream.finish_from(reply)
             stream.parsed.account.quota.cpu.charge_delivery(started_s)

@@ -17,12 +17,15 @@ import msgspec
 from lanternfall.api.errors import HUNG_UP, MISMATCH, UNREAD
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.preprocessor import ParsedRequest
+from lanternfall.api.replies import MAX_SHORT_BYTES
 from lanternfall.api.request_log.records import Event
 from lanternfall.api.stream import DONE, ResponseStream, StreamOwner, id_line, to_json, usage
 from lanternfall.native.events import HOLE
+from lanternfall.protocol.messages import KeepReply
 from lanternfall.protocol.request import GOES_ON, TOKEN_BYTES, Delta
 
 _DELTA_OVERHEAD_BYTES = 200  # Of the Python objects around a delta's bytes.
+_ARRAY_OF = b"\xdd"  # In MessagePack, before its length.
 
 Choice = dict[str, Any]  # One of `choices`, in OpenAI's JSON.
 Run = TypeVar("Run", str, list[Any])
@@ -125,7 +128,8 @@ class PassthroughStream(ResponseStream):
     streamed is the engine's own unstreamed answer, and comes all at once.
 
     A delta with logprobs takes kilobytes, so those that wait are charged to their tenant. Once it has no room
-    for more, its streams that are not being read end with an error.
+    for more, its streams that are not being read end with an error. Those of a short reply are also
+    kept for `CompletedReplies`, while the room for prompts is less than half full.
     """
 
     def __init__(self, owner: StreamOwner, connection: HttpConnection, parsed: ParsedRequest) -> None:
@@ -134,16 +138,50 @@ class PassthroughStream(ResponseStream):
         self._waiting: deque[tuple[int, Delta]] = deque()  # Each with the position at which it ends.
         self._received_tokens = self._waiting_bytes = 0
         self._token_details: Any = None
+        self._packed, self._packed_count, self._packed_charge_bytes = bytearray(), 0, 0
+        self._has_packed_all = False
 
     def take_deltas(self, deltas: list[Delta], *, from_start: bool) -> None:
         if from_start:
             self._transcript.start_again()
             self._drop_waiting()
             self._received_tokens = 0
+            self._forget_packed(starts_again=self.parsed.is_resumable)
+        if self._has_packed_all:
+            self._pack(deltas)
         for delta in deltas:
             self._received_tokens += len(delta.tokens) // TOKEN_BYTES
             self._waiting.append((self._received_tokens, delta))
         self._charge(sum(map(_size_bytes, deltas)))
+
+    def _pack(self, deltas: list[Delta]) -> None:
+        more, room = b"".join(map(msgspec.msgpack.encode, deltas)), self.parsed.account.quota.prompt_bytes
+        if len(self._packed) + len(more) < MAX_SHORT_BYTES - 8 and room.has_room(room.pool.capacity // 2):
+            self._packed += more
+            self._packed_count += len(deltas)
+            self._charge_packed(len(more))
+        else:
+            self._forget_packed(starts_again=False)
+
+    def _forget_packed(self, starts_again: bool) -> None:
+        self._packed, self._packed_count, self._has_packed_all = bytearray(), 0, starts_again
+        self._charge_packed(-self._packed_charge_bytes)
+
+    def _charge_packed(self, size_bytes: int) -> None:
+        self._packed_charge_bytes += size_bytes
+        self.parsed.account.quota.prompt_bytes.add(size_bytes)
+
+    def _packed_deltas(self) -> bytes | None:
+        return _ARRAY_OF + self._packed_count.to_bytes(4) + self._packed if self._has_packed_all else None
+
+    def _load_deltas(self, reply: KeepReply) -> bool:
+        try:
+            deltas = msgspec.msgpack.decode(reply.deltas, type=list[Delta])
+        except msgspec.DecodeError:
+            return False
+        if is_whole := b"".join([delta.tokens for delta in deltas]) == reply.tokens:
+            self.take_deltas(deltas, from_start=True)
+        return is_whole
 
     def _charge(self, size_bytes: int) -> None:
         self._waiting_bytes += size_bytes
@@ -155,6 +193,7 @@ class PassthroughStream(ResponseStream):
 
     def _close(self, event: Event, reason: str) -> None:
         self._drop_waiting()
+        self._charge_packed(-self._packed_charge_bytes)
         super()._close(event, reason)
 
     def _transcript_mark(self) -> str:

@@ -3,8 +3,10 @@
 A resume usually gets its tokens from a pod. That takes a place under its tenant's `max_streams`, a trip to the pod,
 and if the pod has gone, the time to make the reply again. So a scheduler keeps each resumable reply that it has
 completed, and so does its neighbour. The few that complete just in time go to every scheduler, since a resume
-of one would have no time to ask. They are kept only in memory, since no log may hold a reply, and only while there
-is room, since a pod can make one again.
+of one would have no time to ask. They are kept only in memory, since no log may hold a reply, until their
+deadlines, and only while there is room, since a pod can make one again.
+
+A long reply goes only to the neighbour, and only once, or any tenant could fill a link by asking for it.
 """
 
 import asyncio
@@ -14,13 +16,14 @@ from collections import OrderedDict
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+from lanternfall.api.ids import allowed_s
 from lanternfall.protocol.messages import AskReply, KeepReply, TellReply
 from lanternfall.protocol.node import Node
 
 _ASK_S = 0.75
 _JUST_IN_TIME_S = 0.5
-_KEPT_S = 120.0  # A resume with longer than this to go has time for a pod.
-_MAX_KEPT_BYTES, _MAX_REPLY_BYTES = 32 * 1024 * 1024, 64 * 1024
+_SWEEP_S = 10.0
+_MAX_KEPT_BYTES, MAX_SHORT_BYTES = 32 * 1024 * 1024, 64 * 1024
 _OVERHEAD_BYTES = 400  # Of the Python objects around a reply's tokens.
 
 
@@ -31,21 +34,28 @@ class _Question:
     settled: asyncio.Event = field(default_factory=asyncio.Event)
 
 
+def _is_short(reply: KeepReply) -> bool:
+    return max(len(reply.tokens), len(reply.deltas)) <= MAX_SHORT_BYTES
+
+
+def _size_bytes(reply: KeepReply) -> int:
+    return len(reply.tokens) + len(reply.deltas) + _OVERHEAD_BYTES
+
+
 class CompletedReplies:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._kept: OrderedDict[str, tuple[float, KeepReply]] = OrderedDict()  # By request, with since when.
-        self._size_bytes = 0
+        self._kept: OrderedDict[str, tuple[float, KeepReply]] = OrderedDict()  # By request, with until when.
+        self._size_bytes, self._sweep_at_s = 0, 0.0
         self._questions: dict[int, _Question] = {}
         node.handlers |= {KeepReply: self._on_keep, AskReply: self._on_ask, TellReply: self._on_tell}
 
     def keep(self, reply: KeepReply, neighbour: str | None, give_up_s: float) -> None:
-        if len(reply.tokens) <= _MAX_REPLY_BYTES:
-            self._on_keep("", reply)
-            if give_up_s - time.monotonic() < _JUST_IN_TIME_S:
-                self._node.io.broadcast(sorted(self._others()), reply)
-            elif neighbour:
-                self._node.io.send(neighbour, reply)
+        self._on_keep("", reply)
+        if give_up_s - time.monotonic() < _JUST_IN_TIME_S and _is_short(reply):
+            self._node.io.broadcast(sorted(self._others()), reply)
+        elif neighbour:
+            self._node.io.send(neighbour, reply)
 
     async def find(self, request_id: str) -> KeepReply | None:
         number = random.getrandbits(63)
@@ -69,13 +79,18 @@ class CompletedReplies:
     def _on_keep(self, _: str, reply: KeepReply) -> None:
         kept, now_s = self._kept, time.monotonic()
         if reply.request_id not in kept:
-            kept[reply.request_id] = now_s, reply
-            self._size_bytes += len(reply.tokens) + _OVERHEAD_BYTES
-        while kept and (self._size_bytes > _MAX_KEPT_BYTES or next(iter(kept.values()))[0] < now_s - _KEPT_S):
-            self._size_bytes -= len(kept.popitem(last=False)[1][1].tokens) + _OVERHEAD_BYTES
+            kept[reply.request_id] = now_s + allowed_s(reply.request_id), reply
+            self._size_bytes += _size_bytes(reply)
+        if now_s > self._sweep_at_s:
+            self._sweep_at_s = now_s + _SWEEP_S
+            for request_id in [name for name, (until_s, _) in kept.items() if until_s < now_s]:
+                self._size_bytes -= _size_bytes(kept.pop(request_id)[1])
+        while self._size_bytes > _MAX_KEPT_BYTES:
+            self._size_bytes -= _size_bytes(kept.popitem(last=False)[1][1])
 
     def _on_ask(self, sender: str, ask: AskReply) -> None:
-        self._node.io.send(sender, TellReply(ask.question, self._recall(ask.request_id)))
+        reply = self._recall(ask.request_id)
+        self._node.io.send(sender, TellReply(ask.question, reply if reply and _is_short(reply) else None))
 
     def _on_tell(self, sender: str, tell: TellReply) -> None:
         if question := self._questions.get(tell.question):

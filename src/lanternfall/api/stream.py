@@ -213,6 +213,8 @@ class ResponseStream:
         self.is_hit_counted = resumed is not None  # In the metrics, by this connection or an earlier one.
         # After a token, the pod that a resume attaches to may be running a later attempt, with another hit.
         self._is_first_prefill = not position
+        self._is_hit_final = False  # It is that of an earlier connection, which completed the reply.
+        self.awaits_hit = False  # Its ending waits to hear whether there was one.
         self._owner, self._number = owner, next(_connection_numbers)
         self._epoch_s = time.time() - time.monotonic()  # Its records stay in order if the clock is set.
         self._formatter = ResponseFormatter(parsed, owner.model)
@@ -236,7 +238,7 @@ class ResponseStream:
         # that this one computed, and so does a pod that is handed the whole context.
         has_begun = self.first_token_s or self.sse_encoder.position
         self._is_first_prefill = not has_begun and placement.cached_tokens < self.prompt_tokens
-        if self._is_first_prefill:
+        if self._is_first_prefill and not self._is_hit_final:
             self.cached_tokens = placement.cached_tokens if placement.is_hit_known else None
         self._placement = placement
         is_guess = placement.awaits_prefix and not placement.is_disaggregated
@@ -261,9 +263,14 @@ class ResponseStream:
 
     def note_cache_hit(self, cached_tokens: int) -> None:
         """The engine's own figure. After a failover it may include some of the reply, which is left out."""
-        if self._is_first_prefill or self.cached_tokens is None:
+        if (self._is_first_prefill or self.cached_tokens is None) and not self._is_hit_final:
             self.cached_tokens = min(cached_tokens, self.prompt_tokens)
         self._correct_plan(cached_tokens)
+
+    def note_final_hit(self, cached_tokens: int | None) -> None:
+        """A completion is final, and a reply that is made again would find the KV cache that it computed itself."""
+        self.cached_tokens, self._is_hit_final, self.awaits_hit = cached_tokens, True, False
+        self._sign()
 
     def note_sent(self, records: list[Record], *, is_all: bool) -> None:
         """Holds a resume to the most that those records show was sent, and points it to the pod that made that."""
@@ -273,6 +280,8 @@ class ResponseStream:
             request.resume = dataclasses.replace(request.resume, is_sure=True)
         if any(record.event in ("completed", "failed") for record in records):
             request.resume = dataclasses.replace(request.resume, has_ended=True)
+        if completion := next((record for record in records if record.event == "completed"), None):
+            self.note_final_hit(completion.cached_tokens)
         for outline in [record.inherited for record in records]:
             if outline and outline.sent and outline.sent[0] > request.resume.furthest[0]:
                 request.resume = dataclasses.replace(
@@ -337,7 +346,7 @@ class ResponseStream:
         if matcher := self._matcher:
             tokens = matcher.release(tokens, last=bool(end))
             end = STOPPED if matcher.cut_characters else end
-        if end and self.parsed.is_resumable and not self.parsed.request.is_passthrough:
+        if end and self.parsed.is_resumable:
             self._reply = self._owner.reply_so_far(self)
         if matcher and matcher.cut_characters:
             self._withdraw_for_good()
@@ -347,13 +356,25 @@ class ResponseStream:
 
     def finish_from(self, reply: KeepReply) -> None:
         """Sends the rest of a reply that another connection completed, whatever a pod may be doing for this one."""
-        if not (self.end or self.closed) and self._has_sent_start_of(reply.tokens):
+        if (
+            not (self.end or self.closed)
+            and self._has_sent_start_of(reply.tokens)
+            and self._load_deltas(reply)
+        ):
             self._withdraw_for_good()
             self.start_afresh()
             # This ending may reach the store first, and an old event id names old pods.
-            self._outline, self.cached_tokens = Outline(*reply.plan), reply.cached_tokens
-            self._sign()
+            self._outline = Outline(*reply.plan)
+            self.note_final_hit(reply.cached_tokens)
             self.take(array("I", reply.tokens)[self.sse_encoder.position :].tolist(), reply.end)
+
+    def _load_deltas(self, reply: KeepReply) -> bool:
+        """Only a passthrough needs more than the tokens. False if it cannot go on from these."""
+        return True
+
+    def _packed_deltas(self) -> bytes | None:
+        """For `_load_deltas`. None if they were not all kept."""
+        return b""
 
     def _has_sent_start_of(self, reply: bytes) -> bool:
         sent_bytes = self.sse_encoder.position * TOKEN_BYTES
@@ -399,7 +420,7 @@ class ResponseStream:
             self.connection.transport.abort()
 
     def on_flow(self) -> None:
-        if self.closed or self._unsafe_moves or not self.accepted:
+        if self.closed or self._unsafe_moves or not self.accepted or (self.end and self.awaits_hit):
             return
         try:
             if self.end:  # A reply is not completed into a connection that has died.
@@ -529,11 +550,15 @@ class ResponseStream:
         if last_tokens:
             self.connection.send(last_tokens)
         request, request_log = self.parsed.request, self._owner.request_log
-        if self._reply and self._has_sent_start_of(self._reply):
+        if (
+            self._reply
+            and self._has_sent_start_of(self._reply)
+            and (deltas := self._packed_deltas()) is not None
+        ):
             tokens = self._reply[: self.sse_encoder.position * TOKEN_BYTES]
             plan = astuple(self._outline)[:4]
             request_log.note_reply(
-                KeepReply(request.id, tokens, self.end, plan, self.cached_tokens), request.give_up_s
+                KeepReply(request.id, tokens, self.end, plan, self.cached_tokens, deltas), request.give_up_s
             )
         margin_s = min(max(request.deadline_s - request.give_up_s, _TRAVEL_S), LATE_MARGIN_S)
         self._is_held = self.parsed.has_events

@@ -451,6 +451,7 @@ class KeepReply(Message):
     end: Annotated[int, Meta(ge=1, le=2)]  # `STOPPED` or `AT_LENGTH`.
     plan: tuple[str, str, str, str]  # Its last pods, transport and reason.
     cached_tokens: Amount | None
+    deltas: bytes = b""  # Of a passthrough: a list of `Delta`, packed.
 
 
 class AskReply(Message):
