@@ -58,6 +58,20 @@ async def test_a_page_is_not_read_without_one_of_its_messages(store, tmp_path, m
         await asyncio.wait_for(pages.read(PAGE, "any"), 1)
 
 
+async def test_a_read_that_can_never_finish_stops_though_its_cancellation_was_swallowed():
+    async def read_nothing(*_):
+        tries.append(None)
+        assert len(tries) == 1
+        asyncio.current_task().cancel()
+        with suppress(asyncio.CancelledError):  # As nats-py may, and `wait_for` in Python 3.11.
+            await asyncio.sleep(1)
+
+    pages, tries = Archive(None, FLEET), []
+    pages._read_on = read_nothing
+    with pytest.raises(asyncio.CancelledError):
+        await asyncio.create_task(pages.read(PAGE, "any", through=1))
+
+
 async def test_a_whole_page_is_read_in_several_batches(store, monkeypatch):  # noqa: F811
     monkeypatch.setattr(archive, "_READ_MESSAGES", 2)
     monkeypatch.setattr(archive, "find", lambda packed, *_: bytes(packed))

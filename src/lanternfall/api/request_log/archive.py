@@ -26,6 +26,7 @@ from nats.errors import Error as NatsError
 
 from lanternfall.api.request_log.records import Record, find
 from lanternfall.config.fleet import STORE_COUNTS, Fleet
+from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection
 
 log = logging.getLogger(__name__)
@@ -176,7 +177,7 @@ class Archive:
                     before = page.through
                     await self._read_on(number, page)
                     if page.through == before:
-                        await asyncio.sleep(0.02)  # That replica is behind.
+                        await rest(0.02)  # That replica is behind.
         return find(page.packed, request_id, max_records)
 
     async def may_have_discarded(self, page: int, since_s: float) -> bool:
