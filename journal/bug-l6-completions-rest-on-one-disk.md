@@ -17,5 +17,5 @@ back. The older tests of lost records now keep peers from adopting, so that they
 **Test.** `tests/api/test_record_safety.py::test_a_completion_outlasts_its_schedulers_disk_while_the_store_is_away` and
 `test_no_reply_is_seen_complete_before_a_peer_has_its_record`. `completions_lost_with_scheduler_disk` exits with 0.
 
-**Cost.** Three new messages. An ending waits a round trip, across a link if its region has one scheduler. An outage's
+**Cost.** Three new messages. An ending waits a round trip, across a link only if [it can be resumed](bug-new-a-regions-disks-take-both-copies.md). An outage's
 records are logged and stored twice. L7 has the measurements.

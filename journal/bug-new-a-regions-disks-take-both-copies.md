@@ -17,15 +17,17 @@ At first every ending waited, which made a worse bug. A kill or a hang-up in tho
 client that had an error, could not resume, and if it was not streamed had no token at all. The record must come either
 before the ending or after it, so no wait is free of this. Such an ending now waits only for the disk and the neighbour.
 Its record is sent to the other region ahead of it, outside the batches, and is lost only if that message is too.
+A tester found that it still waited if the neighbour was away, or there was none, since the first copy then crosses a link: 24 of 60 streams that
+a kill broke were `completed`. It now waits for no other region even then.
 
 Live, that left a sibling. Three regions were wiped 12 s apart in one outage of the store, and 192 completions were lost,
-because a lost copy was never made again. A scheduler that starts with an empty log and no store is now sent its own
+because a lost copy was never made again. A scheduler that starts is now sent its own
 records, and those of the schedulers that copy to it (`refill.py`). That begins 3 s after it asks.
 
 **Test.** `tests/api/test_record_safety.py::test_no_reply_is_seen_complete_before_another_region_has_its_record`,
 `test_a_completion_outlasts_its_region_while_the_store_is_away`, `test_it_outlasts_every_disk_if_they_are_lost_in_turn`,
 `test_a_stream_gets_keep_alives_while_its_ending_is_held`, `test_an_ending_that_could_not_be_fetched_again_does_not_wait_for_another_region`,
-`test_but_its_record_sets_out_first_and_so_outlasts_its_region` (of which one case is expected to fail)
+`test_nor_does_it_for_want_of_a_neighbour`, `test_but_its_record_sets_out_first_and_so_outlasts_its_region` (of which one case is expected to fail)
 and `test_only_the_first_ending_waits_for_a_region_that_is_away`. The review has no script.
 
 **Cost.** Every resumable reply ends one or two round trips to the nearest region later: live on `laptop`, 104 ms after its last
@@ -34,4 +36,4 @@ A connection that breaks in that time leaves a `completed` whose client must res
 falls behind, and its endings then stop waiting. An outage's records are logged and stored three times, and more
 after a lost disk. One more message.
 
-**Known issue.** A completed reply becomes `unknown` if all the schedulers of its region lose their disks before its record has reached another region: within about 0.1 s if it cannot be resumed, or while the other regions are out of reach.
+**Known issue.** A completed reply becomes `unknown` if its scheduler and any neighbour that was in reach lose their disks before its record has reached another region: within about 0.1 s if it cannot be resumed, or while the other regions are out of reach.

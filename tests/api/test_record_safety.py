@@ -13,8 +13,9 @@ import pytest
 from lanternfall.api.request_log import copies, wal, writer
 from lanternfall.api.request_log.records import Record, pack, salvage, unpack
 from lanternfall.protocol.messages import KeepRecords
+from lanternfall.runtime.store import StoreConnection
 from tests.api import test_request_log
-from tests.api.rig import completion, eventually
+from tests.api.rig import FLEET, completion, eventually
 from tests.api.test_request_log import (
     UNKNOWN,
     begun,
@@ -144,13 +145,60 @@ async def test_it_outlasts_every_disk_if_they_are_lost_in_turn(rig, store, tmp_p
     assert await outcome(rig._sites["a"], heard) == COMPLETED
 
 
-async def test_a_restart_that_keeps_its_disk_is_sent_no_more_copies(rig, store):
+async def test_a_restart_that_keeps_its_disk_logs_no_more_copies(rig, store, monkeypatch):
+    monkeypatch.setattr(copies, "ADOPT_S", 0.1)
+    monkeypatch.setattr(copies, "_ANSWER_S", 60)
     await store.kill()
-    site, _ = await rig.start("a"), await rig.start("b")
+    site, peer = await rig.start("a"), await rig.start("b")
     await site.run(completion())
-    await eventually(lambda: log_of(site).wal.current.synced_bytes)
+    await eventually(lambda: log_of(peer).wal.size_bytes and log_of(site).wal.synced.through_s)
+    await left_memory(site)
     rig.kill(site)
-    assert not log_of(await rig.start("a"))._refills.is_in_need
+    site, offered = await rig.start("a"), []
+    size_bytes, holder = log_of(site).wal.size_bytes, log_of(site)._others_copies
+    adopt, holder._adopt = holder._adopt, lambda record: offered.append(record) or adopt(record)
+    await eventually(lambda: len(offered) >= 2 and not holder._held)
+    assert log_of(site).wal.size_bytes == size_bytes
+
+
+async def test_a_holder_that_cannot_ship_logs_its_copies_at_once_and_once(rig, store, patient, monkeypatch):
+    await store.kill()
+    site, peer = await rig.start("a"), await rig.start("b")
+    await eventually(lambda: not log_of(peer)._is_shipping)
+    await site.run(completion())
+    assert log_of(peer).wal.size_bytes == log_of(site).wal.size_bytes
+    monkeypatch.setattr(copies, "ADOPT_S", 0)
+    log_of(peer)._others_copies.adopt_overdue()
+    assert log_of(peer).wal.size_bytes == log_of(site).wal.size_bytes
+
+
+@pytest.mark.parametrize("holder_has_store", [False, True])
+async def test_a_holder_that_restarts_with_part_of_its_log_is_sent_the_rest(
+    rig, store, patient, tmp_path, monkeypatch, holder_has_store
+):
+    """As after a crash, which takes what was only in memory, or a disk that is rolled back."""
+    monkeypatch.setattr(copies, "ADOPT_S", 0.1)
+    await store.kill()
+    site, holder = await rig.start("a"), await rig.start("b")
+    await site.run(completion())
+    await eventually(lambda: log_of(holder).wal.size_bytes and not log_of(holder)._others_copies._held)
+    await eventually(lambda: log_of(site)._refills._senders and log_of(holder)._refills._senders)
+    await left_memory(holder)
+    holder.api_server._writer._others_copies._adopt = lambda record: None
+    heard = await site.run(completion())
+    rig.kill(holder)
+    if holder_has_store:
+        log_of(site)._archive.connection = StoreConnection([], b"", 1)
+        await store.start()
+    holder, adopted = await rig.start("b"), []
+    append, log_of(holder).wal.append = log_of(holder).wal.append, lambda r: adopted.append(r) or append(r)
+    await eventually(lambda: sum(heard.id.encode() in record for record in adopted) >= 2)
+    rig.kill(site)
+    shutil.rmtree(tmp_path / "a", ignore_errors=True)
+    if not holder_has_store:
+        await store.start()
+    await shipped(holder)
+    assert await outcome(holder, heard) == COMPLETED
 
 
 async def test_no_reply_is_seen_complete_before_another_region_has_its_record(rig, store, patient):
@@ -185,6 +233,23 @@ async def test_an_ending_that_could_not_be_fetched_again_does_not_wait_for_anoth
     """A kill or a hang-up in that time would leave it completed, and its client with an error."""
     async with asyncio.timeout(20):
         assert (await slow_region[0].run(completion(stream=stream), x_resumable="0")).response.is_success
+
+
+@pytest.mark.parametrize("neighbour", ["is silent", "does not exist"])
+async def test_nor_does_it_for_want_of_a_neighbour(rig, store, patient, monkeypatch, neighbour):
+    await store.kill()
+    site, far = await rig.start("a"), await rig.start("c", region=FLEET.regions[1].name)
+    if neighbour == "is silent":
+        del (await rig.start("b")).core.handlers[KeepRecords]
+        log_of(site)._copies._silent.add("b")
+    sent = []
+    far.core.handlers[KeepRecords] = lambda _, keep: sent.extend(unpack(keep.records))
+    running = await is_held(site, site.run(completion()))
+    async with asyncio.timeout(20):
+        heard = await site.run(completion(), x_resumable="0")
+    assert heard.ending == "length" and not running.done()
+    assert (heard.id, "completed") in [(record.id, record.event) for record in sent]
+    running.cancel()
 
 
 @pytest.mark.parametrize(

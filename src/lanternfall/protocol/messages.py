@@ -426,7 +426,7 @@ class RecordsStored(Message):
 
 
 class AskForCopies(Message):
-    """The sender has started with an empty log, and cannot reach the store."""
+    """The sender has lately started, and may have lost records that the store does not have."""
 
     process: Id
 

@@ -4,6 +4,7 @@ A completion is a bill, and cannot be worked out again, so one disk is not enoug
 records to the nearest other that answers, and later tells it how far the store has them. That usually takes half a
 second. If no such word comes, the holder adopts the copies: it logs and ships them as it does its own. It need not
 know whether their sender or the store is away, since a record may be stored twice.
+One that cannot ship logs them at once, so that a crash does not take them.
 
 A whole region can be lost too. So if that peer is a neighbour, another region gets a copy as well. The ending of
 a reply that can be resumed waits for both.
@@ -62,15 +63,25 @@ class CopySender:
         peer = next((name for name in self._peers() if name not in self._silent), None)
         return peer if peer and self._node.members[peer].region == self._node.io.me.region else None
 
-    def prefers(self, peer: str) -> bool:
-        """Whether the copies go there when every peer answers."""
-        return self._peers()[:1] == [peer]
+    def relies_on(self, peer: str) -> bool:
+        """Whether the copies go there when every peer answers, or some have that the store lacks."""
+        return self._peers()[:1] == [peer] or peer in self._holders
 
     def add(self, news: bytes | Call, written_s: float) -> None:
         if len(self._unsent) == _MAX_UNSENT:
             self.unvouched_s = max(self.unvouched_s, self._unsent[0][0])
         self._unsent.append((written_s, news))
         self._has_news.set()
+
+    def send_ahead(self, record: bytes, written_s: float) -> bool:
+        """Across a link, for an ending that will not wait. It is sent in its turn too, and confirmed only then."""
+        peer = next((name for name in self._peers() if name not in self._silent), None)
+        if (
+            not peer or self.neighbour or self.copied.is_away
+        ):  # A link that is behind has no room for it twice.
+            return False
+        self._node.io.send(peer, KeepRecords(self._process, written_s, 0.0, record))
+        return True
 
     def mark_as_trace(self, written_s: float) -> None:
         self._trace_s = written_s
@@ -111,6 +122,7 @@ class CopySender:
         peer = heard[0]
         self._holders[peer] = through_s
         self.copied.travel_s = 2 * self._rtt_s(peer)  # The next record must first wait for this message.
+        self.copied.on_change()
         has_trace = from_s <= self._trace_s
         self._node.io.send(
             peer, KeepRecords(self._process, from_s, through_s, bytes(batch), tuple(calls), has_trace)
@@ -165,12 +177,6 @@ class FarCopySender(CopySender):
         else:
             self.copied.is_away, self.unvouched_s = True, written_s
 
-    def send_ahead(self, record: bytes, written_s: float) -> None:
-        """For one whose ending will not wait. It is also sent in its turn, so the answer must confirm nothing."""
-        peer = next((name for name in self._peers() if name not in self._silent), None)
-        if peer and not self.copied.is_away:  # A link that has fallen behind has no room for it twice.
-            self._node.io.send(peer, KeepRecords(self._process, written_s, 0.0, record))
-
     def _rank(self, me: str, others: list[str]) -> list[str]:
         far = [name for name in others if self._node.members[name].region != self._node.io.me.region]
         if len(far) == len(others):
@@ -187,13 +193,15 @@ class CopyHolder:
         adopt: Callable[[bytes], None],
         note_call: Callable[[bytes, bytes], None],
         is_registered: Callable[[], bool],
+        is_shipping: Callable[[], bool],
     ) -> None:
         self._node, self._adopt, self._note_call, self._is_registered = node, adopt, note_call, is_registered
         # By process and first record, so that a message which is sent again is held once. Oldest first.
         self._held: dict[tuple[int, float], tuple[float, KeepRecords]] = {}
         # Adopted, by request id, oldest first. A resume needs them even while the store is away.
         self._moves: OrderedDict[str, list[Record]] = OrderedDict()
-        self._is_closed = False
+        self._logged_bytes: dict[tuple[int, float], int] = {}  # Of those, while the store is away.
+        self._is_shipping, self._is_closed = is_shipping, False
         node.handlers |= {KeepRecords: self._on_keep, RecordsStored: self._on_stored}
 
     @property
@@ -207,14 +215,23 @@ class CopyHolder:
 
     def adopt_overdue(self) -> None:
         while self._held:
-            key, (received_s, keep) = next(iter(self._held.items()))
+            key, (received_s, _) = next(iter(self._held.items()))
             if not self._is_closed and time.monotonic() < received_s + ADOPT_S:
                 return
-            del self._held[key]
-            for _, record in split(keep.records):
-                self._adopt(record)
-                if b"moved" in record:
-                    self._note_moves(unpack(record))
+            self._log(key)
+            self._let_go(key)
+
+    def _log(self, key: tuple[int, float]) -> None:
+        records = self._held[key][1].records  # A message that is sent again has only grown at its end.
+        for _, record in split(records[self._logged_bytes.get(key, 0) :]):
+            self._adopt(record)
+            if b"moved" in record:
+                self._note_moves(unpack(record))
+        self._logged_bytes[key] = len(records)
+
+    def _let_go(self, key: tuple[int, float]) -> None:
+        del self._held[key]
+        self._logged_bytes.pop(key, None)
 
     def _note_moves(self, records: list[Record]) -> None:
         for record in records:
@@ -232,6 +249,8 @@ class CopyHolder:
             key = keep.process, keep.from_s
             received_s, known = self._held.get(key, (time.monotonic(), keep))
             self._held[key] = received_s, max(known, keep, key=lambda each: each.through_s)
+            if not self._is_shipping():
+                self._log(key)
             for call in keep.calls:
                 self._note_call(*call)
             self._node.io.send(sender, RecordsKept(keep.process, keep.through_s, self._is_registered()))
@@ -240,4 +259,4 @@ class CopyHolder:
     def _on_stored(self, _: str, stored: RecordsStored) -> None:
         for key, (_received_s, keep) in list(self._held.items()):
             if keep.process == stored.process and max(keep.from_s, keep.through_s) <= stored.through_s:
-                del self._held[key]
+                self._let_go(key)

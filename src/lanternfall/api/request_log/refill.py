@@ -1,9 +1,10 @@
-"""Gives a scheduler that has lost its disk its copies again, while the store is away.
+"""Gives a scheduler that has restarted its copies again, while the store is away.
 
-Otherwise disks that were lost one after another, in one long outage, would take every copy of a record. So a
-process that starts with an empty log, and cannot ship, asks the others. Each sends what its own log has of that
-scheduler's records, and its own records too if it copies them to that scheduler. They arrive as ordinary copies,
-which their holder adopts. A process that starts with a log does not ask, so restarts cannot multiply records.
+Otherwise faults that came one after another, in one long outage, would take every copy of a record. No process can
+tell what its predecessor had only in memory, nor whether its disk is whole, so each asks the others. One that
+cannot ship sends what its own log has of that scheduler's records, and its own records too if it copies them to
+that scheduler. They arrive as ordinary copies. Their holder adopts only those that it did not find in its log, so
+restarts cannot multiply records.
 """
 
 import asyncio
@@ -13,6 +14,8 @@ from contextlib import suppress
 from functools import partial
 from itertools import count
 
+import numpy as np
+
 from lanternfall.api.request_log import copies
 from lanternfall.api.request_log.records import is_from, split
 from lanternfall.api.request_log.wal import Segment, WriteAheadLog
@@ -20,6 +23,11 @@ from lanternfall.protocol.messages import AskForCopies, RecordsKept
 from lanternfall.protocol.node import Node
 
 _GATHER_S = 0.05  # So that the copies which endings wait for have most of a link's quota.
+_ASK_S = 0.5
+_LAST_ASKS, _LAST_ASK_S = (
+    5,
+    2.0,
+)  # Once it has the store itself. A peer may not, and may not have heard it yet.
 
 
 class _RefillSender(copies.CopySender):
@@ -43,19 +51,22 @@ class _RefillSender(copies.CopySender):
 
 
 class Refills:
-    def __init__(self, node: Node, wal: WriteAheadLog, copies_to: Callable[[str], bool]) -> None:
-        self._node, self._wal, self._copies_to = node, wal, copies_to
-        self._process, self.is_in_need = random.getrandbits(63), not wal.closed
+    def __init__(
+        self, node: Node, wal: WriteAheadLog, copies_to: Callable[[str], bool], is_behind: Callable[[], bool]
+    ) -> None:
+        self._node, self._wal, self._copies_to, self._is_behind = node, wal, copies_to, is_behind
+        self._process, self.has_shipped = random.getrandbits(63), False
+        self._left_over = list(wal.closed)
+        self._found = np.empty(0, np.int64)  # Their records' hashes, in order. There may be millions.
         self._askers: dict[str, int] = {}  # The latest process of each.
         self._due: asyncio.Queue[tuple[str, int]] = asyncio.Queue()
         self._senders: dict[str, _RefillSender] = {}
         node.handlers[AskForCopies] = self._on_ask
 
-    def ask(self) -> None:
-        """Call until the store is there. Each peer acts only on the first that it hears."""
-        if self.is_in_need:
-            others = [name for name in self._node.names_of("scheduler") if name != self._node.io.me.name]
-            self._node.io.broadcast(others, AskForCopies(self._process))
+    def was_found(self, record: bytes) -> bool:
+        """Whether it was in the log when this process started."""
+        at = self._found.searchsorted(wanted := hash(record))
+        return bool(at < len(self._found) and self._found[at] == wanted)
 
     def on_kept(self, sender: str, kept: RecordsKept) -> None:
         if refill := self._senders.get(sender):
@@ -63,8 +74,30 @@ class Refills:
 
     async def keep_refilling(self) -> None:
         async with asyncio.TaskGroup() as refills:
+            refills.create_task(self._keep_asking())
             while True:
                 refills.create_task(self._refill(*await self._due.get()))
+
+    async def _keep_asking(self) -> None:
+        """Each peer acts only on the first that it hears."""
+        found = [self._found]
+        for segment in self._left_over:
+            with suppress(OSError):
+                packed = await self._wal.read(segment) if segment in self._wal.closed else b""
+                found.append(np.array([hash(record) for _, record in split(packed)], np.int64))
+        self._found = np.sort(np.concatenate(found))
+        found.clear()
+        while not self.has_shipped:
+            self._ask()
+            await asyncio.sleep(_ASK_S)
+        self._found = np.empty(0, np.int64)
+        for _ in range(_LAST_ASKS):
+            self._ask()
+            await asyncio.sleep(_LAST_ASK_S)
+
+    def _ask(self) -> None:
+        others = [name for name in self._node.names_of("scheduler") if name != self._node.io.me.name]
+        self._node.io.broadcast(others, AskForCopies(self._process))
 
     def _on_ask(self, sender: str, ask: AskForCopies) -> None:
         if self._askers.get(sender) != ask.process:
@@ -76,10 +109,12 @@ class Refills:
             return self._askers[peer] == process and segment in self._wal.closed
 
         await asyncio.sleep(1.5 * copies.ADOPT_S)  # Until the last that its predecessor sent are in the log.
+        if self.has_shipped and not self._is_behind():
+            return
         sender = self._senders[peer] = _RefillSender(self._node, peer)
         authors = [peer, *[self._node.io.me.name] * self._copies_to(peer)]
         self._wal.roll()
-        for segment in list(self._wal.closed):
+        for segment in reversed(list(self._wal.closed)):  # A crash takes only the newest.
             with suppress(OSError):
                 packed = await self._wal.read(segment) if is_wanted(segment) else b""
                 records = dict.fromkeys(record for _, record in split(packed))

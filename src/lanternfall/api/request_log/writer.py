@@ -446,7 +446,7 @@ class HeldEndings:
     has kept one waiting in vain is not waited for again until it has caught up.
 
     A connection that breaks meanwhile leaves a completion whose client never saw the end. So only an ending that a
-    resume could fetch again waits for another region.
+    resume could fetch again waits for another region, even if that has the only copy, for want of a neighbour.
     """
 
     def __init__(self) -> None:
@@ -478,7 +478,8 @@ class HeldEndings:
                 self._release(send, can_resume)
 
     def _lagging(self, written_s: float, can_resume: bool = True) -> list[Safeguard]:
-        return [s for s in self.safeguards[can_resume] if s.through_s < written_s and not s.is_away]
+        awaited = [s for s in self.safeguards[can_resume] if not s.is_away and (can_resume or not s.travel_s)]
+        return [each for each in awaited if each.through_s < written_s]
 
     def _expire(self, send: Callable[[], None], can_resume: bool) -> None:
         written_s, _ = self._held[can_resume][send]
@@ -525,11 +526,17 @@ class Writer:
         # With no supervisor nobody will read the note, so no peer need hold its watermark back for a trace.
         crash_note, tracers = (crash_note, self._senders) if crash_note else (CrashNote(), ())
         self._traces = ResumeTraces(crash_note, tracers, lambda: self._caught_up_s)
-        self._refills = Refills(node, self.wal, lambda peer: any(s.prefers(peer) for s in self._senders))
+        self._refills = Refills(
+            node, self.wal, lambda peer: any(s.relies_on(peer) for s in self._senders), self._is_behind
+        )
         node.handlers[RecordsKept] = self._on_kept
         self.calls, self.replies = Calls(node), CompletedReplies(node)
         self._others_copies = CopyHolder(
-            node, self._adopt, self.calls.note, lambda: self.watermark.has_registered
+            node,
+            self._adopt,
+            self.calls.note,
+            lambda: self.watermark.has_registered,
+            lambda: self._is_shipping,
         )
         near = [self.wal.written, self.wal.synced, self._copies.copied]
         self.held_endings.safeguards = {False: near, True: [*near, self._far.copied]}
@@ -571,8 +578,8 @@ class Writer:
         self._remember(record.id, packed)
         if record.event == "resumed":
             self._traces.note_resume(self._written_s)
-        elif record.verdict == "completed":
-            self._far.send_ahead(packed, self._written_s)
+        elif record.verdict == "completed" and not self._far.send_ahead(packed, self._written_s):
+            self._copies.send_ahead(packed, self._written_s)
         for copies in self._senders:
             copies.add(packed, self._written_s)
         if not self.wal.append(packed):
@@ -621,13 +628,12 @@ class Writer:
                     await self._archive.prepare()
                     prepared = True
                 await self._ship()
-                self._is_shipping, self._refills.is_in_need = True, False
+                self._is_shipping = self._refills.has_shipped = True
                 if self.pages.needs_reserve and not self._archive.has_reserve:
                     with suppress(StoreAway):  # Until there is one, every request takes the common space.
                         await self._archive.prepare_reserve()
             except StoreAway:
                 self._is_shipping = False
-                self._refills.ask()
             except OSError as error:
                 log.error("the write-ahead log cannot be read just now: %s", error)
             await rest(SHIP_S)
@@ -703,8 +709,11 @@ class Writer:
             if isinstance(result, BaseException):
                 raise result
 
+    def _is_behind(self) -> bool:
+        return not self._is_shipping or time.monotonic() > self._caught_up_s + 3 * SHIP_S
+
     def _adopt(self, packed: bytes) -> None:
-        if not self.wal.append(packed):
+        if not (self._refills.was_found(packed) or self.wal.append(packed)):
             self.watermark.note_loss(since_s=self._vouched_s)
 
     def _on_copied(self) -> None:
