@@ -36,7 +36,10 @@ from 3.6% to 1.4%. Seeds that nothing was tuned on had 1 of 32,708. Keeping reco
 
 The two that were traced had waited 12 s for a first token, as their objective allows, then lost their pod, and then the next with its region. The
 other way to miss has no fix in the servers: if pod and scheduler are lost together, only the client has the tokens, and making them again may
-take longer than is left.
+take longer than is left. Only copying every stream's tokens to another region as they are made would help, and not on real engines, which make a reply again from its start.
+
+A later search for a miss to trace found none. The same faults were simulated with one tenant and the campaign's clients, half of whose resumes send
+no text back: none of 56,000 accepted requests missed in 35 seeds, and none of 18,000 in 12 more that killed six servers a second time.
 
 **Test.** `tests/scheduler/test_mass_failure.py`, whose last test is expected to fail. `overloaded_servers_miss_deadline` is a matter of
 chance, and exited with 0: none of 1,639 timed out. Two live checks of the promises had none of 1,752 and none of 1,350, where they had had 3 of 1,549 and 6 of 1,366.
