@@ -341,6 +341,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)
 - [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md) (**partly fixed**)
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
+- [A restored store listed nodes at their old addresses for good](bug-new-a-restored-store-lists-earlier-starts.md)
+- [After a restore of the store, a pod was started twice](bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)
 - [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**partly fixed**)
 - [A store node with an empty log, or that had lent its vote, could elect a laggard](bug-new-empty-or-lent-votes.md)
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)

@@ -253,6 +253,51 @@ async def test_pods_are_found_again_if_the_store_loses_the_book_but_those_starte
     assert ([each.order.name for each in listing.instances], world.ran()) == ([POD.name], [])
 
 
+@pytest.mark.parametrize("rounds_before_backup", [0, 1, 2, 3])
+@pytest.mark.parametrize("has_booted", [False, True])
+async def test_a_restored_store_does_not_make_a_controller_start_a_name_again(
+    world, rounds_before_backup, has_booted
+):
+    leader = world.controller()
+    await world.rounds(leader, launch=[POD], count=rounds_before_backup)
+    backup = world.entry
+    await world.rounds(leader, launch=[POD], count=4)
+    if has_booted:
+        world.boot(POD)
+        await world.rounds(leader)
+    world.entry = backup
+    listing = await world.rounds(leader, term=2, launch=[POD])
+    assert (states(listing), world.ran()) == (["running" if has_booted else "booting"], ["start 0"])
+
+
+async def test_a_controller_prefers_what_a_later_leader_wrote_to_a_restored_store(world):
+    old, new = world.controller(), world.controller()
+    await world.rounds(old, count=1)
+    backup, world.entry = world.entry, StoreEntry(world.entry.value, 100)
+    await world.rounds(old)
+    world.entry = backup
+    await world.rounds(new, term=2, launch=[POD])
+    assert states(await world.rounds(old, term=3)) == ["booting"]
+
+
+@pytest.mark.parametrize(
+    "has_joined",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="Nothing knows of its start."))],
+)
+async def test_a_new_controller_does_not_start_a_pod_that_a_restored_store_has_as_ordered(world, has_joined):
+    old = world.controller(start="test $LANTERNFALL_POD != us-east-pod-1")
+    await world.rounds(old, launch=[OTHER], count=4)
+    await world.rounds(old, launch=[POD])  # It waits, since the last start failed.
+    backup = world.entry
+    await world.rounds(old, after_s=6)
+    if has_joined:
+        world.boot(POD)
+    world.entry = backup
+    await world.rounds(new := world.controller(), term=2)
+    await world.rounds(new, term=2, after_s=6)
+    assert world.ran().count("start 0") == 1
+
+
 def test_a_fleet_that_rents_engines_needs_a_controller_and_no_prefill_pod_that_could_not_hand_off():
     said = list(problems(replace(load_fleet("laptop"), rents_engines=True, controllers=0)))
     assert "no prefill pods without" in said[0] and "`controllers` must be 1" in said[-1]

@@ -171,3 +171,98 @@ async def test_of_two_running_nodes_of_one_name_the_older_stops():
     await records.list(twin)
     with pytest.raises(InputError, match="name"):
         await asyncio.wait_for(following, 10)
+
+
+class RestorableRecords(Records):
+    """Followers read it for themselves. A restore breaks their connections, and takes the revisions back."""
+
+    def __init__(self, monkeypatch) -> None:
+        super().__init__()
+        monkeypatch.setattr(membership, "_read_from", self._read_from)
+        monkeypatch.setattr(membership.Membership, "_has_news", AsyncMock(return_value=True))
+        self.get_from_leader = self.get
+
+    def follower(self, *args):
+        super().follower(*args)
+        return self.followers.pop()
+
+    def member_named(self, name):
+        return msgspec.msgpack.decode(self.entries[name].value, type=MemberRecord).member
+
+    def back_up(self):
+        self._backup = dict(self.entries), self.revision
+
+    def restore(self):
+        self.entries, self.revision = self._backup
+        self.connection.count += 1
+
+    async def _read_from(self, _, sequence, learn):
+        for entry in sorted(self.entries.values(), key=lambda each: each.revision):
+            if entry.revision >= sequence:
+                learn(msgspec.msgpack.decode(entry.value, type=MemberRecord), entry.revision)
+        return True
+
+
+async def restored_under(node, listed, records, run_for):
+    """The backup has `listed`. The node joins long after it."""
+    await records.list(listed)
+    records.back_up()
+    records.revision += 100
+    await records.list(listed, "expired")
+    await run_for(3, node.follow())
+    records.restore()
+    await run_for(3, node.follow())
+
+
+@pytest.mark.parametrize("incarnation", [POD.incarnation - 1, POD.incarnation + 1], ids=["", "clock ahead"])
+async def test_a_node_replaces_its_earlier_start_in_a_restored_store(run_for, monkeypatch, incarnation):
+    records = RestorableRecords(monkeypatch)
+    earlier = replace(POD, incarnation=incarnation, address="10.0.0.9:7000")
+    await restored_under(pod := records.follower(POD), earlier, records, run_for)
+    assert records.member_named(POD.name) == POD
+    await pod.leave()
+    assert records.state_of(POD) == "left"
+
+
+async def test_a_node_that_a_restored_store_lists_can_still_leave(run_for, monkeypatch):
+    records = RestorableRecords(monkeypatch)
+    await restored_under(pod := records.follower(POD), POD, records, run_for)
+    await pod.leave()
+    assert records.state_of(POD) == "left"
+
+
+async def test_a_node_that_a_restored_store_expires_rejoins(run_for, monkeypatch):
+    records = RestorableRecords(monkeypatch)
+    await restored_under(pod := records.follower(POD), POD, records, run_for)
+    await records.list(POD, "expired")
+    await run_for(3, pod.follow())
+    assert records.state_of(POD) == "joined"
+
+
+async def test_the_older_of_two_nodes_of_one_name_stops_in_a_restored_store(run_for, monkeypatch):
+    records = RestorableRecords(monkeypatch)
+    await restored_under(older := records.follower(POD), POD, records, run_for)
+    await records.list(replace(POD, incarnation=POD.incarnation + 1))
+    await older._catch_up()
+    with pytest.raises(InputError, match="name"):
+        older._give_way()
+
+
+async def test_a_node_lists_itself_again_over_an_older_one_of_its_name(run_for, monkeypatch):
+    records = RestorableRecords(monkeypatch)
+    await run_for(3, (newer := records.follower(POD)).follow())
+    await records.list(replace(POD, incarnation=POD.incarnation - 1))
+    await run_for(3, newer.follow())
+    assert records.member_named(POD.name) == POD
+
+
+async def test_vouching_does_not_keep_an_earlier_start_alive_in_a_restored_store(run_for, monkeypatch):
+    records, earlier = RestorableRecords(monkeypatch), replace(POD, incarnation=1)
+    scheduler = records.follower(ME, [POD], [POD])
+    await records.list(earlier)
+    records.back_up()
+    await records.list(earlier, "expired")
+    await run_for(3, scheduler.follow(), scheduler.vouch())
+    records.restore()
+    await run_for(3, scheduler.follow(), scheduler.vouch())
+    assert records.member_named(POD.name) == POD

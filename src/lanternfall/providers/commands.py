@@ -166,7 +166,9 @@ class DesiredEngines(Struct):
     def adopt(self, members: Mapping[str, Member], now: float, unix_time: float) -> None:
         """Adopts running pods that the store has lost, and stops again those that should have gone."""
         for name, member in members.items():
-            if name in self.rentals or not (member.role in POD_ROLES and is_rented_name(name, member.region)):
+            if (rental := self.rentals.get(name)) and rental.stage is RentalStage.ORDERED:
+                rental.stage, rental.staged_at = RentalStage.BOOTING, now  # The store has lost its `start`.
+            if rental or not (member.role in POD_ROLES and is_rented_name(name, member.region)):
                 continue
             role: PodRole = "prefill" if member.role == "prefill" else "decode"
             order = LaunchOrder(name, member.region, role, spot=True)
@@ -216,6 +218,10 @@ class DesiredEngines(Struct):
             for r in self.rentals.values()
             if r.stage is not RentalStage.STOPPING
         ]
+
+
+def _decode(entry: StoreEntry) -> DesiredEngines:
+    return msgspec.json.decode(entry.value or b"{}", type=DesiredEngines)
 
 
 def is_rented_name(name: str, region: str) -> bool:
@@ -275,6 +281,7 @@ class CommandProvider:
         self._stopped: set[str] = set()
         self._troubles: dict[tuple[str, str], str] = {}  # By command and region, until it succeeds there.
         self._booting: list[str] = []
+        self._confirmed = StoreEntry(b"", 0)  # The last desired state that this process has acted on.
 
     def ask_listing(self, term: int, then: Callable[[Listing], None]) -> None:
         if term != self._term:
@@ -302,7 +309,7 @@ class CommandProvider:
         store.read(DESIRED_KEY, read.set_result)
         if (entry := await asyncio.shield(read)) is None:
             return
-        desired = msgspec.json.decode(entry.value or b"{}", type=DesiredEngines)
+        desired, revision = self._latest(entry), entry.revision
         removed, now, unix_time = await self._removed_regions(desired), self._time_of(desired), time.time()
         if term >= desired.term:
             desired.term = term
@@ -319,8 +326,10 @@ class CommandProvider:
             if (content := msgspec.json.encode(desired)) != entry.value:
                 written = asyncio.Future[int | None]()
                 store.swap(DESIRED_KEY, content, entry.revision, written.set_result)
-                if not await asyncio.shield(written):
+                if not (new_revision := await asyncio.shield(written)):
                     return
+                revision = new_revision
+            self._confirmed = StoreEntry(content, revision)
             self._starts = {name: how for name, how in self._starts.items() if name not in found.starts}
             self._stopped -= set(found.stopped)
             self._booting = desired.booting()
@@ -332,6 +341,16 @@ class CommandProvider:
         instances, quotes = desired.instances(unix_time), list_prices(node.config.fleet)
         troubles = tuple(self._troubles.values())
         then(Listing(self._number, desired.term, instances, desired.endings, quotes, troubles=troubles))
+
+    def _latest(self, entry: StoreEntry) -> DesiredEngines:
+        """A store that is restored from a backup has forgotten starts, and would ask for them again."""
+        stored = _decode(entry)
+        if (
+            entry.revision < self._confirmed.revision
+            and stored.term <= (own := _decode(self._confirmed)).term
+        ):
+            return own
+        return stored
 
     def _time_of(self, desired: DesiredEngines) -> float:
         own_s, latest = self._node.io.now_s(), desired.latest_time()

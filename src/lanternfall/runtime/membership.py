@@ -211,8 +211,7 @@ class Membership:
                 self._give_way()
                 if not self._joined_revision:
                     self.in_touch = False
-                    self._joined_revision = await self._write(self._me, "joined")
-                    self._first_joined_revision = self._first_joined_revision or self._joined_revision
+                    self._note_joined(await self._write(self._me, "joined"))
                 if not self.in_touch:
                     self.in_touch = True
                     self._member_list.back_in_touch(monotonic())
@@ -225,6 +224,11 @@ class Membership:
             self._on_change()
             settled = self.in_touch and monotonic() > eager_until_s
             await rest((_POLL_S if settled else _EAGER_POLL_S) * (0.5 + random()))
+
+    def _note_joined(self, revision: int) -> None:
+        """A store that is restored from a backup gives out lower revisions again."""
+        self._joined_revision = revision
+        self._first_joined_revision = min(self._first_joined_revision or revision, revision)
 
     def _give_way(self) -> None:
         if address := self._member_list.my_successor:  # Both would spend this name's quota on each link.
@@ -252,6 +256,12 @@ class Membership:
             self._vouched_for = set(heard_of(self._vouched_for))
             if self.in_touch:
                 missing = heard_of(members[name] for name in members.keys() - self._listed.keys())
+                # In a restored store, those heartbeats would keep an earlier start listed.
+                missing += [
+                    member
+                    for member in self._vouched_for
+                    if self._listed.get(member.name, (member,))[0].incarnation < member.incarnation
+                ]
                 await asyncio.gather(*map(self._list_again, missing[:_MAX_VOUCHED_AT_ONCE]))
 
     async def _list_again(self, member: Member) -> None:
@@ -327,8 +337,11 @@ class Membership:
             reread_s = _REREAD_S * max(len(self._listed) / _REREAD_MEMBERS, 1.0)
             self._read_on, self._reread_at_s = connection, monotonic() + reread_s * (1 + random())
             self._member_list.listed(self._listed, monotonic())
-            if self._me.name not in self._listed:
+            listed, revision = self._listed.get(self._me.name, (None, 0))
+            if listed != self._me:  # A restored store may list an earlier start of this node.
                 self._joined_revision = 0
+            elif self._joined_revision:
+                self._note_joined(revision)
 
     async def _has_news(self) -> bool:
         """Far cheaper for the store than an empty batch, which needs a subscription of its own."""
@@ -350,10 +363,11 @@ class Membership:
     def _learn(self, record: MemberRecord, revision: int) -> None:
         member = record.member
         self._next_sequence = revision + 1
+        if member.name == self._me.name and revision > self._joined_revision > 0:
+            is_me = record.state == "joined" and member == self._me  # Another node vouched for this one.
+            self._joined_revision = revision if is_me else 0
         if record.state == "joined":
             self._listed[member.name] = member, revision
-            if member == self._me and revision > self._joined_revision > 0:
-                self._joined_revision = revision  # Another node vouched for this one.
             is_newer = (
                 member.incarnation > self._me.incarnation and revision > self._first_joined_revision > 0
             )
@@ -362,8 +376,6 @@ class Membership:
             self._member_list.joined(member, monotonic())
             return
         self._listed.pop(member.name, None)
-        if member.name == self._me.name and revision > self._joined_revision:
-            self._joined_revision = 0
         if record.state == "left":
             self._member_list.left(member)
         else:

@@ -1,0 +1,22 @@
+# New: After a restore of the store, a pod was started twice
+
+**Status:** partly fixed
+
+**Found by:** an independent tester of the operator's tools
+
+**How it showed.** The store was backed up while a `start` command ran, and restored later. The controller ran `start` again for the
+pod, which was serving. The second machine took the name, and the first was never stopped.
+
+**Cause.** The controller took the desired state in the store for the whole truth about what it had started.
+
+**Fix.** It keeps the last desired state that it acted on, and uses that if the store has a lower revision and no later term. Any
+controller takes an ordered pod that is already a member as booting.
+
+That leaves a machine which has yet to join, when the process that started it does not lead. Nothing that the leader can ask knows of it:
+the store has forgotten, and the commands have no way to list machines. Such a name, or one that was started and stopped since the backup, can be used again.
+
+**Test.** The three tests of a restored store in `tests/providers/test_commands.py`. One case of the last is expected to fail.
+
+**Cost.** None.
+
+**Known issue.** If the store is restored from a backup while a rented pod has been started but has not yet joined, and another controller process then leads, `start` can run again for that name, so make `start` do nothing for a name that has a machine.
