@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from lanternfall.cli import serve
 from lanternfall.cluster import config_sync, launch
 from lanternfall.config.fleet import InputError
+from lanternfall.config.loader import version_of
 from tests.api.rig import tenant
 from tests.cluster.live import fetch, small_fleet
 
@@ -59,3 +60,39 @@ def test_a_fleet_file_that_is_written_after_a_publication_lets_in_only_its_own_u
     (cluster.state / "up.fleet.json").touch()
     cluster = start_cluster(FLEET, cluster.state)
     assert [takes(key) for key in ("first", "guest", "leaked")] == [True, False, False]
+
+
+def test_a_publication_stays_replaced_when_its_fleet_comes_back_but_outlasts_a_chmod(tmp_path):
+    def start(basis):
+        time.sleep(0.02)
+        return launch.note_start(tmp_path, basis, version_of(str(path)))
+
+    (path := tmp_path / "fleet.toml").touch()
+    start("first")
+    published_ms = 1000 * time.time() + 1
+    time.sleep(0.02)
+    path.chmod(0o600)
+    assert start("first") < published_ms
+    start("another")
+    assert min(start("first"), start("first")) > published_ms
+    published_ms = 1000 * time.time() + 1
+    assert start("first") < published_ms
+    path.write_text("# Edited.")
+    assert start("first") > published_ms
+
+
+@pytest.mark.live
+def test_a_key_that_0_2_0_removed_is_listed_as_revoked_by_the_next_publication(start_cluster, monkeypatch):
+    def publish():
+        (path := cluster.state / "new.json").write_bytes(msgspec.json.encode(without_it))
+        serve.publish(str(path), state=cluster.state)
+
+    cluster, without_it = start_cluster(FLEET), replace(FLEET, tenants=(tenant("first"),))
+    with monkeypatch.context() as old:
+        old.setattr(config_sync, "_keys_of", lambda _: frozenset())
+        publish()
+    publish()
+    cluster.stop()
+    cluster = start_cluster(replace(FLEET, name="another"), cluster.state)
+    with pytest.raises(OSError, match="401"):
+        fetch(cluster, f"{cluster.nodes('scheduler')[0].url}/v1/models", key="leaked")

@@ -94,7 +94,7 @@ def up(
     from lanternfall.cluster import launch
     from lanternfall.cluster.launch import tls_from
     from lanternfall.cluster.layout import make_state_directory, read_secret
-    from lanternfall.config.loader import load_fleet, with_shed, written_at_ms
+    from lanternfall.config.loader import load_fleet, version_of, with_shed
     from lanternfall.dashboard.server import run_dashboard
     from lanternfall.runtime.cores import chosen_cores
 
@@ -143,7 +143,7 @@ def up(
         cores.arranged(chosen),
         cores,
         make_state_directory(state),
-        written_at_ms=written_at_ms(fleet),
+        file=version_of(fleet),
         hosts=hosts,
         machine=machine,
         wire_machines=wire_machines,

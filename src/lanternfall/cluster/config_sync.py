@@ -455,8 +455,10 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
             history=history,
         )
         if layout.nodes:
-            old_keys, keys = (_keys_of(with_cluster_key(each, access.secret)) for each in (old_fleet, fleet))
-            settings = replace(settings, revoked_sha256=(revoked | old_keys) - keys)
+            # The file's too, since 0.2.0 did not list those that it removed.
+            fleets = (layout.fleet, old_fleet, fleet)
+            file_keys, old_keys, keys = (_keys_of(with_cluster_key(each, access.secret)) for each in fleets)
+            settings = replace(settings, revoked_sha256=(revoked | file_keys | old_keys) - keys)
         is_written = await table.put(
             SETTINGS_KEY, msgspec.msgpack.encode(settings), revision=stored_settings.revision
         )

@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import AsyncExitStack, aclosing, suppress
 from functools import partial
 from pathlib import Path
-from time import monotonic
+from time import monotonic, time_ns
 
 import msgspec
 import numpy as np
@@ -50,6 +50,7 @@ from lanternfall.cluster.store.disk import require_capacity, vouch_if_all_new
 from lanternfall.cluster.store.server import store_admin, stores_served_by
 from lanternfall.cluster.supervisor import Fault, Supervisor, SupervisorPipe
 from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.loader import FileVersion
 from lanternfall.native import describe_missing
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
 from lanternfall.providers.commands import is_rented_name
@@ -375,7 +376,7 @@ def up(
     cores: Cores,
     state: Path,
     *,
-    written_at_ms: int,
+    file: FileVersion,
     hosts: Sequence[str],
     machine: int,
     wire_machines: int,
@@ -388,7 +389,7 @@ def up(
 ) -> None:
     """Runs this machine's nodes until it is told to stop, and returns once they have all exited.
 
-    `written_at_ms` is of the fleet's file, which takes the place of the settings that were published before then.
+    `file` is the fleet's, which takes the place of the settings that were published before it was written.
     """
     if fleet.rents_engines:
         raise InputError(
@@ -418,7 +419,8 @@ def up(
     unfinished_run = _begin_run(state, layout)
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
-    setup = dataclasses.replace(setup, settings_serial=written_at_ms, text_digest=text_digest(fleet))
+    serial = note_start(state, layout.settings_basis, file)
+    setup = dataclasses.replace(setup, settings_serial=serial, text_digest=text_digest(fleet))
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")
     _warn_of_missing_native_modules()
 
@@ -427,6 +429,25 @@ def up(
 
     asyncio.run(run())  # Not uvloop, whose state does not survive a fork.
     unfinished_run.unlink()
+
+
+class _Start(Struct):
+    basis: str = ""
+    file: FileVersion = FileVersion()
+    at_ms: int = 0
+    serial: int = 0
+
+
+def note_start(state: Path, basis: str, file: FileVersion) -> int:
+    """Gives the time before which publications do not count. One that was replaced never does again."""
+    path, last, now_ms = state / "started.json", _Start(), time_ns() // 1_000_000
+    with suppress(msgspec.DecodeError):
+        last = msgspec.json.decode(read_if_present(path) or b"", type=_Start)
+    written_at_ms = 0 if file.identity == last.file.identity else file.written_at_ms
+    serial = min(max(last.serial if basis == last.basis else last.at_ms, written_at_ms), now_ms)
+    if (basis, file.identity, serial) != (last.basis, last.file.identity, last.serial):
+        write_atomically(path, msgspec.json.encode(_Start(basis, file, now_ms, serial)), durably=True)
+    return serial
 
 
 def stores_kept_in(state: Path) -> int | None:

@@ -87,11 +87,17 @@ def checked(fleet: Fleet, source: str) -> Fleet:
     return fleet
 
 
-def written_at_ms(name_or_path: str) -> int:
-    """When a fleet file was last written or moved, and never later than now. A built-in one is as old as can be."""
+class FileVersion(Struct, frozen=True):
+    written_at_ms: int = 0  # Or moved, or given another owner or mode. Never later than now.
+    identity: tuple[int, int] = (0, 0)  # Which only writing or replacing it changes.
+
+
+def version_of(name_or_path: str) -> FileVersion:
+    """Of a fleet file. A built-in one is as old as can be."""
     if name_or_path in BUILT_IN or name_or_path in DERIVED:
-        return 0
-    return min(Path(name_or_path).stat().st_ctime_ns, time.time_ns()) // 1_000_000
+        return FileVersion()
+    stat = Path(name_or_path).stat()
+    return FileVersion(min(stat.st_ctime_ns, time.time_ns()) // 1_000_000, (stat.st_ino, stat.st_mtime_ns))
 
 
 def with_shed(fleet: Fleet, share: float | None) -> Fleet:
