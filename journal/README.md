@@ -300,6 +300,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [A scheduler that was cut off from its pods hid them from other regions](bug-new-a-blind-scheduler-hides-its-region.md)
 - [A store node did not notice a checksum that was spoiled as it was written](bug-new-a-checksum-spoiled-as-it-is-written.md)
+- [A completed reply of a real engine could not be fetched once its pod had forgotten it](bug-new-a-completed-sample-could-not-be-fetched.md)
 - [A completed request's final outcome named no pods](bug-new-a-completion-without-its-pods.md)
 - [A cut-off region kept its streams for a pod that had all but stopped](bug-new-a-crawling-pod-keeps-a-cut-off-regions-streams.md)
 - [A pod kept a dead socket for KV events, and the cache of an engine that was gone](bug-new-a-dead-kv-event-socket-is-kept.md)
@@ -319,10 +320,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A resume waited up to 10 s for the store or a peer](bug-new-a-resume-waited-for-its-trace.md) (**partly fixed**)
 - [A passthrough stream that was resumed from its last event had no `finish_reason`](bug-new-a-resumed-passthrough-has-no-finish-reason.md)
 - [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
+- [A try that still waited was accepted as well as the next](bug-new-a-waiting-try-is-accepted-too.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
 - [A resume that its client had left took the stream from the next one](bug-new-an-older-resume-takes-a-stream.md)
 - [Schedulers grew by over a megabyte a minute](bug-new-cancelled-reads-keep-pages.md)
 - [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
+- [Under `up`, dead keys worked again](bug-new-dead-keys-under-up.md)
 - [A small body became a huge prompt](bug-new-deep-json-grows-in-a-template.md)
 - [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
 - [The shipped Envoy cut off a slow reader](bug-new-envoy-cuts-off-a-slow-reader.md)

@@ -422,6 +422,37 @@ async def test_so_it_is_though_that_whole_region_is_lost(rig, monkeypatch):
     assert (await far.run(completion(), x_call_key="same", x_sent_before="1")).id == unheard.id
 
 
+@pytest.mark.parametrize("waits", ["at admission", "to be read"])
+@pytest.mark.parametrize("goes_to", "ab")
+async def test_a_try_that_a_proxy_keeps_waiting_is_not_accepted_after_the_next(
+    rig, monkeypatch, waits, goes_to
+):
+    monkeypatch.setattr("lanternfall.api.calls._ASK_S", 30)
+    sites, held, go_on = {name: await rig.start(name) for name in "ab"}, [], asyncio.Event()
+    core, pool = sites["a"].core, sites["a"].api_server._task_pool
+
+    def read_later(connection, size_bytes, parse, begin):
+        async def parsed():
+            await go_on.wait()
+            return parse()
+
+        held.append(pool.finish(connection, size_bytes, parsed, begin))
+
+    with monkeypatch.context() as slow:
+        slow.setattr(
+            *((core, "submit", held.append) if waits == "at admission" else (pool, "read", read_later))
+        )
+        first = asyncio.ensure_future(sites["a"].open(completion(), x_call_key="same"))
+        await eventually(lambda: held)
+    await asyncio.sleep(0.02)
+    assert (await sites[goes_to].run(completion(), x_call_key="same", x_sent_before="1")).ending == "length"
+    go_on.set()
+    if held[0] and held[0].client:
+        core.submit(held[0])
+    assert (await first).response.status_code == 429
+    assert not any(site.api_server.streams._streams_by_call for site in sites.values())
+
+
 async def test_a_try_that_is_overtaken_by_the_next_is_not_a_second_request(site):
     later = await site.run(completion(), x_call_key="same", x_sent_before="1")
     earlier = await site.run(completion(), x_call_key="same")

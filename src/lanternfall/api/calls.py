@@ -5,12 +5,15 @@ again. A short reply may by then be complete, and billed. So it gives every try 
 when one may have got through. The scheduler then asks the others for the id that went with that `200`, and treats
 the request as a resume from there. A key is also copied with the request's records, so that it outlasts its
 scheduler, and its region.
+
+An earlier try may not have been accepted yet, and a proxy may keep it open. So the question also ends such tries.
 """
 
 import asyncio
 import random
 import time
 from collections import OrderedDict
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from hashlib import blake2s
@@ -25,6 +28,7 @@ _ASK_SHARE = 0.1  # Of the time that the request has left.
 _MIN_KEPT_S = 600.0  # Otherwise until its deadline. A first try may be held up until after that.
 _MAX_KEPT = 75_000  # Two thirds are peers' keys.
 _SWEEP_S = 10.0
+_MAX_SENT_AGAIN = 20_000
 
 
 def call_key(tenant: str, http: HttpRequest) -> bytes:
@@ -48,6 +52,8 @@ class Calls:
         self._node = node
         self._accepted: OrderedDict[bytes, tuple[float, bytes]] = OrderedDict()  # Until when, and which id.
         self._sweep_at_s = 0.0
+        self._sent_again: OrderedDict[bytes, float] = OrderedDict()  # When the latest try was heard of.
+        self.end_waiting_tries: Callable[[bytes, float], None] = lambda key, before_s: None
         self._questions: dict[int, _Question] = {}
         node.handlers |= {AskCall: self._on_ask, TellCall: self._on_tell}
 
@@ -62,8 +68,21 @@ class Calls:
         while len(accepted) > _MAX_KEPT:
             accepted.popitem(last=False)
 
-    async def find(self, key: bytes, left_s: float) -> bytes:
+    def has_heard_of(self, key: bytes) -> bool:
+        return key in self._accepted or key in self._sent_again
+
+    def was_sent_again(self, key: bytes, since_s: float) -> bool:
+        return self._sent_again.get(key, since_s) > since_s
+
+    def _note_try(self, key: bytes, at_s: float) -> None:
+        self._sent_again[key] = max(self._sent_again.pop(key, at_s), at_s)
+        if len(self._sent_again) > _MAX_SENT_AGAIN:
+            self._sent_again.popitem(last=False)
+        self.end_waiting_tries(key, at_s)
+
+    async def find(self, key: bytes, arrived_s: float, left_s: float) -> bytes:
         """The id to resume from, or nothing if no scheduler that answers has accepted the call."""
+        self._note_try(key, arrived_s)
         io, number = self._node.io, random.getrandbits(63)
         question = _Question(set(self._node.names_of("scheduler")) - {io.me.name}, self.recall(key))
         if question.silent and not question.event_id:
@@ -80,6 +99,7 @@ class Calls:
         return self._accepted.get(key, (0.0, b""))[1]
 
     def _on_ask(self, sender: str, ask: AskCall) -> None:
+        self._note_try(ask.key, time.monotonic())
         self._node.io.send(sender, TellCall(ask.question, self.recall(ask.key)))
 
     def _on_tell(self, sender: str, tell: TellCall) -> None:

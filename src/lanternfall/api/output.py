@@ -187,6 +187,8 @@ class OutputProcessor:
         self._slots: dict[int, ResponseStream] = {}
         self._sse_encoders: dict[int, SseEncoder] = {}  # By slot, for the native writer.
         self._streams_by_request: dict[str, list[ResponseStream]] = {}
+        self._streams_by_call: dict[bytes, list[ResponseStream]] = {}
+        request_log.calls.end_waiting_tries = self._end_waiting_tries
         self._resumed_slots: set[int] = set()  # Their tokens are counted when they end.
         self._inquiries: set[asyncio.Task[object]] = set()
         self._last_tries: dict[ResponseStream, asyncio.TimerHandle] = {}  # One for each resume.
@@ -205,6 +207,10 @@ class OutputProcessor:
             raise errors.no_room_to_resume(request.id, request.give_up_s - time.monotonic())
         if not parsed.resume_token and request.give_up_s <= time.monotonic():
             raise replace(errors.BUSY)  # Its time went by before it could be read.
+        if not parsed.resume_token and self.request_log.calls.was_sent_again(
+            parsed.call_key, request.arrived_s
+        ):
+            raise replace(errors.BUSY)
         earlier = self._streams_by_request.get(request.id)
         # A resume must not wait for its own earlier connection, which may be dead without our knowing.
         if earlier and (len(earlier) >= MAX_CONNECTIONS_PER_REQUEST or parsed.account.is_at_stream_limit):
@@ -216,6 +222,8 @@ class OutputProcessor:
         if request.heartbeat_s == FAST_HEARTBEAT_S:
             self._fast_heartbeats.add(stream.sse_encoder)
         self._streams_by_request.setdefault(request.id, []).append(stream)
+        if parsed.call_key:
+            self._streams_by_call.setdefault(parsed.call_key, []).append(stream)
         if parsed.resume_token:
             self._metrics.resumes += 1
             stream.accept()
@@ -234,6 +242,12 @@ class OutputProcessor:
             if not parsed.resume_token.position:
                 stream.awaits_hit = self._inquire(self._ask_for_final_hit(stream, wait_s)) is not None
         self.limits.submit(stream)
+
+    def _end_waiting_tries(self, call_key: bytes, before_s: float) -> None:
+        """Their client has sent the call again. If it is still there after all, it may try once more."""
+        for stream in list(self._streams_by_call.get(call_key, ())):
+            if not (stream.accepted or stream.closed) and stream.parsed.request.arrived_s < before_s:
+                stream.fail(errors.BUSY)
 
     def _inquire(self, inquiry: Coroutine[None, None, object]) -> asyncio.Task[object] | None:
         if len(self._inquiries) >= _MAX_INQUIRIES:
@@ -274,6 +288,8 @@ class OutputProcessor:
         records, is_all = await self.take_over(
             stream.parsed.signed_id, (request.give_up_s - time.monotonic()) / 4
         )
+        if not stream.closed and any(record.event == "completed" for record in records):
+            await self._finish_if_kept(stream)  # Its pod may have forgotten it, and could not make it again.
         if not (stream.closed or stream.end):
             stream.note_sent(records, is_all=is_all)
             self.limits.submit(stream)
@@ -347,6 +363,10 @@ class OutputProcessor:
         self._streams_by_request[request.id].remove(stream)
         if not self._streams_by_request[request.id]:
             del self._streams_by_request[request.id]
+        if tries := self._streams_by_call.get(stream.parsed.call_key):
+            tries.remove(stream)
+            if not tries:
+                del self._streams_by_call[stream.parsed.call_key]
         self.limits.close(stream)
         request.client = None
         self._tracer.note(stream, event, reason)

@@ -68,6 +68,8 @@ class CompletedReplies:
                     await asyncio.wait_for(question.settled.wait(), _ASK_S)
             finally:
                 del self._questions[number]
+            if question.reply:
+                self._on_keep("", question.reply)  # So that it crosses a link only once.
         return question.reply
 
     def _others(self) -> set[str]:

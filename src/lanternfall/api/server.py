@@ -442,8 +442,10 @@ class ApiServer:
             return
         key = b"" if http.headers.get(b"last-event-id") else call_key(account.name, http)
         # A first try may have been held up on its way until after the second.
-        if key and (b"x-sent-before" in http.headers or self._writer.calls.recall(key)):
-            find = partial(self._writer.calls.find, key, self._preprocessor.time_left_s(http, account))
+        if key and (b"x-sent-before" in http.headers or self._writer.calls.has_heard_of(key)):
+            find = partial(
+                self._writer.calls.find, key, http.arrived_s, self._preprocessor.time_left_s(http, account)
+            )
             self._task_pool.finish(
                 connection, len(http.body), find, partial(self._read_again, account, connection, http, chat)
             )

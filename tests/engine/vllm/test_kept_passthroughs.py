@@ -1,7 +1,11 @@
 """The end of a completed passthrough can be fetched from a scheduler's memory, when no pod has time to answer."""
 
+import asyncio
+
 import pytest
 
+from lanternfall.protocol.messages import Attach
+from tests.api.rig import completion
 from tests.api.test_resume import set_clock
 from tests.engine.vllm.agents import added_up
 from tests.engine.vllm.test_passthrough import AGENT
@@ -55,3 +59,14 @@ async def test_one_with_too_many_deltas_is_not_kept_in_part(rig, monkeypatch):
     whole = await completed_and_nearly_late(rig, monkeypatch, AGENT)
     late = await rig.sites[1].run(AGENT, last_event_id=whole.marks[1][0])
     assert (late.tokens, late.ending, held_bytes(rig)) == ([], "resume_timed_out", 0)
+
+
+@pytest.mark.parametrize("body", [completion(30), AGENT], ids=["plain", "passthrough"])
+async def test_a_completed_reply_is_fetched_again_though_no_engine_would_repeat_it(rig, body):
+    whole = await (await rig.start()).run(body)
+    for pod in rig.pods:
+        pod.handlers[Attach] = lambda *_: None
+    rig.set_all(quirk=1)
+    event_id, position = whole.marks[1]
+    again = await asyncio.wait_for(rig.sites[1].run(body, last_event_id=event_id), 20)
+    assert (again.tokens, again.ending, len(rig.calls)) == (whole.tokens[position:], whole.ending, 1)

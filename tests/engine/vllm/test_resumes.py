@@ -3,6 +3,7 @@
 import asyncio
 from operator import eq
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -132,6 +133,7 @@ def lose_pod(rig: Rig, number: int) -> None:
 async def resume_without_its_pod(
     rig: Rig, number: int, event_id: str, body: dict = BODY, **headers: str
 ) -> Heard:
+    rig.sites[1].api_server.streams.request_log.replies.find = AsyncMock(return_value=None)  # Crowded out.
     lose_pod(rig, number)
     resumed = asyncio.create_task(rig.sites[1].run(body, last_event_id=event_id, **headers))
     may_not_race = rig.sites[0].core.io.me.name not in rig.nodes  # Nobody knows what was sent.
