@@ -348,5 +348,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After a restore of the store, a pod was started twice](bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)
 - [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**partly fixed**)
 - [A store node with an empty log, or that had lent its vote, could elect a laggard](bug-new-empty-or-lent-votes.md)
+- [After a leader was cut off, replacing another disk stopped the store for minutes](bug-new-a-deposed-leader-left-no-node-to-spare.md)
+- [A store node with a corrupt snapshot on a half-copied disk never came back](bug-new-a-half-copied-disk-that-cannot-be-read.md)
+- [A node that woke from a long pause logged an exception](bug-new-an-exception-after-a-long-pause.md)
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)

@@ -16,5 +16,4 @@ first, as after any two restarts. Letting the third in without that would be uns
 **Test.** `tests/cluster/store/test_last_copies.py::test_a_deposed_leader_with_many_unconfirmed_writes_makes_way_for_a_node_that_waits`. The review has no
 script.
 
-**Cost.** One more restart, 3 to 6 s after the link returns. The deposed leader is as slow to catch up as before, and keeps its port shut meanwhile. If the third
-node is dead or blank, and not waiting with its data, writes still wait for that.
+**Cost.** One more restart, 3 to 6 s after the link returns. It did not help [if the third node was blank](bug-new-a-deposed-leader-left-no-node-to-spare.md).

@@ -3,6 +3,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from functools import partial
 
 import pytest
+import uvloop
 
 from lanternfall.runtime import store
 from lanternfall.runtime.store import NO_MESSAGE, StoreConnection
@@ -49,6 +50,35 @@ async def test_a_server_that_reloads_its_settings_is_not_said_to_refuse_the_secr
         for writer in callers:
             writer.close()
     assert ("refused this node's secret" in caplog.text) == (refusals > 1)
+
+
+def test_a_connection_that_is_lost_with_something_unsent_is_closed_quietly(caplog):
+    """As when a node wakes from a long pause. Only uvloop refuses a write to a closed socket."""
+
+    async def greet(reader, writer):
+        callers.append(writer)
+        writer.write(b'INFO {"max_payload": 1000}\r\n')
+        await reader.readline()
+        writer.write(b"PONG\r\n")
+
+    async def lose_one():
+        async with await asyncio.start_server(greet, "127.0.0.1", 0) as server:
+            connection = StoreConnection([f"127.0.0.1:{server.sockets[0].getsockname()[1]}"], b"", 1)
+            async with connection.kept():
+                await until(lambda: connection.is_up)
+                client = connection.client
+                await client.subscribe("subject")
+                await until(lambda: not client.pending_data_size)
+                client._pending, client._pending_data_size = [b"PING\r\n"], 6
+                client._transport._io_writer.transport.abort()
+                await until(lambda: connection.count > 1)
+                assert client.is_closed and not client._subs
+            for writer in callers:
+                writer.close()
+
+    callers = []
+    uvloop.run(lose_one())
+    assert "RuntimeError" not in caplog.text
 
 
 class FakeServer:

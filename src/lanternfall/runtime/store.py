@@ -45,6 +45,16 @@ class StoreAway(Exception):
     """No answer came, so a write may or may not have happened."""
 
 
+class _Client(Client):
+    async def _close(self, status: int, do_cbs: bool = True) -> None:
+        """nats-py first sends what is pending. If the server has hung up, uvloop refuses, and nothing is closed."""
+        try:
+            await super()._close(status, do_cbs)
+        except RuntimeError:
+            self._status, self._pending, self._pending_data_size = Client.DISCONNECTED, [], 0
+            await super()._close(status, do_cbs)
+
+
 class StoreConnection:
     """Tries each address in turn, nearest first, for ever.
 
@@ -231,7 +241,7 @@ class StoreConnection:
         async def on_error(error: Exception) -> None:
             log.debug("store connection: %r", error)
 
-        client = Client()
+        client = _Client()
         unwanted: Client | None = client
         try:
             async with asyncio.timeout(2 * TIMEOUT_S):

@@ -17,6 +17,7 @@ from lanternfall.cluster.store.disk import (
     blocks_in,
     checksum_key,
     checksum_of,
+    damage_note,
     groups_in,
     is_sealed,
     is_vouched_for,
@@ -195,3 +196,21 @@ def test_each_messages_checksum_is_computed_as_the_server_did(stopped_disks):
     messages = [(record, key) for record, key in records if record.is_message]
     assert any(record.headers for record, _ in messages)
     assert all(record.checksum == checksum_of(record, key) for record, key in messages)
+
+
+@pytest.mark.parametrize(
+    ("seal_text", "status", "kept"),
+    [(b"learning", DiskStatus.BLANK, "half-learned-*/data"), (None, DiskStatus.DAMAGED, "jetstream/data")],
+    ids=["it was copying", "it has lost its seal"],
+)
+async def test_no_server_is_started_again_on_files_that_the_last_could_not_read(
+    tmp_path, seal_text, status, kept
+):
+    (tmp_path / "jetstream").mkdir()
+    (tmp_path / "jetstream/data").touch()
+    damage_note(tmp_path).touch()
+    if seal_text:
+        (tmp_path / "sealed").write_bytes(seal_text)
+    assert (await examined(tmp_path))[0] == status
+    assert list(tmp_path.glob(kept))
+    assert damage_note(tmp_path).exists() == (tmp_path / "jetstream").exists()

@@ -21,6 +21,7 @@ import struct
 import time
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from itertools import accumulate
 from pathlib import Path
 from typing import NamedTuple
 
@@ -43,6 +44,7 @@ _RECORD = struct.Struct("<IQqH")  # Its length, its sequence number, its date, a
 _HAS_HEADERS, _NOT_A_MESSAGE = 1 << 31, 3 << 62
 _CHECKSUM_BYTES = 8
 _LOG_ENTRY = struct.Struct("<8xQ24xH")  # Its term, and how many operations follow.
+_COMMITTED = struct.Struct("<16xQ")  # In an entry: the last index that was committed when it was made.
 _WRITE = struct.Struct("<2xQq")  # The sequence number before its own, and its date.
 _IS_A_WRITE, _IS_A_PACKED_WRITE = b"\0\4", b"\0\x0e"  # How such operations begin.
 _SNAPSHOT = struct.Struct("<QQI")  # Its term, its index, and the length of the list of peers that follows.
@@ -51,6 +53,7 @@ _STREAM_STATE = b"\x2a\x01"  # Then varints: the count of messages, their bytes,
 
 MIN_FREE_BYTES = 32 * 2**20  # For a server to recover its streams, and begin a new block of each.
 _POLL_S = 0.5
+LONG_TAIL = 8  # Entries of a log. NATS undoes so many in about the time that a restart takes.
 
 
 class LogPosition(NamedTuple):
@@ -107,6 +110,46 @@ def read_positions(disk: Path, last_seqs: Mapping[str, int]) -> dict[str, LogPos
         looks_whole = last_seqs.get(stream, 0) >= _last_seq_in(state) if stream else folder.name == META_GROUP
         positions[folder.name] = LogPosition(looks_whole, term, index) if index else LogPosition()
     return positions
+
+
+def terms_heard_of(disk: Path) -> dict[str, int]:
+    """By Raft group. It reads no log."""
+    contents = {folder.name: read_if_present(folder / _TERM) or b"" for folder in groups_in(disk)}
+    return {group: int.from_bytes(content[:8], "little") for group, content in contents.items()}
+
+
+def term_starts(disk: Path) -> dict[str, dict[int, int]]:
+    """By Raft group and term: the earliest index from which its log is known to be of that term or a later one."""
+    starts = {}
+    for folder in groups_in(disk):
+        term, index, _ = _read_snapshot(folder)
+        entries = sorted(_log_entries(folder).items(), reverse=True)
+        starts[folder.name] = {term: index + 1} | {_LOG_ENTRY.unpack_from(e)[0]: seq for seq, e in entries}
+    return starts
+
+
+def long_tails(disk: Path) -> dict[str, LogPosition]:
+    """The logs that end in many entries which were not known to be committed."""
+    tails = {}
+    for folder in groups_in(disk):
+        entries = _log_entries(folder)
+        if (last := max(entries, default=0)) and last - _COMMITTED.unpack_from(entries[last])[0] > LONG_TAIL:
+            tails[folder.name] = LogPosition(True, _LOG_ENTRY.unpack_from(entries[last])[0], last)
+    return tails
+
+
+def cut_log(disk: Path, group: str, from_index: int) -> None:
+    """While no server runs. It goes from the end, so that a crash leaves no hole."""
+    folder = disk / _DATA / _GROUPS / group
+    from_index = max(from_index, _read_snapshot(folder)[1] + 1)
+    (folder / "msgs/index.db").unlink(missing_ok=True)
+    for path in reversed(blocks_in(folder)):
+        records = list(records_in(memoryview(path.read_bytes())))
+        ends = zip(records, accumulate(each.size_bytes for each in records), strict=True)
+        if kept := [end for each, end in ends if each.is_message and each.seq < from_index]:
+            os.truncate(path, kept[-1])
+            return
+        path.unlink()
 
 
 def snapshot_seq(group: Path) -> int:
@@ -286,6 +329,7 @@ def set_aside(disk: Path, label: str) -> None:
     with suppress(FileNotFoundError):
         (disk / _DATA).rename(disk / f"{label}-{time.time_ns()}")
     (disk / _SEAL).unlink(missing_ok=True)
+    damage_note(disk).unlink(missing_ok=True)
 
 
 def leftovers(disk: Path) -> list[str]:

@@ -23,7 +23,7 @@ from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
 from lanternfall.cluster.store import disk
-from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out
+from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out, superseded_from
 from lanternfall.cluster.store.queries import add_copies, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads
@@ -42,6 +42,7 @@ class Report(Struct):
     name: str = ""
     replicas: Replicas = {}
     logs: dict[str, disk.LogPosition] = {}  # If asked: by Raft group.
+    term_starts: dict[str, dict[int, int]] = {}  # The same.
 
 
 async def ask(site: StoreSite, address: str, name: str, *, with_logs: bool = False) -> Report:
@@ -56,6 +57,26 @@ async def ask(site: StoreSite, address: str, name: str, *, with_logs: bool = Fal
                 return msgspec.msgpack.decode(reply.data, type=Report)
             await rest(_POLL_S)
     return Report()
+
+
+async def superseded_tails(site: StoreSite) -> dict[str, int]:
+    """By Raft group, where a long run of entries begins that a later leader has replaced. Open peers say so."""
+
+    async def report_of(address: str) -> Report:
+        with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
+            async with asyncio.timeout(_ANSWER_S):
+                if (peer := await ask_status(address)) and peer.server_name:
+                    return await ask(site, address, peer.server_name, with_logs=True)
+        return Report()
+
+    tails = disk.long_tails(site.disk)
+    reports = await asyncio.gather(*map(report_of, site.peers if tails else ()))
+    return {
+        group: index
+        for group, tail in tails.items()
+        if (index := superseded_from(tail, [report.term_starts.get(group, {}) for report in reports]))
+        and tail.last_index - index >= disk.LONG_TAIL
+    }
 
 
 def _subject(name: str) -> str:
@@ -122,7 +143,12 @@ class Keeper:
         while os.getppid() == self._server_pid and not await ask_status(self._site.own_address):
             await rest(_POLL_S)  # A client that is refused waits two seconds.
         async with self._connection.kept(), asyncio.TaskGroup() as group:
-            chores = self._keep_exchanging, self._make_way_if_behind, self._keep_every_stream_on_every_node
+            chores = (
+                self._keep_exchanging,
+                self._make_way_if_behind,
+                self._restart_if_superseded,
+                self._keep_every_stream_on_every_node,
+            )
             jobs = [group.create_task(chore()) for chore in chores]
             # After a crash NATS cuts each stream back to its snapshot, and replays the rest once there is a leader.
             await until_level(self._connection, self._site.name, self._reader.read, lambda _: None)
@@ -150,6 +176,21 @@ class Keeper:
                     groups = groups.union(*(keeps_out(logs, status) for status in statuses))
             if groups & before:
                 self._end_server("it is a term behind a node that waits for it", "makes way")
+            before = groups
+
+    async def _restart_if_superseded(self) -> None:
+        """Or the store would have no node to spare for minutes. `rejoin` drops all of those writes at once."""
+        site, settled, before = self._site, dict[str, int](), set[str]()
+        while True:
+            await rest(_BEHIND_S)
+            groups = set[str]()
+            if (terms := disk.terms_heard_of(site.disk)) != settled:
+                if all(tail.term >= terms.get(name, 0) for name, tail in disk.long_tails(site.disk).items()):
+                    settled = terms
+                elif all(await self._ask_peers()):  # Otherwise it could not come back.
+                    groups = set(await superseded_tails(site))
+            if groups & before:
+                self._end_server("it has many writes that were never confirmed", "makes way")
             before = groups
 
     async def _keep_every_stream_on_every_node(self) -> None:
@@ -193,6 +234,7 @@ class Keeper:
             if request.data == _WITH_LOGS:
                 last_seqs = {name: replica.last_seq for name, replica in report.replicas.items()}
                 positions = disk.read_positions(self._site.disk, last_seqs)
+                report.term_starts = disk.term_starts(self._site.disk)
                 in_use = disk.groups_of(self._site.disk, set(last_seqs))
                 report.logs = {
                     group: each for group, each in positions.items() if each.last_index or group in in_use

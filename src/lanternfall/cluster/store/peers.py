@@ -224,6 +224,13 @@ def keeps_out(logs: dict[str, LogPosition], peer: PeerStatus) -> set[str]:
     }
 
 
+def superseded_from(mine: LogPosition, term_starts: Sequence[dict[int, int]]) -> int | None:
+    """Where the latest of the peers' logs pass this one's term. What it has from there on was never confirmed."""
+    latest_term = max((term for starts in term_starts for term in starts), default=0)
+    latest = (starts for starts in term_starts if latest_term in starts)
+    return min((index for each in latest for term, index in each.items() if term > mine.term), default=None)
+
+
 def need_a_damaged_vote(peers: Sequence[PeerStatus]) -> bool:
     """Whether too few of them run, or are about to, for a majority."""
     voters = sum(

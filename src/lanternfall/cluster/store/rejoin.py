@@ -132,7 +132,10 @@ class Admission:
         site, me, status = self.site, self.me, DiskStatus.BLANK
         me.wait_for("its own disk to be read")
         replicas: Replicas = {}
-        if disk.is_sealed(site.disk) and disk.damage_note(site.disk).exists():
+        if disk.is_half_learned(site.disk) and disk.damage_note(site.disk).exists():
+            log.error(_IS_DAMAGED)
+            disk.set_aside(site.disk, "half-learned")
+        elif disk.has_data(site.disk) and disk.damage_note(site.disk).exists():
             status = DiskStatus.DAMAGED
         elif disk.is_sealed(site.disk):
             if was_run_by_older_release(site.disk):  # It noted no floors, so what has gone is taken on trust.
@@ -363,6 +366,9 @@ class Admission:
         """
         site, me = self.site, self.me
         me.disk_status = DiskStatus.RUNNING
+        for group, index in (await keeper.superseded_tails(site)).items():  # NATS takes two seconds for each.
+            log.warning("dropping writes that were never confirmed", extra={"group": group, "index": index})
+            disk.cut_log(site.disk, group, index)
         if me.joined and not me.has_leftovers and not awaits_leftovers(me, self._peers):
             self.may_be_behind = True
             return

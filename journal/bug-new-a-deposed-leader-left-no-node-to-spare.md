@@ -1,0 +1,16 @@
+# New: After a leader was cut off, replacing another disk stopped the store for minutes
+
+**Status:** fixed
+
+**Found by:** an independent tester of the core
+
+**How it showed.** A leader was cut off for 20 s under light load, and 8 s later another node came back with an empty disk. Two minutes on, the store still took no record.
+
+**Cause.** NATS undoes a deposed leader's unconfirmed entries one at a time, 2.3 s apart, and it had hundreds. Meanwhile the store had no node to spare, and nothing showed that.
+
+**Fix.** A node that starts asks its peers where their logs pass its own last term. A later leader has replaced whatever it has from there on, so that was never confirmed, and
+it cuts its log there, as Raft would. A running node with more than eight such entries ends its server so as to do that, if every node answers.
+
+**Test.** `tests/cluster/store/test_unconfirmed_tails.py`.
+
+**Cost.** A leader that was cut off under load restarts, about 6 s after the link is back, so something must start it again. If another node is dead, it does not, and writes wait for NATS.

@@ -1,0 +1,78 @@
+"""A deposed leader drops at once the writes that it could not confirm, and none that it had confirmed."""
+
+import asyncio
+import signal
+import struct
+from pathlib import Path
+
+import pytest
+
+from lanternfall.cluster.store.disk import LogPosition, cut_log, long_tails, read_positions, term_starts
+from lanternfall.cluster.store.peers import superseded_from
+from lanternfall.runtime.store import StoreConnection
+from lanternfall_lab.emulation.events import Partition
+from tests.cluster.live import small_fleet
+from tests.cluster.store.test_empty_logs import leader_of_log
+from tests.cluster.store.test_last_copies import Store
+from tests.cluster.store.test_store import patiently
+
+MINE = LogPosition(True, 2, 90)
+PEERS = {
+    "none has a later term": ([{1: 1, 2: 5}, {}], None),
+    "the first entry of a later term": ([{1: 1, 2: 5, 3: 40, 4: 60}], 40),
+    "the peer that has compacted least": ([{3: 70}, {2: 30, 3: 40}], 40),
+    "not by a leader that was deposed too": ([{2: 5, 3: 40}, {2: 5, 4: 50}], 50),
+}
+
+
+@pytest.mark.parametrize(("starts", "index"), PEERS.values(), ids=PEERS)
+def test_where_a_log_has_been_replaced(starts, index):
+    assert superseded_from(MINE, starts) == index
+
+
+def write_entries(block: Path, indexes: range, term: int, commit: int) -> None:
+    block.parent.mkdir(parents=True, exist_ok=True)
+    entry = struct.pack("<8xQQ16xH", term, commit, 0)
+    with block.open("ab") as file:
+        file.writelines(struct.pack("<IQqH", 30 + len(entry), n, 0, 0) + entry + bytes(8) for n in indexes)
+
+
+@pytest.mark.parametrize("from_index", [6, 11, 15])
+def test_a_log_is_cut_just_there(tmp_path, from_index):
+    files = tmp_path / "jetstream/$SYS/_js_/group/msgs"
+    write_entries(files / "1.blk", range(1, 5), 1, 0)
+    write_entries(files / "1.blk", range(5, 11), 2, 4)
+    assert not long_tails(tmp_path)
+    write_entries(files / "2.blk", range(11, 30), 2, 5)
+    assert long_tails(tmp_path) == {"group": LogPosition(True, 2, 29)}
+    assert term_starts(tmp_path) == {"group": {0: 1, 1: 1, 2: 5}}
+    cut_log(tmp_path, "group", from_index)
+    assert read_positions(tmp_path, {})["group"][1:] == (2, from_index - 1)
+
+
+async def write_blindly(connection: StoreConnection, count: int) -> None:
+    for _ in range(count):
+        await patiently(lambda: connection.client.publish("log.0", b""))
+        await asyncio.sleep(0.02)
+
+
+@pytest.mark.live
+async def test_another_disk_may_be_replaced_soon_after_a_leader_was_cut_off(start_cluster):
+    """NATS would take five minutes over these."""
+    store = Store(cluster := start_cluster(small_fleet()))
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    deposed = await leader_of_log(store)
+    async with store.at(deposed) as cut_off, store.at(deposed - 1) as other:
+        await store.append(range(1, 2), node=deposed)
+        await patiently(cut_off.ask, "log.0", b"")
+        cluster.apply(Partition(regions=(cluster.nodes("store")[deposed].region,), for_s=10))
+        await write_blindly(cut_off, 150)
+        while "error" in await patiently(other.ask, "log.0", b""):
+            await asyncio.sleep(0.1)
+        await write_blindly(other, 200)
+    await store.append(range(2, 3), node=deposed - 1)
+    with store.stopped(signal.SIGKILL, deposed - 2):
+        store.erase(deposed - 2)
+    store.until_all_hold(range(3))
+    assert not await store.denied(range(3))
