@@ -301,6 +301,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A scheduler that was cut off from its pods hid them from other regions](bug-new-a-blind-scheduler-hides-its-region.md)
 - [A store node did not notice a checksum that was spoiled as it was written](bug-new-a-checksum-spoiled-as-it-is-written.md)
 - [A completed reply of a real engine could not be fetched once its pod had forgotten it](bug-new-a-completed-sample-could-not-be-fetched.md)
+- [One damaged disk wrote its garbage into the healthy store](bug-new-a-damaged-disk-gives-back-garbage.md)
 - [A completed request's final outcome named no pods](bug-new-a-completion-without-its-pods.md)
 - [A cut-off region kept its streams for a pod that had all but stopped](bug-new-a-crawling-pod-keeps-a-cut-off-regions-streams.md)
 - [A pod kept a dead socket for KV events, and the cache of an engine that was gone](bug-new-a-dead-kv-event-socket-is-kept.md)

@@ -4,11 +4,16 @@ import asyncio
 import os
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from lanternfall.api.request_log import archive
 from lanternfall.api.request_log.archive import Archive
+from lanternfall.api.request_log.writer import Watermark, WatermarkReader
+from lanternfall.protocol.node import Member
+from lanternfall.runtime.membership import MemberRecord, read_members
 from lanternfall.runtime.store import StoreAway, Table
 from tests.api.rig import FLEET
 from tests.api.test_request_log import store  # noqa: F401
@@ -80,6 +85,50 @@ async def test_a_whole_page_is_read_in_several_batches(store, monkeypatch):  # n
     for letter in b"abcdef":
         await pages.append(PAGE, bytes([letter]))
     assert await pages.read(PAGE, "any") == b"abcdef"
+
+
+async def test_a_garbled_message_hides_no_other_and_leaves_its_page_in_doubt(store, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(archive, "find", lambda packed, *_: bytes(packed))
+    pages = Archive(store.connection, FLEET)
+    await pages.prepare()
+    await pages.append(PAGE, b"a")
+    await store.connection.ask(pages._subject(PAGE), b"garbage")
+    await pages.append(PAGE, b"b")
+    assert await pages.read(PAGE, "any") == b"ab"
+    assert await pages.may_have_discarded(PAGE, 0)
+    assert not await pages.may_have_discarded(PAGE + FLEET.stores, 0)
+
+
+async def test_a_message_that_one_replica_garbles_is_read_from_the_leader(store, monkeypatch):  # noqa: F811
+    async def garble(*arguments):
+        through, bodies, to_come = await read_batch(*arguments)
+        return through, [(sequence, body[1:]) for sequence, body in bodies], to_come
+
+    monkeypatch.setattr(archive, "find", lambda packed, *_: bytes(packed))
+    pages = Archive(store.connection, FLEET)
+    read_batch, pages._read_batch = pages._read_batch, garble
+    await pages.prepare()
+    await pages.append(PAGE, b"a")
+    assert await pages.read(PAGE, "any") == b"a"
+    assert not await pages.may_have_discarded(PAGE, 0)
+
+
+async def test_a_garbled_watermark_vouches_for_nothing_and_stops_no_reader(store):  # noqa: F811
+    await (table := Table(store.connection, "coverage")).create()
+    await table.put("garbled", b"\xc1")
+    await table.put("whole", msgspec.msgpack.encode(Watermark(through_ms=10)))
+    node = SimpleNamespace(config=SimpleNamespace(fleet=FLEET, fleet_serial=0), names_of=lambda _: [])
+    clock, own = SimpleNamespace(now_s=lambda: 1), SimpleNamespace(started_ms=0)
+    watermarks = WatermarkReader(node, Archive(store.connection, FLEET), clock, own)
+    assert await watermarks.unaccounted_for(1, 2) & {"garbled", "whole"} == {"garbled"}
+
+
+async def test_a_garbled_member_hides_no_other(store):  # noqa: F811
+    await (table := Table(store.connection, "members")).create()
+    record = MemberRecord(Member("whole", "decode", "us-east", 1), "joined")
+    await table.put("garbled", b"\xc1")
+    await table.put("whole", msgspec.msgpack.encode(record))
+    assert await read_members(table) == [record]
 
 
 HARMS = {

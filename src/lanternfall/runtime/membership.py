@@ -170,7 +170,8 @@ async def _read_from(table: Table, sequence: int, learn: Callable[[MemberRecord,
             async with table.connection.ask_for_batch(*question, TIMEOUT_S) as next_reply:
                 while "Status" not in (headers := (reply := await next_reply()).headers or {}):
                     revision = int(headers["Nats-Sequence"])
-                    learn(_decode_record(reply.data), revision)
+                    with suppress(msgspec.DecodeError, UnicodeDecodeError):  # It must not hide the rest.
+                        learn(_decode_record(reply.data), revision)
                     count, sequence = count + 1, revision + 1
         except (NatsError, OSError):
             raise StoreAway from None

@@ -22,6 +22,7 @@ from lanternfall.cluster.store.disk import (
     is_sealed,
     is_vouched_for,
     logged_writes,
+    read_config,
     read_positions,
     records_in,
     records_of,
@@ -214,3 +215,18 @@ async def test_no_server_is_started_again_on_files_that_the_last_could_not_read(
     assert (await examined(tmp_path))[0] == status
     assert list(tmp_path.glob(kept))
     assert damage_note(tmp_path).exists() == (tmp_path / "jetstream").exists()
+
+
+@pytest.mark.live
+def test_all_that_the_server_wrote_counts_as_intact(stopped_disks, tmp_path):
+    for disk in stopped_disks.values():
+        for folder in (*streams_in(disk), *groups_in(disk)):
+            written = [
+                each for path in blocks_in(folder) for each in records_in(memoryview(path.read_bytes()))
+            ]
+            assert list(records_of(folder)) == list(records_of(folder, past_damage=True)) == written
+    for stream in streams_in(copy_of(stopped_disks["latest"], tmp_path)):
+        (stream / "meta.inf").write_bytes(
+            read_config(stream).replace(b'"num_replicas":3', b'"num_replicas":1')
+        )
+        assert read_config(stream) is None

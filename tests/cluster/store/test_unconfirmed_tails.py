@@ -7,7 +7,16 @@ from pathlib import Path
 
 import pytest
 
-from lanternfall.cluster.store.disk import LogPosition, cut_log, long_tails, read_positions, term_starts
+from lanternfall.cluster.store.disk import (
+    LogPosition,
+    Record,
+    checksum_key,
+    checksum_of,
+    cut_log,
+    long_tails,
+    read_positions,
+    term_starts,
+)
 from lanternfall.cluster.store.peers import superseded_from
 from lanternfall.runtime.store import StoreConnection
 from lanternfall_lab.emulation.events import Partition
@@ -34,7 +43,11 @@ def write_entries(block: Path, indexes: range, term: int, commit: int) -> None:
     block.parent.mkdir(parents=True, exist_ok=True)
     entry = struct.pack("<8xQQ16xH", term, commit, 0)
     with block.open("ab") as file:
-        file.writelines(struct.pack("<IQqH", 30 + len(entry), n, 0, 0) + entry + bytes(8) for n in indexes)
+        for index in indexes:
+            checksum = checksum_of(Record(index, 0, b"", b"", memoryview(entry)), checksum_key(block))
+            file.write(
+                struct.pack("<IQqH", 30 + len(entry), index, 0, 0) + entry + struct.pack("<Q", checksum)
+            )
 
 
 @pytest.mark.parametrize("from_index", [6, 11, 15])

@@ -95,6 +95,9 @@ class Archive:
         self.has_reserve = False  # Its streams exist.
         self._last_refusal = ""
         self._pages: dict[int, Page] = {}
+        self._garbled: set[tuple[int, int]] = (
+            set()
+        )  # The page and number of each message that was passed over.
         self.on_lost_writes: Callable[[], None] = lambda: None
         self._confirmed: dict[int, Confirmed] = {}  # Our last message in each shard.
         self._seen_s: dict[int, float] = {}  # By shard: when that message was last known to be there.
@@ -181,7 +184,9 @@ class Archive:
         return find(page.packed, request_id, max_records)
 
     async def may_have_discarded(self, page: int, since_s: float) -> bool:
-        """Whether records written after that time might have been dropped to make room."""
+        """Whether records written after that time might have been dropped to make room, or passed over."""
+        if any(number == page for number, _ in self._garbled):
+            return True
         shard = self.shard_of(page)
         with self._errors_as_away():
             if not (discarded := await self._discarded(shard)):
@@ -260,20 +265,35 @@ class Archive:
             following = await self._read_batch(number, through) if to_come else (through, [], 0)
             if len(following[1]) + following[2] < to_come:
                 return  # Another replica may answer next time.
+            page.packed += b"".join([await self._records_in(number, *each) for each in bodies])
             page.through = through
-            page.packed += b"".join(map(zlib.decompress, bodies))
             through, bodies, to_come = following
 
-    async def _read_batch(self, number: int, through: int) -> tuple[int, list[bytes], int]:
-        """The last sequence number that was read, the messages, and how many more are said to follow."""
+    async def _records_in(self, number: int, sequence: int, body: bytes) -> bytes:
+        """Empty if the leader's copy is garbled too. Nothing then follows from a record's absence."""
+        if (packed := _decompressed(body)) is None:
+            reply = await self._api("MSG.GET", self.shard_of(number), {"seq": sequence})
+            if "message" not in reply:
+                raise StoreAway
+            packed = _decompressed(base64.b64decode(reply["message"].get("data", "")))
+        if packed is None:
+            log.error("a message of the request log is garbled, and passed over", extra={"seq": sequence})
+            self._garbled.add((number, sequence))
+            return b""
+        self._garbled.discard((number, sequence))
+        return packed
+
+    async def _read_batch(self, number: int, through: int) -> tuple[int, list[tuple[int, bytes]], int]:
+        """The last sequence number read, each message with its own, and how many more are said to follow."""
         query = {"seq": through + 1, "next_by_subj": self._subject(number), "batch": _READ_MESSAGES}
-        subject, bodies = f"$JS.API.DIRECT.GET.{self._stream(self.shard_of(number))}", list[bytes]()
+        subject = f"$JS.API.DIRECT.GET.{self._stream(self.shard_of(number))}"
+        bodies: list[tuple[int, bytes]] = []
         async with self.connection.ask_for_batch(subject, query, within_s=1) as next_reply:
             while "Status" not in (headers := (message := await next_reply()).headers or {}):
                 if int(headers.get("Nats-Last-Sequence", 0)) > through:
                     return through, bodies, 0  # The client library dropped a message.
                 through = int(headers["Nats-Sequence"])
-                bodies.append(message.data)
+                bodies.append((through, message.data))
         return through, bodies, int(headers.get("Nats-Num-Pending", 0))
 
     async def _create(self, shard: int) -> bool:
@@ -347,6 +367,13 @@ class Archive:
 
     def _subject(self, page: int) -> str:
         return f"{self._stream(self.shard_of(page))}.{page:x}"
+
+
+def _decompressed(body: bytes) -> bytes | None:
+    try:
+        return zlib.decompress(body)
+    except zlib.error:
+        return None
 
 
 def _sent_at_s(message: dict[str, Any]) -> float:

@@ -121,7 +121,12 @@ class Watermark(Struct, frozen=True, array_like=True):
         return replace(self, gaps_ms=tuple(gaps))
 
 
-_decode = msgspec.msgpack.Decoder(Watermark).decode
+def _decode(entry: bytes) -> Watermark:
+    """One that is garbled vouches for nothing, and its scheduler replaces it, with a gap."""
+    try:
+        return msgspec.msgpack.decode(entry, type=Watermark)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return Watermark()
 
 
 def _table(connection: StoreConnection) -> Table:

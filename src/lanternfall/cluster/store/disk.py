@@ -21,7 +21,8 @@ import struct
 import time
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from itertools import accumulate
+from functools import partial
+from itertools import accumulate, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -43,6 +44,8 @@ _RECORD = struct.Struct("<IQqH")  # Its length, its sequence number, its date, a
 # A flag in a record's length, and the flags in its sequence number that mark a deletion.
 _HAS_HEADERS, _NOT_A_MESSAGE = 1 << 31, 3 << 62
 _CHECKSUM_BYTES = 8
+# Where a record could begin: the top bytes of its length, its sequence number, its date and its subject's length.
+_LIKE_A_RECORD = re.compile(rb"...[\0\1\x80\x81].{7}[\0\x40\x80].{7}[^\0].\0", re.DOTALL)
 _LOG_ENTRY = struct.Struct("<8xQ24xH")  # Its term, and how many operations follow.
 _COMMITTED = struct.Struct("<16xQ")  # In an entry: the last index that was committed when it was made.
 _WRITE = struct.Struct("<2xQq")  # The sequence number before its own, and its date.
@@ -173,20 +176,20 @@ def _read_snapshot(group: Path) -> tuple[int, int, bytes]:
     return max(snapshots)
 
 
-def _log_entries(group: Path) -> dict[int, memoryview]:
+def _log_entries(group: Path, *, past_damage: bool = False) -> dict[int, memoryview]:
     """An entry that has been compacted away stays in its file for a while, but NATS will not use it."""
     entries = {}
-    for record in records_of(group):
-        if record.is_message and len(record.body) >= _LOG_ENTRY.size:
+    for record in records_of(group, past_damage=past_damage):
+        if record.is_message and not record.subject and len(record.body) >= _LOG_ENTRY.size:
             entries[record.seq] = record.body
         else:
             entries.pop(record.seq, None)
     return entries
 
 
-def logged_writes(group: Path) -> Iterator[Record]:
+def logged_writes(group: Path, *, past_damage: bool = False) -> Iterator[Record]:
     """The messages in a stream's Raft log, applied or not."""
-    for entry in _log_entries(group).values():
+    for entry in _log_entries(group, past_damage=past_damage).values():
         rest = entry[_LOG_ENTRY.size :]
         with suppress(struct.error, ValueError):
             for _ in range(_LOG_ENTRY.unpack_from(entry)[1]):
@@ -211,10 +214,34 @@ def _take(content: memoryview, length_format: str) -> tuple[memoryview, memoryvi
     return content[start:end], content[end:]
 
 
-def records_of(folder: Path) -> Iterator[Record]:
+def records_of(folder: Path, *, past_damage: bool = False) -> Iterator[Record]:
+    """Only those that are as they were written. NATS itself reads no file past its first bad record."""
     for path in blocks_in(folder):
-        with suppress(FileNotFoundError):
-            yield from records_in(memoryview(path.read_bytes()))
+        content, key, at = memoryview(read_if_present(path) or b""), checksum_key(path), 0
+        while True:
+            for record in takewhile(partial(_is_intact, key), records_in(content[at:])):
+                yield record
+                at += record.size_bytes
+            if not (past_damage and (following := _LIKE_A_RECORD.search(content, at + 1))):
+                break
+            at = following.start()
+
+
+def _is_intact(key: bytes, record: Record) -> bool:
+    """The checksum covers a deletion's flag, but not where the headers end."""
+    if record.headers and record.headers.find(b"\r\n\r\n") != len(record.headers) - 4:
+        return False
+    forms = (
+        [record] if record.is_message else [record._replace(seq=record.seq | 1 << bit) for bit in (62, 63)]
+    )
+    return any(checksum_of(form, key) == record.checksum for form in forms)
+
+
+def read_config(stream: Path) -> bytes | None:
+    """`None` unless it matches its checksum."""
+    config, checksum = (read_if_present(stream / name) or b"" for name in ("meta.inf", "meta.sum"))
+    expected = highway_hash(hashlib.sha256(stream.name.encode()).digest(), config)
+    return config if checksum == expected.to_bytes(_CHECKSUM_BYTES, "little").hex().encode() else None
 
 
 def records_in(content: memoryview) -> Iterator[Record]:

@@ -3,6 +3,7 @@
 A copy that is damaged or half-learned cannot take part in Raft, but after several faults it may be the last one of
 something. Records of the request log are appended again, which their readers allow for. A table's key is written
 again unless the store has a later value. A write that was sent but never confirmed may take effect here.
+Whatever fails its checksum is left out, or one bad disk would spoil the good ones.
 """
 
 import asyncio
@@ -36,14 +37,24 @@ async def give_back(connection: StoreConnection, root: Path, replicas: Replicas)
     """`replicas` are this node's, which has caught up."""
     current = {folder.name: folder for folder in disk.streams_in(root)}
     for data in disk.leftovers(root):
-        groups = disk.groups_in(root, data)
+        groups, kept = disk.groups_in(root, data), False
         for folder in disk.streams_in(root, data):
             name = folder.name
             # Nodes list themselves again, and one that has left must not come back.
-            if name == MEMBERS_TABLE or (name not in current and not await _create(connection, folder)):
+            if name == MEMBERS_TABLE:
                 continue
             logs = [group for group, stream in groups.items() if stream == name]
-            logged = {write.at_ns: write for group in logs for write in disk.logged_writes(group)}
+            logged = {
+                each.at_ns: each for group in logs for each in disk.logged_writes(group, past_damage=True)
+            }
+            if name not in current and not await _create(connection, folder):
+                if logged or any(_messages(folder)):
+                    log.error(
+                        "the store lacks this stream, so it is kept for the next start",
+                        extra={"stream": name},
+                    )
+                    kept = True
+                continue
             if read_limits(current.get(name, folder)).is_table:
                 records = _addressed_to(name, [*_messages(folder), *logged.values()])
                 count = await _restore_keys(connection, name, records)
@@ -52,11 +63,14 @@ async def give_back(connection: StoreConnection, root: Path, replicas: Replicas)
                 count = await _append_all(connection, _addressed_to(name, missing))
             if count:
                 log.warning("gave back what the store had lost", extra={"stream": name, "messages": count})
-        shutil.rmtree(root / data)
+            shutil.rmtree(folder)
+        if not kept:
+            shutil.rmtree(root / data)
 
 
 def _messages(folder: Path | None) -> Iterator[Record]:
-    return (record for record in (disk.records_of(folder) if folder else ()) if record.is_message)
+    records = disk.records_of(folder, past_damage=True) if folder else ()
+    return (record for record in records if record.is_message)
 
 
 def _addressed_to(stream: str, records: Iterable[Record]) -> Iterator[Record]:
@@ -133,9 +147,9 @@ def _is_later(record: Record, stored: dict[str, Any]) -> bool:
 
 
 async def _create(connection: StoreConnection, folder: Path) -> bool:
-    """False if the stream's configuration was never copied, and so none of its messages was."""
+    """False if the stream's configuration is damaged, or was never copied."""
     try:
-        config = msgspec.json.decode((folder / "meta.inf").read_bytes(), type=dict[str, Any])
+        config = msgspec.json.decode(disk.read_config(folder) or b"", type=dict[str, Any])
     except (OSError, ValueError, msgspec.DecodeError):
         return False
     config = {key: value for key, value in config.items() if key not in ("Created", "metadata")}
