@@ -42,10 +42,12 @@ static_resources:
                           direct_response: {status: 404}
                         - match: {path: /metrics}
                           direct_response: {status: 404}
-                        # A running scheduler answers a resume at once, so one that does not is passed over.
+                        # A running scheduler soon answers a resume or says `102 Processing`, so a silent one is passed over.
                         - match:
                             prefix: /v1/
                             headers: [{name: last-event-id, present_match: true}]
+                          request_headers_to_add: &heartbeats
+                            - header: {key: x-proxy-takes-heartbeats, value: "1"}
                           route:
                             cluster: schedulers
                             timeout: 0s
@@ -74,8 +76,7 @@ static_resources:
                             prefix: /v1/
                             dynamic_metadata:
                               - {filter: lanternfall, path: [{key: stream}], value: {bool_match: true}}
-                          request_headers_to_add: &heartbeats
-                            - header: {key: x-proxy-takes-heartbeats, value: "1"}
+                          request_headers_to_add: *heartbeats
                           route:
                             cluster: schedulers
                             timeout: 0s

@@ -166,3 +166,16 @@ async def test_a_slow_reader_that_asked_for_its_connection_to_be_closed_gets_its
             await until_served_in("us-east", url, rig.http)
             response = await asyncio.to_thread(read_late, httpx2.URL(url).port)
     assert len(response.partition(b"\r\n\r\n")[2]) == 3_000_000
+
+
+async def test_a_resume_that_takes_a_while_to_answer_is_not_given_up(rig, tmp_path):
+    """A real engine may have to render its prompt first."""
+    sites, loop = [await rig.start(name) for name in "abc"], asyncio.get_running_loop()
+    whole = await sites[0].run(completion())
+    for server in (site.api_server for site in sites):
+        server._read = partial(loop.call_later, 1.0, server._read)
+    with front(tmp_path, [site.url for site in sites[:2]], [sites[2].url]) as url:
+        await until_served_in("us-east", url, rig.http)
+        headers = KEY | {"Last-Event-ID": whole.marks[0][0]}
+        response = await rig.http.post(f"{url}/v1/completions", json=completion(), headers=headers)
+    assert response.status_code == 200 and response.text.endswith("[DONE]\n\n")

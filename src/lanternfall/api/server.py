@@ -42,7 +42,7 @@ from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.api.tracing import Tracer, collector_from
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.request import ANY_OTHER, QUIET_S
+from lanternfall.protocol.request import ANY_OTHER, FAST_QUIET_S, QUIET_S
 from lanternfall.runtime import store
 from lanternfall.runtime.process import CrashNote, allow_many_files
 from lanternfall.runtime.tls import key_for, listen
@@ -91,7 +91,10 @@ class EarlyHeartbeats:
             if responses != connection.responses:
                 for_ms = http.headers.get(b"x-heartbeats-for-ms", b"").strip()
                 until_s = http.arrived_s + (float(for_ms) / 1000 if for_ms.isdigit() else inf)
-                self._waiting[connection] = connection.responses, http.arrived_s, until_s
+                # Envoy gives a resume only 0.4 s, round trip included, so its first heartbeat comes sooner.
+                is_urgent = b"last-event-id" in http.headers and not asks_for_heartbeats(http)
+                heard_s = http.arrived_s - (QUIET_S - FAST_QUIET_S) * is_urgent
+                self._waiting[connection] = connection.responses, heard_s, until_s
 
     def sweep(self, now_s: float) -> None:
         if now_s - self.swept_s > _STALL_S:
