@@ -20,6 +20,7 @@ from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from time import monotonic
+from urllib.parse import quote, urlsplit
 
 import httpx2
 
@@ -113,6 +114,9 @@ class Journey:
             self.endpoint = None  # Only a probe can say whether silence there would mean anything.
         self.silence_s = timeouts.between_bytes_s(None)
         self._request, self._endpoints, self._timeouts = request, endpoints, timeouts
+        path = request.url.raw_path
+        roots = [root for root in map(_root_of, endpoints.all) if path.startswith(root + b"/")]
+        self._path = path.removeprefix(max(roots, key=len, default=b""))
         self._call, self._allowed_s = _call_of(request), _allowed_s(request)
         self._deadline_s = self._call.began_s + self._allowed_s
         self._raise_by_s = self._deadline_s - min(_RAISING_S, _RAISING_SHARE * self._allowed_s)
@@ -253,7 +257,9 @@ class Journey:
         self._timeout = limits
         return httpx2.Request(
             first.method,
-            first.url.copy_with(scheme=url.scheme, netloc=url.netloc),
+            first.url.copy_with(
+                scheme=url.scheme, netloc=url.netloc, raw_path=_root_of(endpoint) + self._path
+            ),
             headers=headers,
             content=content,
             extensions={**first.extensions, "timeout": limits},
@@ -430,10 +436,17 @@ class Journey:
         return confirmed
 
 
+def _root_of(endpoint: Endpoint) -> bytes:
+    """The path that a gateway serves it under."""
+    return quote(urlsplit(endpoint.url).path.rstrip("/").removesuffix("/v1"), safe="/%:@!$&'()*+,;=").encode()
+
+
 def probe_request(endpoint: Endpoint) -> httpx2.Request:
     timeout = httpx2.Timeout(PROBE_TIMEOUT_S).as_dict()
-    url, headers = httpx2.URL(endpoint.url).join("/health"), {"Connection": _ASK_FOR_HEARTBEATS}
-    return httpx2.Request("GET", url, headers=headers, extensions={"timeout": timeout})
+    url = httpx2.URL(endpoint.url).copy_with(raw_path=_root_of(endpoint) + b"/health")
+    return httpx2.Request(
+        "GET", url, headers={"Connection": _ASK_FOR_HEARTBEATS}, extensions={"timeout": timeout}
+    )
 
 
 def note_probe(endpoint: Endpoint, response: httpx2.Response) -> bool:
