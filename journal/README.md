@@ -354,3 +354,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A node that woke from a long pause logged an exception](bug-new-an-exception-after-a-long-pause.md)
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)
+- [A reply's text could differ from the engine's own](bug-new-text-differed-from-the-engines.md)
+- [The shipped Envoy gave up any resume that took over 0.4 s](bug-new-envoy-gave-up-a-slow-resume.md)
+- [The client dropped the path of a scheduler's URL](bug-new-client-dropped-a-urls-path.md)

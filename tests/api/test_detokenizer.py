@@ -7,7 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfall.api.tokenizer import IncrementalDetokenizer
-from lanternfall.protocol.request import Ending
+from lanternfall.protocol.request import AT_LENGTH, GOES_ON, Ending, Sampling
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.engine.vllm.agents import added_up
 
@@ -80,3 +80,37 @@ async def test_an_api_server_never_parts_a_character(rig, stop, shown):
     assert heard.text == shown
     assert heard.tokens == [*tokens, END_OF_SENTENCE][: len(heard.tokens)]
     assert all(TEXT.startswith(TOKENIZER.detokenizer.text(heard.tokens[:count])) for _, count in heard.marks)
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+@pytest.mark.parametrize("stop", [[], ["wonder"]])
+async def test_the_token_that_a_real_engine_stops_on_has_no_text(rig, monkeypatch, stop, is_listed):
+    """The engine may have been started with stop tokens that the model's files do not name."""
+    if is_listed:
+        monkeypatch.setitem(TOKENIZER.stop_tokens, WONDERFUL, WONDERFUL)
+    site = await rig.start(stepping=True)
+    heard = await site.open(completion(100, stop=stop))
+    site.core.last.sampling = Sampling(seed=1)
+    job = site.core.jobs[site.core.last]
+    job.left, job.ending = [TOKENIZER.texts.index("a"), WONDERFUL], Ending.STOP
+    site.core.emit(2)
+    total = added_up((await heard.until()).events)[0]
+    assert (total["text"], total["stop_reason"], len(total["token_ids"])) == ("a", WONDERFUL, 2)
+
+
+@pytest.mark.parametrize(
+    ("tokens", "stop", "text"),
+    [
+        ([2, *[5] * 1100, 3, 4], [], "中" * 1101),
+        ([0, 6, 7, *[1] * 1100, 2, 3, 4, 0], ["😀中"], "ax"),
+    ],
+    ids=["characters that straddle tokens", "a stop string across tokens with no text"],
+)
+async def test_a_long_backlog_is_not_parted_where_that_changes_its_text(rig, monkeypatch, tokens, stop, text):
+    monkeypatch.setattr(TOKENIZER, "detokenizer", DETOKENIZER)
+    site = await rig.start(stepping=True)
+    heard = await site.open(completion(5000, stop=stop))
+    site.core.last.client.take(tokens[:-1], GOES_ON)
+    if not stop:
+        site.core.last.client.take(tokens[-1:], AT_LENGTH)
+    assert (await heard.until()).text == text

@@ -202,6 +202,7 @@ class Preprocessor:
         asked = passthrough = None
         if self._has_real_engines:
             parses_reasoning = self._parses_reasoning or bool(rendered and rendered.parses_reasoning)
+            options.needs_relay |= self._tokenizer.leaves_text_to_engine(tokens)
             passthrough = passthrough_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
             asked = sampling_for(options, max_tokens, "", passthrough)
         # Not the block hashes: they depend on the tenant's cache domain, which may change while a stream is open.

@@ -11,7 +11,7 @@ import random
 import time
 from array import array
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import accumulate
 from itertools import count as numbers
@@ -30,7 +30,7 @@ from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.tokenizer import IncrementalDetokenizer, Tokenizer
 from lanternfall.native.events import HOLE, SseEncoder, digest_of
 from lanternfall.protocol.messages import KeepReply
-from lanternfall.protocol.request import FINISH_REASON_OF, GOES_ON, STOPPED, TOKEN_BYTES, Placement
+from lanternfall.protocol.request import AT_LENGTH, FINISH_REASON_OF, GOES_ON, STOPPED, TOKEN_BYTES, Placement
 
 log = logging.getLogger(__name__)
 
@@ -161,7 +161,7 @@ def _partial_match_at(text: str, stop: str) -> int:
     return len(text) if at < 0 else at
 
 
-_EVENT_TOKENS = 512  # More than a stop string can span, so its text is all in the last event.
+_EVENT_TOKENS = 512
 # An ending must arrive by the deadline: across the world, and if there is time, from a busy scheduler too.
 _TRAVEL_S, LATE_MARGIN_S = 0.3, 0.6
 _connection_numbers = numbers(1 + random.getrandbits(31))  # Apart from those of the process before.
@@ -344,7 +344,10 @@ class ResponseStream:
             self.fail(DEADLINE)
             return
         if matcher := self._matcher:
-            tokens = matcher.release(tokens, last=bool(end))
+            # As in vLLM, no stop string is looked for in the token that a real engine stopped on.
+            unspoken = tokens[-1:] if end == STOPPED and self.parsed.request.sampling else []
+            tokens = matcher.release(tokens[: len(tokens) - len(unspoken)], last=bool(end))
+            tokens += [] if matcher.cut_characters else unspoken
             end = STOPPED if matcher.cut_characters else end
         if end and self.parsed.is_resumable:
             self._reply = self._owner.reply_so_far(self)
@@ -483,12 +486,13 @@ class ResponseStream:
                 self._answer_whole()
             return
         while len(self._backlog) >= 2 * _EVENT_TOKENS and not connection.congested:
-            count = self._detokenizer.whole(self._backlog[:_EVENT_TOKENS])
-            connection.send(self._event(count or _EVENT_TOKENS, GOES_ON))
+            if not (count := self._first_part()):
+                break
+            connection.send(self._event(count, GOES_ON))
         if not connection.congested:
             if self.end:
                 self._finish_events()
-            elif count := self._detokenizer.whole(self._backlog):
+            elif count := self._whole_tokens():
                 connection.send(self._event(count, GOES_ON))
         if self.end and connection.congested and not self.closed:
             self._reserve_unread(len(self._backlog) * TOKEN_BYTES)
@@ -497,6 +501,19 @@ class ResponseStream:
         self.sse_encoder.write = (
             connection.transport.write if is_direct and not (is_held_up or self.end) else None
         )
+
+    def _first_part(self) -> int:
+        """How many tokens of a long backlog can go as one event, with no change to the text."""
+        detokenizer, first = self._detokenizer, self._backlog[:_EVENT_TOKENS]
+        cut = self._matcher.cut_characters if self._matcher else 0
+        if cut and len(detokenizer.text(self._backlog[-_EVENT_TOKENS:]).lstrip("\ufffd")) < cut:
+            return 0  # The stop string must be all in the last event.
+        return detokenizer.whole(first) or detokenizer.last_start(first)
+
+    def _whole_tokens(self) -> int:
+        if len(self._backlog) >= 2 * _EVENT_TOKENS and self._detokenizer.ends_unfinished(self._backlog):
+            return 0  # It could not be parted, and is too long to read again for each token.
+        return self._detokenizer.whole(self._backlog)
 
     def _reserve_unread(self, size_bytes: int) -> bool:
         """If its tenant has no room, the reply ends with an error, before it is on record as completed."""
@@ -557,8 +574,10 @@ class ResponseStream:
         ):
             tokens = self._reply[: self.sse_encoder.position * TOKEN_BYTES]
             plan = astuple(self._outline)[:4]
+            # A resume finds the stop string again, and must not take its last token for a stop token.
+            end = AT_LENGTH if self._matcher and self._matcher.matched else self.end
             request_log.note_reply(
-                KeepReply(request.id, tokens, self.end, plan, self.cached_tokens, deltas), request.give_up_s
+                KeepReply(request.id, tokens, end, plan, self.cached_tokens, deltas), request.give_up_s
             )
         margin_s = min(max(request.deadline_s - request.give_up_s, _TRAVEL_S), LATE_MARGIN_S)
         self._is_held = self.parsed.has_events
@@ -604,17 +623,29 @@ class ResponseStream:
     def _text(self, tokens: "array[int]", end: int) -> bytes:
         if end and self._matcher and (cut := self._matcher.cut_characters):
             return to_json("".join(self._detokenizer.pieces(tokens))[:-cut])[1:-1]
-        if end == STOPPED and tokens and tokens[-1] in self._stop_tokens:
+        if self._ends_in_stop_token(tokens, end):
             tokens = tokens[:-1]
         if end:
             tokens = tokens[: self._detokenizer.whole(tokens)]
         return to_json(self._detokenizer.text(tokens))[1:-1]
 
+    def _ends_in_stop_token(self, tokens: Sequence[int], end: int) -> bool:
+        """A real engine is not sent the stop strings, and may have stop tokens that the model's files lack."""
+        is_real = self.parsed.request.sampling is not None
+        return end == STOPPED and len(tokens) > 0 and (is_real or tokens[-1] in self._stop_tokens)
+
+    def _reason_for(self, stop_token: int) -> int | None:
+        is_eos_known = None in self._stop_tokens.values()
+        return self._stop_tokens.get(stop_token, stop_token if is_eos_known else None)
+
     def _mark_stop(self) -> None:
         """Puts the stop string's index, or the stop token, in the last id. A resume from there sees neither."""
         if self._matcher and self._matcher.matched:
             self._stop_mark = f"s{self.parsed.stops.index(self._matcher.matched)}"
-        elif self.end == STOPPED and self._backlog and self._stop_tokens.get(self._backlog[-1]) is not None:
+        elif (
+            self._ends_in_stop_token(self._backlog, self.end)
+            and self._reason_for(self._backlog[-1]) is not None
+        ):
             self._stop_mark = f"t{self._backlog[-1]}"
         if self._stop_mark:
             self._sign()
@@ -623,7 +654,7 @@ class ResponseStream:
         if not self._stop_mark:
             return None
         number = int(self._stop_mark[1:])
-        return self.parsed.stops[number] if self._stop_mark[0] == "s" else self._stop_tokens.get(number)
+        return self.parsed.stops[number] if self._stop_mark[0] == "s" else self._reason_for(number)
 
     def _sign(self) -> bytes:
         stem = b""

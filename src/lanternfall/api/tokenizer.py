@@ -2,19 +2,21 @@
 
 An encoder is faster on words that it has seen, which would let one tenant time another's prompts, so each cache
 domain has its own. Detokenising is incremental, and gives the same text however a reply's tokens are batched, so
-a stream can be resumed at any event.
+a stream can be resumed at any event. That is exact only for a byte-level decoder. With any other, vLLM's text for a
+token depends on those before it, which a resume does not have, so a real engine makes the text itself.
 """
 
 import codecs
 import os
 import re
+import unicodedata
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, cached_property, partial
 from hashlib import blake2s
 from importlib.util import find_spec
-from itertools import pairwise
+from itertools import islice, pairwise
 from pathlib import Path
 from threading import Lock, Semaphore, current_thread, main_thread
 from typing import Any
@@ -163,6 +165,7 @@ def _either(preferred: Callable[[], Encoder], other: Callable[[], Encoder]) -> E
 
 
 _decoder = codecs.getincrementaldecoder("utf-8")
+_MAX_CHARACTER_BYTES = 4
 
 
 class IncrementalDetokenizer:
@@ -187,11 +190,25 @@ class IncrementalDetokenizer:
         return b"".join(map(self._bytes_of, tokens)).decode(errors="replace")
 
     def pieces(self, tokens: Sequence[int]) -> list[str]:
-        """For each token, the characters that it completes."""
+        """For each token, the text that it lets out. As in vLLM, there is none while that is unfinished."""
         if self.are_plain(tokens):
             return list(map(self._text_of, tokens))
-        decode = _decoder("replace").decode
-        return [decode(self._bytes_of(token)) for token in tokens]
+        decoder, pieces, held = _decoder("replace"), [], ""
+        for spelled in map(self._bytes_of, tokens):
+            held += decoder.decode(spelled)
+            is_unfinished = held.endswith("\ufffd") or decoder.getstate()[0]
+            pieces.append("" if is_unfinished else held)
+            held = held if is_unfinished else ""
+        return pieces
+
+    def last_start(self, tokens: Sequence[int]) -> int:
+        """The index of the last token that cannot be the rest of a character, or 0."""
+        firsts = enumerate(self._bytes_of(token)[:1] for token in tokens)
+        return max((index for index, first in firsts if first and not 0x80 <= first[0] < 0xC0), default=0)
+
+    def ends_unfinished(self, tokens: Sequence[int]) -> bool:
+        last = islice(filter(None, map(self._bytes_of, reversed(tokens))), _MAX_CHARACTER_BYTES)
+        return b"".join(reversed(list(last))).decode(errors="replace").endswith("\ufffd")
 
     def whole(self, tokens: Sequence[int]) -> int:
         """How many of the first tokens can be sent without splitting a character."""
@@ -237,6 +254,31 @@ class ModelFiles:
         return {name: text for name, text in texts.items() if isinstance(text, str)}
 
     @property
+    def about_tokens(self) -> list[dict[str, Any]]:
+        """What each file says of special and added tokens."""
+        configs = map(self._read, ("tokenizer_config.json", "special_tokens_map.json"))
+        said = [{name: each[name] for name in each if _ABOUT_TOKENS.search(name)} for each in configs]
+        return [*said, self._read("added_tokens.json")]
+
+    def agree_with(self, spec: dict[str, Any]) -> bool:
+        """If not, which file wins depends on the engine's version of transformers, and on the tokenizer's class."""
+        config, legacy, more = self.about_tokens
+        added = {each["id"]: each for each in spec.get("added_tokens") or ()}
+        listed = {int(token): each for token, each in config.pop("added_tokens_decoder", added).items()}
+        ours, theirs = (
+            {token: (each["content"], bool(each.get("special"))) for token, each in tokens.items()}
+            for tokens in (added, listed)
+        )
+        ordinary = {*_pieces(spec).values(), *(text for text, _ in ours.values())}
+        ordinary -= {text for text, is_special in ours.values() if is_special}
+        return (
+            ours == theirs
+            and all(token in ours and ours[token][0] == text for text, token in more.items())
+            and ordinary.isdisjoint(_named_in([config, legacy]))
+            and len(_named_in([config.get("eos_token"), legacy.get("eos_token")])) <= 1
+        )
+
+    @property
     def eos_token_ids(self) -> list[int]:
         config = self._read("generation_config.json") or self._read("config.json")
         ids = config.get("eos_token_id")
@@ -265,6 +307,17 @@ class ModelFiles:
             return {}
         except (OSError, ValueError) as error:
             raise InputError(f"{self._folder / name}: {error}") from None
+
+
+_ABOUT_TOKENS = re.compile("_token$|^(additional|extra)_special_tokens$|^added_tokens_decoder$")
+
+
+def _named_in(value: Any) -> set[str]:
+    if isinstance(value, dict):
+        value = value.get("content", list(value.values()))
+    if isinstance(value, list):
+        return set().union(*map(_named_in, value))
+    return {value} if isinstance(value, str) else set()
 
 
 def read_template(path: Path) -> str:
@@ -315,9 +368,24 @@ class Tokenizer:
         """The EOS ids that the model's config names, each with vLLM's `stop_reason`."""
         files = ModelFiles(self.path)
         eos = files.special_tokens.get("eos_token")
-        return {
-            token: None if self.texts[token : token + 1] == [eos] else token for token in files.eos_token_ids
-        }
+        own = {token: None for token, text in enumerate(self.texts) if text == eos}
+        return {token: token for token in files.eos_token_ids} | own
+
+    @cached_property
+    def decodes_exactly(self) -> bool:
+        """Whether `detokenizer` gives what vLLM does for any reply, if its prompt ends between characters."""
+        spec = self._read()
+        normalizers = set(_steps(spec.get("normalizer"), "normalizers"))
+        normalized = [each["content"] for each in spec.get("added_tokens") or () if each.get("normalized")]
+        return (
+            _steps(spec.get("decoder"), "decoders") == ["ByteLevel"]
+            and not (normalized and normalizers - {"NFC"})
+            and not (normalizers and any(unicodedata.normalize("NFC", text) != text for text in normalized))
+            and ModelFiles(self.path).agree_with(spec)
+        )
+
+    def leaves_text_to_engine(self, prompt: bytes) -> bool:
+        return not self.decodes_exactly or self.detokenizer.ends_unfinished(memoryview(prompt).cast("I"))
 
     @property
     def vocabulary_size(self) -> int:
@@ -342,6 +410,8 @@ class Tokenizer:
     def warm(self, fleet: Fleet) -> None:
         """Builds all that an API server needs, so that servers forked later share it."""
         self.decode([])
+        if fleet.has_real_engines:
+            self.leaves_text_to_engine(b"")
         self.encoders_for(fleet)
 
     def decode(self, tokens: Tokens | list[int]) -> str:
@@ -353,7 +423,9 @@ class Tokenizer:
         byte_level = b'"ByteLevel"' in msgspec.json.encode([spec.get("decoder"), spec.get("pre_tokenizer")])
         spell, added = _from_byte_level if byte_level else _from_metaspace, spec.get("added_tokens") or ()
         known = {token: spell(piece) for token, piece in _pieces(spec).items()}
-        known |= {each["id"]: each["content"].encode() for each in added}
+        known |= {
+            each["id"]: (str.encode if each.get("special") else spell)(each["content"]) for each in added
+        }
         texts = [known.get(token, b"").decode(errors="replace") for token in range(max(known) + 1)]
         fragments = {token: known[token] for token, text in enumerate(texts) if "\ufffd" in text}
         return texts, fragments, {each["id"] for each in added if each.get("special")}
@@ -398,11 +470,18 @@ def text_digest(fleet: Fleet) -> str:
     path = load_tokenizer(fleet.tokenizer).path
     files = ModelFiles(path)
     template = read_template(Path(fleet.chat_template)) if fleet.chat_template else files.template_source
-    chat = msgspec.json.encode([template, files.special_tokens, files.eos_token_ids], order="sorted")
+    chat = msgspec.json.encode([template, files.about_tokens, files.eos_token_ids], order="sorted")
     try:
         return blake2s(_content_of(path) + chat, digest_size=8).hexdigest()
     except OSError as error:
         raise InputError(f"tokenizer {path}: {error}") from None
+
+
+def _steps(part: dict[str, Any] | None, key: str) -> list[str]:
+    """The kinds of a decoder or a normalizer, which may be a sequence of others."""
+    if part and key in part:
+        return [step for each in part[key] for step in _steps(each, key)]
+    return [part.get("type", "")] if part else []
 
 
 def _pieces(spec: dict[str, Any]) -> dict[int, str]:
@@ -414,10 +493,14 @@ def _pieces(spec: dict[str, Any]) -> dict[int, str]:
 
 # Byte-level vocabularies move the unprintable bytes, in order, to the characters from U+0100 up.
 _UNPRINTABLE_BYTES = dict(enumerate([*range(33), *range(127, 161), 173], start=256))
+_BYTE_LEVEL_PIECE = re.compile("[!-~\xa1-\xac\xae-\u0143]*")
 
 
 def _from_byte_level(piece: str) -> bytes:
-    return piece.translate(_UNPRINTABLE_BYTES).encode("latin-1", "replace")
+    """As in Hugging Face's decoder, a piece with any other character stands for itself."""
+    if not _BYTE_LEVEL_PIECE.fullmatch(piece):
+        return piece.encode()
+    return piece.translate(_UNPRINTABLE_BYTES).encode("latin-1")
 
 
 def _from_metaspace(piece: str) -> bytes:
