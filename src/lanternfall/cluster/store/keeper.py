@@ -26,6 +26,7 @@ from lanternfall.cluster.store import disk
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out, superseded_from
 from lanternfall.cluster.store.queries import add_copies, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
+from lanternfall.cluster.store.roster import Roster, read_roster
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads
 from lanternfall.cluster.supervisor import die_with
 from lanternfall.runtime.process import rest
@@ -41,6 +42,7 @@ _EVERY_KEEPER, _WITH_LOGS = "replicas.all", b"logs"
 class Report(Struct):
     name: str = ""
     replicas: Replicas = {}
+    roster: Roster = Roster()  # Only to one who asks this keeper alone.
     logs: dict[str, disk.LogPosition] = {}  # If asked: by Raft group.
     term_starts: dict[str, dict[int, int]] = {}  # The same.
 
@@ -231,6 +233,8 @@ class Keeper:
             report = Report(
                 self._site.name, self._good if request.subject == _EVERY_KEEPER else self._reader.read()
             )
+            if request.subject != _EVERY_KEEPER:
+                report.roster = read_roster(self._site.disk, self._site.client_addresses)
             if request.data == _WITH_LOGS:
                 last_seqs = {name: replica.last_seq for name, replica in report.replicas.items()}
                 positions = disk.read_positions(self._site.disk, last_seqs)

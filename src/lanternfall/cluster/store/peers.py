@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.cluster.store.disk import META_GROUP, LogPosition
+from lanternfall.cluster.store.roster import Roster
 from lanternfall.runtime.store import TIMEOUT_S
 
 log = logging.getLogger(__name__)
@@ -40,6 +41,7 @@ class PeerStatus(Struct):
     waits_for: str = ""  # For an operator.
     absent: list[str] = []  # The same: the peers that do not answer it.
     server_name: str = ""  # Only from a server that is open to clients.
+    roster: Roster = Roster()  # As it was when it started.
 
     def __bytes__(self) -> bytes:
         return b"%s %s\r\n" % (self.disk_status.encode(), msgspec.json.encode(self))

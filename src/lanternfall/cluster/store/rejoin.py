@@ -56,6 +56,7 @@ from lanternfall.cluster.store.peers import (
 )
 from lanternfall.cluster.store.queries import commit_to_all, list_streams, others_have_any, until_level
 from lanternfall.cluster.store.replicas import Reader, Replicas, sole_copies, streams_lacking
+from lanternfall.cluster.store.roster import Roster, objection, read_roster, voter_id
 from lanternfall.cluster.store.server import (
     RestrictedServer,
     StoreSite,
@@ -110,6 +111,7 @@ class Admission:
     def __init__(self, site: StoreSite) -> None:
         self.site, self.reader = site, Reader(site.disk)
         self.me = PeerStatus(DiskStatus.OLD if disk.has_data(site.disk) else DiskStatus.BLANK, site.rank)
+        self.me.roster = read_roster(site.disk, site.client_addresses)
         self.replicas: Replicas | None = None  # As they were at the start, once they have been read.
         self.may_be_behind = False  # When it is let in.
         self._has_lost = False  # Something that a peer has, and that its own Raft logs cannot give it again.
@@ -173,8 +175,28 @@ class Admission:
             await rest(_POLL_S)
         self.may_be_behind = True
 
+    async def _require_a_place(self) -> None:
+        """It could get no further without most of its peers, so it costs nothing to wait for their word."""
+        site = self.site
+
+        async def roster_of(address: str, peer: PeerStatus) -> Roster:
+            with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
+                async with asyncio.timeout(_COMPARING_S):
+                    if peer.server_name:
+                        return (await keeper.ask(site, address, peer.server_name)).roster
+            return peer.roster
+
+        self.me.wait_for("most of the other store nodes")
+        while 2 * len(peers := await self._ask_peers()) <= len(site.peers):
+            await rest(_POLL_S)
+        rosters = dict(zip(peers, await asyncio.gather(*map(roster_of, peers, peers.values())), strict=True))
+        if why := objection(site.name, site.rank, site.client_addresses, rosters):
+            raise InputError(why)
+
     async def _rejoin_or_copy(self) -> None:
         me = self.me
+        if self.site.is_by_hand and voter_id(self.site.name) not in me.roster.voters:
+            await self._require_a_place()
         if me.disk_status == DiskStatus.DAMAGED:  # NATS cannot read its logs, so they cannot be compared.
             log.error(_IS_DAMAGED)
             await self._commit_through_peers()
@@ -561,6 +583,7 @@ def run_alone(
         tls,
         monitor_port=monitor_port,
         catch_up_bytes=catch_up_bytes_in(fleet),
+        is_by_hand=True,
     )
     if (served := stores_served_by(disk)) not in (None, len(places)):
         raise InputError(

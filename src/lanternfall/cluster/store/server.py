@@ -67,6 +67,7 @@ class StoreSite:
     monitor_port: int | None = None
     # What it sends in one round trip to the peers that are copying from it.
     catch_up_bytes: int = _CATCH_UP_BYTES
+    is_by_hand: bool = False  # An operator gave it its name and addresses, where `up` has a layout.
 
     @property
     def peers(self) -> list[str]:
