@@ -347,6 +347,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
 - [A restored store listed nodes at their old addresses for good](bug-new-a-restored-store-lists-earlier-starts.md)
 - [After a restore of the store, a pod was started twice](bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)
+- [A store let in a node with another name, count or address](bug-new-a-store-let-in-a-stranger.md)
+- [`drain` took the last node that streams could use](bug-new-drain-took-the-last-usable-node.md)
+- [`explain` denied a request whose record had expired](bug-new-explain-denied-an-expired-request.md)
 - [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**partly fixed**)
 - [A store node with an empty log, or that had lent its vote, could elect a laggard](bug-new-empty-or-lent-votes.md)
 - [After a leader was cut off, replacing another disk stopped the store for minutes](bug-new-a-deposed-leader-left-no-node-to-spare.md)

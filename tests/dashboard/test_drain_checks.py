@@ -72,6 +72,54 @@ async def test_two_drains_at_once_do_not_take_the_last_two(pair):
         assert len(refused) == 1 or await check_drain(poller, pair[0], force=False)  # No claim is left.
 
 
+def poller_hearing(heard: dict[str, set[str]]) -> aclosing[Poller]:
+    """Two regions of one pod each. A scheduler in `heard` hears only the pods of those regions."""
+
+    async def read_manifest():
+        return manifest
+
+    async def call(url, name, body=None, reply_type=None):
+        if name != "glance":
+            return False if name == "leaving" else SettingsStatus(0)
+        regions = set(body.regions) & heard.get(url, set(views))
+        return replace(snapshots[0], regions={region: views[region] for region in regions})
+
+    fleet = small_fleet(regions=2)
+    fleet = replace(
+        fleet,
+        regions=tuple(replace(each, decode_pods=1, schedulers=1) for each in fleet.regions),
+        controllers=0,
+    )
+    snapshots = list(answers_of(fleet, 1).snapshots.values())
+    views = {region: view for each in snapshots for region, view in each.regions.items()}
+    nodes = [NodeEntry(name, role, region, 0, name) for name, role, region in starting_nodes(fleet)]
+    manifest = ClusterManifest("", "", nodes, "", "", [], [], None, fleet)
+    poller = Poller(Path(), manifest, read_manifest)
+    poller.admin.call = call
+    return aclosing(poller)
+
+
+FAR = "eu-west-scheduler-0"
+HEARD = {  # What the schedulers hear, the node to drain, and whether it may go.
+    "a pod whose streams can cross a link": ({}, "us-east-pod-0", True),
+    "a pod whose scheduler does not know the other region": ({FIRST: {"us-east"}}, "us-east-pod-0", False),
+    "a pod that such a scheduler does not use": ({FIRST: {"us-east"}}, "eu-west-pod-0", True),
+    "a scheduler beside one that hears no pod": ({FAR: set()}, FIRST, False),
+    "the one that hears no pod": ({FAR: set()}, FAR, True),
+    "a scheduler of a fleet with no pod": ({FIRST: set(), FAR: set()}, FIRST, True),
+}
+
+
+@pytest.mark.parametrize(("heard", "name", "may_go"), HEARD.values(), ids=HEARD)
+async def test_a_node_is_drained_only_if_its_streams_could_use_another(heard, name, may_go):
+    async with poller_hearing(heard) as poller:
+        if may_go:
+            assert await check_drain(poller, name, force=False)
+        else:
+            with pytest.raises(InputError, match="nowhere to go"):
+                await check_drain(poller, name, force=False)
+
+
 async def test_a_node_of_an_older_release_is_drained_for_its_upgrade():
     async with poller_of(2, set(), is_of_0_2_0=True) as poller:
         assert await check_drain(poller, FIRST, force=False)

@@ -9,13 +9,14 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
+from itertools import compress
 from pathlib import Path
 from typing import Any, Literal
 
 import aiohttp
 import msgspec
 
-from lanternfall.api.stats import StatsQuery, StatsSnapshot
+from lanternfall.api.stats import PodStats, StatsQuery, StatsSnapshot
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.manifest import (
     ClusterManifest,
@@ -122,6 +123,8 @@ class Poller:
             try:
                 async with self.session.get(f"{scheduler.url}/v1/requests/{request_id}") as response:
                     if response.status == 404:
+                        if b'"request_expired"' in await response.read():
+                            raise InputError("records as old as that request's are no longer kept")
                         raise unknown
                     if response.status == 200:
                         return dict(await response.json())
@@ -221,8 +224,13 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
         return node
     # Each drain says so before it asks, so of two at once at least one sees the other.
     await _is_leaving(poller, node, _LEAVING_S)
-    heirs = [nodes[other] for other in others if other != name and other in nodes][:_MAX_ASKED]
-    if not force and all(await asyncio.gather(*(_is_leaving(poller, heir) for heir in heirs))):
+    if force:
+        return node
+    others = [other for other in others if other != name and other in nodes]
+    groups = _heirs_needed(node, others, await _pods_heard(poller, [nodes[each] for each in schedulers]))
+    asked = list({heir for group in groups for heir in group})
+    answers = await asyncio.gather(*(_is_leaving(poller, nodes[heir]) for heir in asked))
+    if any(set(group) <= set(compress(asked, answers)) for group in groups):
         await _is_leaving(poller, node, 0)
         what = "is" if name in (*decoders, *schedulers) else "may be"
         raise InputError(
@@ -230,6 +238,31 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
             "so its streams would have nowhere to go; --force drains it anyway"
         )
     return node
+
+
+async def _pods_heard(poller: Poller, schedulers: list[NodeEntry]) -> dict[str, list[PodStats]]:
+    """By scheduler, in every region. One may be cut off from some, or have started before they were added."""
+    query, heard = StatsQuery(list(poller.manifest.fleet.region_named)), {}
+
+    async def ask(node: NodeEntry) -> None:
+        with suppress(Unreachable, msgspec.DecodeError):
+            stats = await poller.admin.call(node.url, "glance", query, StatsSnapshot)
+            heard[node.name] = [pod for each in stats.regions.values() for pod in each.pods if pod.answering]
+
+    await asyncio.gather(*map(ask, schedulers))
+    return heard
+
+
+def _heirs_needed(node: NodeEntry, others: list[str], heard: dict[str, list[PodStats]]) -> list[list[str]]:
+    """Groups of the others, of each of which one must stay."""
+    usable = {name: {pod.name for pod in pods if pod.decodes and pod.open} for name, pods in heard.items()}
+    if node.role == "scheduler":
+        has_nothing_to_lose = node.name in usable and not usable[node.name]
+        groups = [[other for other in others if has_nothing_to_lose or usable.get(other)]]
+    else:
+        users = [name for name, pods in heard.items() if any(pod.name == node.name for pod in pods)]
+        groups = [[other for other in others if other in usable[name]] for name in users] or [others]
+    return [group[:_MAX_ASKED] for group in groups]
 
 
 async def _is_leaving(poller: Poller, node: NodeEntry, for_s: float | None = None) -> bool:

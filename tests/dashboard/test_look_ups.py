@@ -1,0 +1,31 @@
+"""`explain` says no more of a request than its scheduler did."""
+
+from contextlib import aclosing
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from lanternfall.api.request_log import reader
+from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
+from lanternfall.config.fleet import InputError
+from lanternfall.dashboard.poller import Poller
+from tests.cluster.live import small_fleet
+
+CASES = {"expired": (reader._EXPIRED, "no longer kept"), "unknown": (reader.NOT_FOUND, "no accepted request")}
+
+
+@pytest.mark.parametrize(("error", "words"), CASES.values(), ids=CASES)
+async def test_a_request_whose_record_has_expired_is_not_denied(error, words):
+    async def answer(_):
+        return web.Response(status=error.status, body=error.body, content_type="application/json")
+
+    app = web.Application()
+    app.router.add_get("/v1/requests/{id}", answer)
+    async with TestServer(app) as server:
+        node = NodeEntry("scheduler", "scheduler", "us-east", 0, f"http://{server.host}:{server.port}")
+        manifest = ClusterManifest("", "", [node], "", "", [], [], None, small_fleet(regions=1))
+        async with aclosing(Poller(Path(), manifest, None)) as poller:
+            with pytest.raises(InputError, match=words):
+                await poller.look_up("req-1")
