@@ -93,6 +93,25 @@ def test_a_scheduler_that_the_store_has_dropped_is_named_by_publish_and_serves_w
         eventually(lambda: completed)
 
 
+BOTH_MOVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither knows where the other is")
+
+
+@pytest.mark.parametrize("have_moved", [False, pytest.param(True, marks=BOTH_MOVED)])
+def test_a_scheduler_and_its_pod_that_both_restart_without_the_store_find_each_other(bare, have_moved):
+    roles = {FIRST: "scheduler", "us-east-pod-0": "decode"}
+    for name in roles:
+        saved = bare.folder / "disks" / name / "members.json"
+        eventually(lambda saved=saved: all(each in saved.read_text() for each in roles))
+    for process in bare.processes.values():
+        process.kill()
+        process.wait()
+    for name, role in roles.items():
+        bare.node(role, name, "us-east", *[f"--port={bare.ports.take()}"] * have_moved)
+    bare.until_healthy("us-east-pod-0")
+    eventually(lambda: bare.get(FIRST, "/live").is_success, within_s=90)
+    eventually(lambda: bare.get(FIRST, "/health").is_success, within_s=15)
+
+
 def test_a_region_is_added_and_the_first_is_drained_without_losing_a_stream(bare):
     def restart(role, name):
         assert "drained and stopped" in bare.run("drain", name, "--within=10")

@@ -189,7 +189,9 @@ def node(
     ] = DEFAULT_STATE / "secret",
     name: Annotated[str | None, Option(help="By default REGION-ROLE-HOSTNAME.")] = None,
     host: Annotated[str, Option(help="How other nodes reach this machine.")] = "127.0.0.1",
-    port: Annotated[int, Option(min=0, max=65535, help="The port for other nodes. 0 is any.")] = 0,
+    port: Annotated[
+        int, Option(min=0, max=65535, help="The port for other nodes. 0 is its last, or any.")
+    ] = 0,
     http_port: Annotated[int, Option(min=0, max=65535, help="The HTTP port. 0 is any.")] = 0,
     state: State = DEFAULT_STATE,
     sizer: Sizer = "dpp",

@@ -55,6 +55,7 @@ from lanternfall.native import describe_missing
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
 from lanternfall.providers.commands import is_rented_name
 from lanternfall.runtime.cores import Cores
+from lanternfall.runtime.node import last_port
 from lanternfall.runtime.process import (
     allow_many_files,
     log_to,
@@ -512,7 +513,8 @@ def node(
     if engine:
         cores = dataclasses.replace(cores, pod=partial(vllm_pod, url=engine))
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
-    spec = Spec(name, role, region, machine, port or free.take(), http_port or free.take())
+    port = port or free.take(last_port(state / "disks" / name, name))
+    spec = Spec(name, role, region, machine, port, http_port or free.take())
     alphabet = np.frombuffer(bootstrap.alphabet, np.uint32)
     setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_dynamic)
     setup = dataclasses.replace(setup, settings_serial=bootstrap.serial, text_digest=own_text_digest)

@@ -53,11 +53,14 @@ class FreePorts:
         self._host = host
         self._held: dict[int, socket.socket] = {}
 
-    def take(self) -> int:
+    def take(self, preferred: int = 0) -> int:
         while True:
             sock = socket.socket()
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            sock.bind((self._host, 0))
+            try:
+                sock.bind((self._host, 0 if preferred in self._held else preferred))
+            except OSError:
+                sock.bind((self._host, 0))
             port: int = sock.getsockname()[1]
             if port in self._held or sys.platform != "linux":
                 sock.close()

@@ -26,6 +26,7 @@ from lanternfall.runtime.tls import Tls
 log = logging.getLogger(__name__)
 
 CONTROL_TABLE, MEMBERS_TABLE = "control", "members"
+_MEMBERS_FILE = "members.json"
 _SAVE_MEMBERS_S = 2.0
 _LEAVE_S = _INTRODUCE_S = 1.0
 _PODS_PROBES_PER_S = 100  # From all of them together, since one store node answers each.
@@ -50,10 +51,27 @@ class Site:
     url: str = ""  # Of its HTTP port, as operators dial it.
 
 
+def _saved_members(disk: Path) -> list[Member]:
+    try:
+        return msgspec.json.decode(read_if_present(disk / _MEMBERS_FILE) or b"[]", type=list[Member])
+    except msgspec.DecodeError:
+        log.warning("the saved membership is damaged, and ignored")
+        return []
+
+
+def last_port(disk: Path, name: str) -> int:
+    """Where peers that have not heard from the store will look for that node, or 0."""
+    try:
+        ports = [member.address.rpartition(":")[2] for member in _saved_members(disk) if member.name == name]
+    except OSError:  # Its start reports that.
+        return 0
+    return next((int(port) for port in ports if port.isdecimal() and int(port) < 2**16), 0)
+
+
 class NodeRuntime:
     def __init__(self, site: Site, config: ClusterConfig) -> None:
         self.site, self.config = site, config
-        self._members_file = site.disk / "members.json"
+        self._members_file = site.disk / _MEMBERS_FILE
         known = self._last_known()
         # The incarnation must rise. The clock ensures that on an empty disk, and the disk if the clock went back.
         incarnation = max(
@@ -128,11 +146,7 @@ class NodeRuntime:
         return self.site.role in (("controller", "link") if has_idle_nodes else ("scheduler",))
 
     def _last_known(self) -> list[Member]:
-        try:
-            known = msgspec.json.decode(read_if_present(self._members_file) or b"[]", type=list[Member])
-        except msgspec.DecodeError:
-            log.warning("the saved membership is damaged, and ignored")
-            return []
+        known = _saved_members(self.site.disk)
         return [member for member in known if member.region in self.config.fleet.region_named]
 
     async def _remember(self) -> None:
