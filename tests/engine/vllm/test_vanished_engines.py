@@ -34,6 +34,24 @@ async def test_a_request_on_a_connection_that_its_engine_has_forgotten_is_made_a
     assert outcome(await running) == reply_to(BODY)
 
 
+async def test_tokens_that_waited_while_its_engine_was_in_doubt_do_not_show_that_a_request_is_alive(rig):
+    async def confirm_late(adapter):
+        await is_back.wait()
+        await confirm(adapter)
+
+    del rig.engines[1]
+    site, (engine,), (pod,) = await rig.start(profile=SERVER), rig.engines, rig.pods
+    confirm, is_back = pod.engine._client.on_answer, asyncio.Event()
+    engine.token_s, pod.engine._client.on_answer = 0.05, confirm_late
+    running = asyncio.create_task(site.run(BODY, x_deadline_ms="25000"))
+    await eventually(lambda: engine.running_blocks)
+    engine.boots, engine.token_s = 1, 0.0
+    await go_away_for_a_moment(rig)
+    await eventually(lambda: not pod.engine.fault)
+    is_back.set()
+    assert outcome(await running) == reply_to(BODY)
+
+
 async def test_a_stream_whose_connection_outlives_a_failed_health_check_is_left_alone(rig):
     del rig.engines[1]
     site = await rig.start()

@@ -157,6 +157,9 @@ class VllmEngine(Engine[VllmSequence]):
         if task and task is sequence.task and sequence.outputs == outputs and task.cancel():
             log.warning("a request has been silent since before its engine was away")
             sequence.give_up(DeclineReason.BROKEN, EngineError("it is silent").failure)
+        elif not outputs and sequence.outputs:  # Those may be old, and have waited for its examination.
+            at_s = self._io.now_s() + MIN_REVIVAL_S
+            self._io.call_at(at_s, self._fail_if_silent, sequence, task, sequence.outputs)
 
     def is_starting(self) -> bool:
         return self._health.is_starting
