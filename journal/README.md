@@ -339,9 +339,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A region whose pods stalled for seconds at a time accepted requests that it could not finish](bug-new-long-stalls-are-noticed-late.md)
 - [A store disk that had lost its `floors` passed for one of 0.2.0](bug-new-lost-floors-hide-a-vanished-file.md)
 - [A call whose `200` was lost became two requests](bug-new-lost-status-line.md) (**partly fixed**)
+- [A machine whose fleet file was copied afresh ignored the published tenants](bug-new-machines-disagree-on-tenants.md)
 - [The shipped nginx started a deadline again](bug-new-nginx-restarts-a-deadline.md)
 - [One table's long election kept a cut-off region listed](bug-new-one-election-delays-every-expiry.md)
 - [After an engine paused, a chat showed its reasoning as its content](bug-new-reasoning-shown-as-content.md)
+- [A revoked key worked for a moment after `up` renamed its regions](bug-new-renamed-regions-revive-a-key.md)
 - [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)
 - [Two nodes that restarted while the store was away never found each other](bug-new-restarted-nodes-lose-each-other.md) (**partly fixed**)
 - [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md) (**partly fixed**)
@@ -356,6 +358,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After a leader was cut off, replacing another disk stopped the store for minutes](bug-new-a-deposed-leader-left-no-node-to-spare.md)
 - [A store node with a corrupt snapshot on a half-copied disk never came back](bug-new-a-half-copied-disk-that-cannot-be-read.md)
 - [A node that woke from a long pause logged an exception](bug-new-an-exception-after-a-long-pause.md)
+- [The Kubernetes job could undo a later publication](bug-new-the-publish-job-undoes-a-later-publication.md)
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)
 - [A reply's text could differ from the engine's own](bug-new-text-differed-from-the-engines.md)

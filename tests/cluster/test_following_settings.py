@@ -353,6 +353,47 @@ async def test_a_later_fleet_file_replaces_a_publication_but_revives_no_key(
     assert [node.takes(key) for key in ("first", "guest", "leaked")] == [True, has_guest, False]
 
 
+async def test_under_up_a_node_with_a_new_name_starts_on_the_newest_copy_of_its_machine(tmp_path):
+    revoked = frozenset([digest_of("leaked")])
+    for name, serial, more in ("long-gone", 90, {}), ("renamed", 100, {"revoked_sha256": revoked}):
+        table = FakeTable(settings(serial, "first", basis="another", **more), 5)
+        async with Follower(tmp_path, table, name, layout=UNDER_UP).following() as old:
+            await old.settings.catch_up()
+            await until(lambda: old.settings.status().is_saved)
+    for name in "new", "long-gone":
+        node = Follower(tmp_path, FakeTable(is_away=True), name, layout=UNDER_UP)
+        await node.settings.load_copy()
+        assert [node.takes(key) for key in ("first", "leaked")] == [True, False]
+
+
+async def test_a_file_that_replaces_a_publication_on_one_machine_does_so_on_all(tmp_path):
+    layout = lay_out(FLEET, ["one", "other"], count(10_000).__next__)
+    published = settings(100, "first", "guest", basis=layout.settings_basis, history=(7,))
+    table = FakeTable(published, 5)
+    other = Follower(tmp_path / "other", table, layout=layout, serial=0)
+    await other.settings.catch_up()
+    assert other.takes("guest")
+    one = Follower(tmp_path / "one", table, layout=layout, serial=150)
+    for node in one, other, one:
+        await node.settings.catch_up()
+        keys = "first", "guest", "leaked", key_for("api", SECRET)
+        assert [node.takes(key) for key in keys] == [True, False, False, True]
+        assert node.settings.status().serial == 151
+
+
+async def test_a_machine_that_missed_a_revocation_does_not_outrank_it_with_its_file(tmp_path):
+    layout = lay_out(FLEET, ["one", "other"], count(10_000).__next__)
+    table = FakeTable(settings(100, "first", "leaked", basis=layout.settings_basis), 5)
+    async with Follower(tmp_path, table, layout=layout).following() as before:
+        await before.settings.catch_up()
+        await until(lambda: before.settings.status().is_saved)
+    table = FakeTable(settings(120, "first", basis=layout.settings_basis), 6)
+    node = Follower(tmp_path, table, layout=layout, serial=150)
+    await node.settings.load_copy()
+    await node.settings.catch_up()
+    assert not node.takes("leaked")
+
+
 async def test_the_clusters_own_key_can_be_revoked(tmp_path):
     revoking = Settings(2, "", (tenant("first", has_cluster_key=False),), FLEET.objectives)
     node = Follower(tmp_path, FakeTable(msgspec.msgpack.encode(revoking), 5))

@@ -11,9 +11,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.cli import serve
 from lanternfall.cluster.launch import tls_from
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall_lab.emulation.events import Kill
+from tests.api.rig import tenant
 from tests.cluster.live import eventually, fetch, named, serves_exactly, small_fleet
 
 pytestmark = pytest.mark.live
@@ -69,6 +71,25 @@ def test_two_machines_make_one_cluster_that_outlives_a_crash_and_a_node_can_join
             extra.terminate()
     assert extra.returncode == 0
     eventually(lambda: '"extra"' not in known.read_text(), within_s=10)  # Sooner than it could expire.
+
+
+def test_a_machine_whose_file_is_copied_afresh_keeps_the_published_tenants(start_cluster, tmp_path):
+    def start(n):
+        return start_cluster(fleet, tmp_path / str(n), options=[*options, f"--machine={n}"])
+
+    fleet = replace(small_fleet(2), stores=1, controllers=0, tenants=(tenant("first"),))
+    (secret := tmp_path / "secret").write_text("a secret that both machines hold")
+    options = [f"--secret-file={secret}", "--machines=127.0.0.1,localhost", f"--base-port={free_base_port()}"]
+    with ThreadPoolExecutor() as pool:
+        first, second = pool.map(start, (0, 1))
+    published = replace(fleet, tenants=(tenant("first"), tenant("guest")))
+    (path := tmp_path / "new.json").write_bytes(msgspec.json.encode(published))
+    serve.publish(str(path), state=first.state, secret_file=secret)
+    second.stop()
+    (second.state / "up.fleet.json").touch()
+    second = start(1)
+    for node in second.nodes("scheduler"):
+        assert fetch(second, f"{node.url}/v1/models", key="guest")
 
 
 def test_a_machine_with_another_chat_template_does_not_join(start_cluster, tmp_path):

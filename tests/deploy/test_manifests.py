@@ -33,6 +33,15 @@ def test_the_regions_together_run_exactly_the_nodes_that_the_links_shares_allow_
     assert store_regions(fleet) == list(REGIONS) == list(read_places(DEPLOY / "kubernetes/base/places.toml"))
 
 
+def test_the_job_publishes_again_only_if_it_has_written_nothing():
+    """Otherwise it would bring back the keys that a later publication has revoked."""
+    spec = manifest("us-east", "Job", "publish")["spec"]
+    assert spec["template"]["spec"]["restartPolicy"] == "Never"
+    assert spec["podFailurePolicy"]["rules"] == [
+        {"action": "FailJob", "onExitCodes": {"operator": "NotIn", "values": [2]}}
+    ]
+
+
 def test_every_service_and_budget_selects_something():
     objects = rendered("us-east")
     templates = [

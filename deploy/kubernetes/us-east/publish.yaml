@@ -6,9 +6,13 @@ metadata:
 spec:
   ttlSecondsAfterFinished: 30
   backoffLimit: 20 # A new store waits for all three regions.
+  podFailurePolicy: # Only exit 2 means that nothing was written. A retry after that could undo a later publication.
+    rules:
+      - action: FailJob
+        onExitCodes: { operator: NotIn, values: [2] }
   template:
     spec:
-      restartPolicy: OnFailure
+      restartPolicy: Never
       automountServiceAccountToken: false
       securityContext:
         runAsNonRoot: true

@@ -70,16 +70,22 @@ class SerialMark:
     """The highest serial that a node has had, in the name of an empty file, which a full disk can still rename."""
 
     def __init__(self, copy: Path, setup: Setup) -> None:
-        cluster = hmac.new(
+        self._cluster = hmac.new(
             setup.secret, b"mark of up" if setup.layout.nodes else b"mark", "sha256"
         ).hexdigest()[:8]
-        self._stem = copy.with_name(f".{copy.name}.had-{cluster}-")
+        self._stem = copy.with_name(f".{copy.name}.had-{self._cluster}-")
         marks = copy.parent.glob(f"{glob.escape(self._stem.name)}[0-9]*")
         self.serial = max((int(mark.name.rpartition("-")[2]) for mark in marks), default=0)
 
     @property
     def path(self) -> Path:
         return Path(f"{self._stem}{self.serial}")
+
+    def copies_ahead(self) -> list[Path]:
+        """Those of other nodes in the same folder that have had newer settings, the newest first."""
+        marks = self._stem.parent.glob(f".*.had-{self._cluster}-[0-9]*")
+        had = [(int(mark.name.rpartition("-")[2]), mark.name[1:].rpartition(".had-")[0]) for mark in marks]
+        return [self._stem.with_name(name) for serial, name in sorted(had)[::-1] if serial > self.serial]
 
     def raise_to(self, serial: int) -> None:
         """Even 0 gets its file, since a full disk may make none later."""
@@ -142,6 +148,10 @@ class SettingsFollower:
         if saved := read_copy(self._copy, self._setup.secret):
             await self._take(saved)
             self._saved = saved
+        if self._setup.layout.nodes:  # Another fleet may have given this machine's nodes other names.
+            copies = (read_copy(copy, self._setup.secret) for copy in self._mark.copies_ahead())
+            if newest := next(filter(None, copies), None):
+                await self._take(newest)
 
     async def until_current(self) -> None:
         """Returns at once, unless the node has had newer settings than its disk could keep."""
@@ -282,6 +292,8 @@ class SettingsFollower:
                 if self._stored and _is_rival(self._stored, newest):
                     log.error("two publications are in no known order; only keys of both work until the next")
                     newest = _with_common_keys(newest, self._stored)
+                if is_stored:  # A copy may lack a later revocation, which this would outrank.
+                    newest = _unless_replaced(newest, self._setup)
                 if newest is not self._newest:
                     await self._apply(newest)
                     self._newest = newest
@@ -333,6 +345,29 @@ def _with_common_keys(newest: Settings, rival: Settings) -> Settings:
         tenants=(first, *others),
         revoked_sha256=newest.revoked_sha256 | rival.revoked_sha256,
         history=_followed_by(zlib.crc32(msgspec.msgpack.encode(history)), history, newest.history[-1]),
+    )
+
+
+def _unless_replaced(settings: Settings, setup: Setup) -> Settings:
+    """Other machines cannot see that this one's fleet file has replaced them. So that is passed on as settings."""
+    layout, serial = setup.layout, setup.settings_serial
+    if len(layout.hosts) < 2 or settings.basis != layout.settings_basis or settings.serial > serial:
+        return settings
+    keys = _keys_of(_served_fleet(settings, layout, serial, setup.secret))
+    first, *others = (
+        replace(tenant, key_sha256=tuple(key for key in tenant.key_sha256 if key in keys))
+        for tenant in layout.fleet.tenants
+    )
+    revoked = _keys_of(with_cluster_key(layout.fleet, setup.secret)) - keys
+    if revoked - _keys_of(layout.fleet):
+        first = replace(first, has_cluster_key=False)
+    return replace(
+        settings,
+        serial=serial + 1,
+        tenants=(first, *others),
+        objectives=layout.fleet.objectives,
+        revoked_sha256=settings.revoked_sha256 | revoked,
+        history=_followed_by(zlib.crc32(b"%d" % serial), settings.history),
     )
 
 

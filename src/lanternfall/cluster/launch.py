@@ -420,7 +420,8 @@ def up(
     unfinished_run = _begin_run(state, layout)
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
-    serial = note_start(state, layout.settings_basis, file)
+    # Only the first machine's file has a date, or a machine that is replaced would drop what was published.
+    serial = note_start(state, layout.settings_basis, FileVersion() if machine else file)
     setup = dataclasses.replace(setup, settings_serial=serial, text_digest=text_digest(fleet))
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")
     _warn_of_missing_native_modules()
