@@ -42,6 +42,10 @@ refused, since after the kill the honest tenant took half as much time as the at
 shows that, and is expected to fail. Refusing only the heaviest is no cure: its time goes on work that is refused already, so
 nothing would be shed, and every open stream would fall behind.
 
+That round once seemed to have fallen, from 71% at `02e2491` to 57 to 65% after later changes to the HTTP port. Runs that took turns did not show it. With the
+attacked scheduler on a third of a core, `02e2491` gave 67.5 to 79.8% in six runs (mean 73.5), and the later code 61.7 to 87.5% in eight (mean 75.4). Without
+its fixed receive buffer, the likeliest cause, that gave 73.3 to 79.8% in six (mean 76.7). So nothing was changed. A difference of a few points would not show in so few runs.
+
 **Cost.** Two readings of the thread's clock for each request.
 
 **Known issue.** A scheduler that gets only part of a core, and is flooded with connections, serves honest tenants late or
