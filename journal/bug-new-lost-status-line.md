@@ -15,6 +15,9 @@ and to another region with the copies of the request's records, for which a comp
 after the second is recognised by a scheduler that knows the key. A key is hashed with its tenant's name, and the id
 that it leads to is signed for that tenant.
 
+At first the wait for the others was a tenth of the time left, which could be less than a round trip: a tester's 8 calls with deadlines of 2 s were all billed
+twice. It is now at least the longest round trip and 50 ms, and a try that has not that long is refused.
+
 That fails if all who know the key are dead or cut off, and no scheduler can mend that. One that is cut off must go on
 completing replies, and the client of one that is frozen must be served elsewhere. To the client and to the second
 scheduler those two look exactly alike. Nor can the bills be merged afterwards, since a completion is final. Only the
@@ -24,11 +27,11 @@ second request, which behind a load balancer goes to another scheduler: so, in t
 **Test.** `tests/api/test_one_call.py::test_a_call_whose_whole_answer_is_lost_is_still_one_request`,
 `test_a_try_that_is_overtaken_by_the_next_is_not_a_second_request`, `test_a_flood_of_keys_takes_bounded_memory`,
 `test_a_key_is_known_until_its_calls_deadline_however_far_that_is`,
-`test_so_it_is_though_that_whole_region_is_lost`, and `test_a_call_is_one_request_though_its_scheduler_is_lost_with_its_answer`,
+`test_a_try_with_little_time_left_still_waits_for_an_answer_from_far_away`, `test_so_it_is_though_that_whole_region_is_lost`, and `test_a_call_is_one_request_though_its_scheduler_is_lost_with_its_answer`,
 whose second case is expected to fail. The review has no script for it.
 
 **Cost.** Two headers and two messages, and about 200 bytes to two peers for each call. A request that leaves a frozen
-scheduler waits up to 0.3 s more, or a tenth of its time, which the simulator does not model. A scheduler keeps up to
+scheduler waits up to 0.3 s more, or the longest round trip if its time is short, which the simulator does not model. A scheduler keeps up to
 75,000 keys, its peers' included, for ten minutes or until the call's deadline, if that is later. Some such bound must remain.
 
 **Known issue.** If no byte of an answer reaches the shipped client, and the scheduler that wrote it is then out of reach together with both

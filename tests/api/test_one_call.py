@@ -12,8 +12,9 @@ import openai
 import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
+from lanternfall.protocol.messages import AskCall
 from lanternfall.protocol.request import TOKEN_BYTES, EngineFailure, Refusal
-from tests.api.rig import TOKENIZER, completion, eventually, expected
+from tests.api.rig import FLEET, TOKENIZER, completion, eventually, expected
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
@@ -451,6 +452,17 @@ async def test_a_try_that_a_proxy_keeps_waiting_is_not_accepted_after_the_next(
         core.submit(held[0])
     assert (await first).response.status_code == 429
     assert not any(site.api_server.streams._streams_by_call for site in sites.values())
+
+
+async def test_a_try_with_little_time_left_still_waits_for_an_answer_from_far_away(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.calls._ASK_SHARE", 0)
+    monkeypatch.setattr(type(FLEET), "rtt_s", lambda *_: 30)  # So that a busy machine has time.
+    near, far = await rig.start("a"), await rig.start("b", region=FLEET.regions[1].name)
+    far.api_server._writer._others_copies._note_call = lambda *_: None
+    answer, loop = near.core.handlers[AskCall], asyncio.get_running_loop()
+    near.core.handlers[AskCall] = lambda *question: loop.call_later(0.2, answer, *question)
+    first = await near.run(completion(), x_call_key="same")
+    assert (await far.run(completion(), x_call_key="same", x_sent_before="1")).id == first.id
 
 
 async def test_a_try_that_is_overtaken_by_the_next_is_not_a_second_request(site):

@@ -25,6 +25,7 @@ from lanternfall.protocol.node import Node
 
 _ASK_S = 0.3  # A round trip across the world. A scheduler that takes longer is probably why the client left.
 _ASK_SHARE = 0.1  # Of the time that the request has left.
+_ANSWER_S = 0.05  # Beyond the longest round trip. With less, a silence would show nothing.
 _MIN_KEPT_S = 600.0  # Otherwise until its deadline. A first try may be held up until after that.
 _MAX_KEPT = 75_000  # Two thirds are peers' keys.
 _SWEEP_S = 10.0
@@ -89,11 +90,17 @@ class Calls:
             self._questions[number] = question
             try:
                 io.broadcast(sorted(question.silent), AskCall(number, key))
+                wait_s = max(min(_ASK_S, _ASK_SHARE * left_s), self._rtt_s(question.silent) + _ANSWER_S)
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(question.settled.wait(), min(_ASK_S, _ASK_SHARE * left_s))
+                    await asyncio.wait_for(question.settled.wait(), wait_s)
             finally:
                 del self._questions[number]
         return question.event_id
+
+    def _rtt_s(self, peers: set[str]) -> float:
+        node, here = self._node, self._node.io.me.region
+        regions = {node.members[peer].region for peer in peers} - {here}
+        return max((node.config.fleet.rtt_s(here, there) for there in regions), default=0.0)
 
     def recall(self, key: bytes) -> bytes:
         return self._accepted.get(key, (0.0, b""))[1]
