@@ -320,6 +320,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A resume after a failover reported the later attempt's cache hit](bug-new-a-resume-reports-a-later-hit.md)
 - [A resume waited up to 10 s for the store or a peer](bug-new-a-resume-waited-for-its-trace.md) (**partly fixed**)
 - [A passthrough stream that was resumed from its last event had no `finish_reason`](bug-new-a-resumed-passthrough-has-no-finish-reason.md)
+- [A pod took a role with less memory while it held more](bug-new-a-role-with-less-memory.md)
 - [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
 - [A try that still waited was accepted as well as the next](bug-new-a-waiting-try-is-accepted-too.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)

@@ -62,6 +62,7 @@ from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, NodeIO
 USAGE_INTERVAL_S = 1.0
 _SMOOTHING, _FABRIC_SMOOTHING = 0.2, 0.15
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
+_REFIT_RETRY_S = 0.1
 _DOWN_S = 10.0  # Longer than the wait before a refused connection is tried again.
 # In seconds that the pod has been running without an answer. One scheduler is asked first, and then all.
 _ASK_AFTER_S, _GONE_AFTER_S = 5, 10
@@ -368,7 +369,15 @@ class Pod(PodNode):
         self.open = False
         self.reporter.send_status()
 
+    def _holds_too_much_for(self, role: PodRole) -> bool:
+        """A closed pod still sends KV cache to others, and cannot evict that meanwhile."""
+        memory_bytes = self.config.fleet.profile_of(self.io.me.region, role).memory_bytes
+        return min(self.engine.occupancy().held, 1.0) * self.profile.memory_bytes > memory_bytes
+
     def _change_role(self) -> None:
+        if self._next_role and self._holds_too_much_for(self._next_role):
+            self.io.call_at(self.io.now_s() + _REFIT_RETRY_S, self._change_role)
+            return
         self._refitting = False
         if self._next_role:
             self.role, self._next_role, self.open = self._next_role, None, True

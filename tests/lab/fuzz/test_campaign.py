@@ -45,6 +45,10 @@ def test_a_seed_that_once_held_memory_for_a_minute_passes(seed):
     assert run_seed(seed).breaches == []
 
 
+def test_a_pod_takes_a_role_with_less_memory_only_once_what_it_is_sending_fits():
+    assert run_seed(7015680).breaches == []
+
+
 def test_forged_messages_crash_no_core():
     reports = [run_seed(seed, hostile=True) for seed in (*range(12), *seeds(4))]
     assert failures(reports) == {}
