@@ -12,4 +12,7 @@
 
 **Test.** `tests/engine/vllm/test_passthrough.py::test_a_resume_from_the_last_event_is_told_again_why_the_reply_ended`.
 
+A tester of the API found that this ending still lacked its `stop_reason`. The event id now carries that too:
+`tests/engine/vllm/test_kept_passthroughs.py::test_a_resume_from_the_last_event_is_told_again_what_stopped_the_reply`.
+
 **Cost.** None known.

@@ -465,6 +465,18 @@ async def test_a_try_with_little_time_left_still_waits_for_an_answer_from_far_aw
     assert (await far.run(completion(), x_call_key="same", x_sent_before="1")).id == first.id
 
 
+async def test_a_try_that_was_accepted_before_a_late_question_is_heard_does_not_complete(rig):
+    """As when its scheduler wakes from a pause, and reads its pod's grant first."""
+    paused, other = await rig.start("a", stepping=True), await rig.start("b")
+    other.api_server._writer._others_copies._note_call = lambda *_: None
+    hear, unread = paused.core.handlers[AskCall], []
+    paused.core.handlers[AskCall] = lambda *question: unread.append(question)
+    first = await paused.open(completion(), x_call_key="same")
+    assert (await other.run(completion(), x_call_key="same", x_sent_before="1")).id != first.id
+    hear(*unread[0])
+    assert not paused.core.jobs and not paused.api_server.streams.open
+
+
 async def test_a_try_that_is_overtaken_by_the_next_is_not_a_second_request(site):
     later = await site.run(completion(), x_call_key="same", x_sent_before="1")
     earlier = await site.run(completion(), x_call_key="same")

@@ -246,8 +246,12 @@ class OutputProcessor:
     def _end_waiting_tries(self, call_key: bytes, before_s: float) -> None:
         """Their client has sent the call again. If it is still there after all, it may try once more."""
         for stream in list(self._streams_by_call.get(call_key, ())):
-            if not (stream.accepted or stream.closed) and stream.parsed.request.arrived_s < before_s:
+            if stream.closed or stream.parsed.request.arrived_s >= before_s:
+                continue
+            if not stream.accepted:
                 stream.fail(errors.BUSY)
+            elif stream.parsed.is_resumable:  # Our answer may come too late to make the next try its resume.
+                stream.break_off(TAKEN_OVER)
 
     def _inquire(self, inquiry: Coroutine[None, None, object]) -> asyncio.Task[object] | None:
         if len(self._inquiries) >= _MAX_INQUIRIES:

@@ -19,7 +19,7 @@ from lanternfall.api.http import HttpConnection
 from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.replies import MAX_SHORT_BYTES
 from lanternfall.api.request_log.records import Event
-from lanternfall.api.stream import DONE, ResponseStream, StreamOwner, id_line, to_json, usage
+from lanternfall.api.stream import DONE, ResponseStream, StopReason, StreamOwner, id_line, to_json, usage
 from lanternfall.native.events import HOLE
 from lanternfall.protocol.messages import KeepReply
 from lanternfall.protocol.request import GOES_ON, TOKEN_BYTES, Delta
@@ -30,6 +30,7 @@ _ARRAY_OF = b"\xdd"  # In MessagePack, before its length.
 Choice = dict[str, Any]  # One of `choices`, in OpenAI's JSON.
 Run = TypeVar("Run", str, list[Any])
 _Progress = dict[str, tuple[int, int]]  # By field: its length, and the checksum of that much.
+_Mark = tuple[_Progress, str, StopReason]
 
 
 class Diverged(Exception):
@@ -48,13 +49,13 @@ class Transcript:
 
     def __init__(self, mark: str = "") -> None:
         packed = urlsafe_b64decode(mark + "==")
-        known = msgspec.msgpack.decode(packed, type=tuple[_Progress, str]) if mark else ({}, "")
-        self._delivered, self.finish_reason = known  # The reason is that of the last choice to have ended.
+        known = msgspec.msgpack.decode(packed, type=_Mark) if mark else ({}, "", None)
+        self._delivered, self.finish_reason, self.stop_reason = known  # Of the last choice to have ended.
         self.start_again()
 
     @property
     def mark(self) -> str:
-        packed = msgspec.msgpack.encode((self._delivered, self.finish_reason))
+        packed = msgspec.msgpack.encode((self._delivered, self.finish_reason, self.stop_reason))
         return urlsafe_b64encode(packed).decode().rstrip("=")
 
     def start_again(self) -> None:
@@ -77,7 +78,7 @@ class Transcript:
         if count := len(self._beyond("logprobs", next(iter(lists.values()), []))):
             new["logprobs"] = {name: run[-count:] for name, run in lists.items()}
         if choice.get("finish_reason") and self._beyond("endings", [None]):
-            self.finish_reason = choice["finish_reason"]
+            self.finish_reason, self.stop_reason = choice["finish_reason"], choice.get("stop_reason")
             new |= {"finish_reason": choice["finish_reason"], "stop_reason": choice.get("stop_reason")}
         return new
 
@@ -254,6 +255,8 @@ class PassthroughStream(ResponseStream):
         sampling = self.parsed.request.sampling
         assert sampling is not None
         choice = self._choice(sampling.choices - 1, {"finish_reason": self._transcript.finish_reason})
+        if self._transcript.stop_reason is not None:
+            choice["stop_reason"] = self._transcript.stop_reason
         return self._with_preamble(b"data: %b\n\n" % self._formatter.of([choice]))
 
     def _choice(self, index: int, new: Choice) -> Choice:

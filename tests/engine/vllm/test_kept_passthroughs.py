@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from lanternfall.api.passthrough import Transcript
 from lanternfall.protocol.messages import Attach
 from tests.api.rig import completion
 from tests.api.test_resume import set_clock
@@ -70,3 +71,16 @@ async def test_a_completed_reply_is_fetched_again_though_no_engine_would_repeat_
     event_id, position = whole.marks[1]
     again = await asyncio.wait_for(rig.sites[1].run(body, last_event_id=event_id), 20)
     assert (again.tokens, again.ending, len(rig.calls)) == (whole.tokens[position:], whole.ending, 1)
+
+
+@pytest.mark.parametrize("stop_reason", ["e", 7])
+async def test_a_resume_from_the_last_event_is_told_again_what_stopped_the_reply(
+    rig, monkeypatch, stop_reason
+):
+    def stopped(transcript, choice):
+        return unsent(transcript, choice | {"stop_reason": stop_reason})
+
+    unsent, site, body = Transcript.unsent, await rig.start(), completion(5, logprobs=1)
+    monkeypatch.setattr(Transcript, "unsent", stopped)
+    again = await site.run(body, last_event_id=(await site.run(body)).marks[-1][0])
+    assert again.events[-2]["choices"][0]["stop_reason"] == stop_reason
