@@ -308,6 +308,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
 - [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)
 - [A node reported that the store had refused its secret, which was right](bug-new-a-false-report-of-a-refused-secret.md)
+- [A crash of the peer that holds a copy can take a completion whose own disk is lost](bug-new-a-holder-crashes-as-a-disk-is-lost.md) (**open**)
 - [The first large surge after a long calm is not held](bug-new-a-large-surge-after-a-calm.md) (**open**)
 - [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
 - [A lost correction left a false cache hit in the usage](bug-new-a-lost-correction-leaves-a-false-hit.md)
@@ -321,6 +322,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A resume waited up to 10 s for the store or a peer](bug-new-a-resume-waited-for-its-trace.md) (**partly fixed**)
 - [A passthrough stream that was resumed from its last event had no `finish_reason`](bug-new-a-resumed-passthrough-has-no-finish-reason.md)
 - [A pod took a role with less memory while it held more](bug-new-a-role-with-less-memory.md)
+- [A restart with a slow clock and no store reopened a final request](bug-new-a-slow-clock-reopens-a-final-request.md) (**partly fixed**)
 - [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
 - [A try that still waited was accepted as well as the next](bug-new-a-waiting-try-is-accepted-too.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)

@@ -161,6 +161,21 @@ async def test_a_restart_that_keeps_its_disk_logs_no_more_copies(rig, store, mon
     assert log_of(site).wal.size_bytes == size_bytes
 
 
+@pytest.mark.xfail(strict=True, reason="A holder that can ship keeps its copies only in memory at first.")
+async def test_a_completion_outlasts_its_schedulers_disk_and_a_crash_of_its_holder(rig, monkeypatch):
+    lost, holder = await registered(rig, "a", "b")
+    lost.core.stepping = False
+    monkeypatch.setattr(copies, "ADOPT_S", 60)
+    monkeypatch.setattr(log_of(lost).wal, "roll", lambda: None)  # It has yet to ship.
+    heard = await lost.run(completion(), x_resumable="0")
+    await eventually(lambda: b"completed" in log_of(holder).recall_copies(heard.id))
+    rig.kill(lost)
+    rig.kill(holder)
+    holder = await rig.start("b")
+    await shipped(holder)
+    assert await outcome(holder, heard) == COMPLETED
+
+
 async def test_a_holder_that_cannot_ship_logs_its_copies_at_once_and_once(rig, store, patient, monkeypatch):
     await store.kill()
     site, peer = await rig.start("a"), await rig.start("b")

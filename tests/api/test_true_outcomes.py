@@ -274,6 +274,33 @@ async def test_a_clock_that_goes_back_reopens_no_final_request(rig, hung_up, mon
     assert await outcome(first, abandoned) == ("cancelled", False, 5)
 
 
+@pytest.mark.parametrize(
+    "keeps_disk",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="Nothing is left that knows the time.")
+        ),
+    ],
+)
+async def test_nor_does_a_restart_with_a_slow_clock_and_no_store(
+    rig, store, hung_up, monkeypatch, tmp_path, keeps_disk
+):
+    first, second, heard = hung_up
+    await let_deadlines_pass(monkeypatch, first, second)
+    assert await outcome(first, heard) == ("cancelled", True, 5)
+    await asyncio.wait([watermark_of(second)._saving])
+    await store.kill()
+    rig.kill(first)
+    rig.kill(second)
+    if not keeps_disk:
+        shutil.rmtree(tmp_path / "b")
+    monkeypatch.setattr(FleetClock, "ahead_s", 0)
+    monkeypatch.setattr("lanternfall.api.request_log.writer.ALONE_S", 0)
+    second = await rig.start("b")
+    assert (await second.run(completion(), last_event_id=heard.marks[-1][0])).response.status_code == 503
+
+
 async def test_an_open_connection_is_not_called_running_while_another_scheduler_is_silent(rig):
     first, second = await registered(rig, "a", "b")
     heard, sole = await begun(first, 5), await first.open(completion(), x_resumable="0")

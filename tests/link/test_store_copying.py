@@ -80,7 +80,7 @@ def with_a_backlog(folder) -> tuple[Writer, AsyncMock, float]:
     """Of 20 MB. It gives the store's quota too, in bytes a second."""
     fleet = two_regions(20, 0.15, 1000 * RTT_S)
     node = Rig(fleet).cluster.add("scheduler", "scheduler", "a", Node).node
-    archive = AsyncMock(Archive, is_connected=True, connection=Mock())
+    archive = AsyncMock(Archive, is_connected=True, connection=Mock(), last_confirmed={})
     writer = Writer(node, archive, Mock(), folder, Mock())
     write(writer, 1000)
     return writer, archive, LinkQuotas(fleet, fleet.links[0]).sender_quota("store").bytes_per_s

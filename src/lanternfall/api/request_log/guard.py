@@ -58,7 +58,7 @@ class ResumeGuard:
         return 1000 * (self._clock.now_s() + for_s) < signed_id.deadline_ms
 
     def _may_be_final(self, signed_id: RequestId) -> bool:
-        return signed_id.deadline_ms < self._watermark.highest_ms
+        return self._watermark.may_have_vouched_past(signed_id.deadline_ms)
 
     async def _check_outcome(self, signed_id: RequestId) -> None:
         is_vouched_for = signed_id.deadline_ms < self._watermark.through_ms  # It could still become final.

@@ -8,6 +8,8 @@ that was never written from one that has not arrived.
 import asyncio
 import logging
 import math
+import os
+import struct
 import time
 from collections import OrderedDict
 from collections.abc import Callable
@@ -44,6 +46,7 @@ ALONE_S = 10.0  # For this long, a process that may follow an orderly stop serve
 _REGISTER_S = 3.0  # A first report takes a dozen round trips to the store, which may be in another region.
 _CLOCK_ERROR_MS = 250
 _MAX_GAPS = 64
+_TIME = struct.Struct("<qq")
 _UNREPORTED_MS = 60_000  # How long a process is taken to have run after its last report, if no clock can say.
 
 
@@ -168,6 +171,13 @@ class WatermarkReporter:
         self._traced: Watermark | None = None  # The last process's entry, if all its resumes left traces.
         self.started_ms = 0  # Known once the clock has been checked.
         self.through_ms = self.highest_ms = 0  # Of what the store may have, confirmed or not.
+        self._highest_file = folder.with_suffix(".vouched")
+        self._saved_highest_ms = _read_time(self._highest_file)
+        self._saving: asyncio.Future[None] | None = None
+
+    def may_have_vouched_past(self, at_ms: int) -> bool:
+        """Until the store answers, only the disk can show that the clock has gone back across a restart."""
+        return at_ms < max(self.highest_ms, 0 if self.has_registered else self._saved_highest_ms)
 
     @property
     def needs_witness(self) -> bool:
@@ -266,6 +276,10 @@ class WatermarkReporter:
         watermark = replace(
             watermark, highest_ms=self.highest_ms, reported_ms=self._fleet_ms(time.monotonic())
         )
+        if not self._saving or self._saving.done():  # No report waits for the disk.
+            self._saving = asyncio.ensure_future(
+                self._disk.run(_write_time, self._highest_file, self.highest_ms)
+            )
         if not await self._table.put(self._name, msgspec.msgpack.encode(watermark), revision=entry.revision):
             raise StoreAway  # An earlier report, which had timed out, has just arrived.
         self.is_reporting, self.is_listed_as_stopped, self.through_ms = True, False, watermark.through_ms
@@ -338,6 +352,22 @@ def _read_stop_note(path: Path) -> bytes | None:
         return None
     except OSError:
         return b""  # A later process might be able to read it.
+
+
+def _read_time(path: Path) -> int:
+    """It is there twice, so that damage shows."""
+    with suppress(OSError, struct.error):
+        at_ms, again_ms = _TIME.unpack(path.read_bytes())
+        return int(at_ms) if at_ms == again_ms else 0
+    return 0
+
+
+def _write_time(path: Path, at_ms: int) -> None:
+    """In place, which a full disk allows."""
+    with suppress(OSError):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600), "wb") as file:
+            file.write(_TIME.pack(at_ms, at_ms))
 
 
 def _write_stop_note(path: Path, entry: Watermark) -> None:

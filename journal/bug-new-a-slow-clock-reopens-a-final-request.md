@@ -1,0 +1,21 @@
+# New: A restart with a slow clock and no store reopened a final request
+
+**Status:** partly fixed
+
+**Found by:** an independent tester of the core
+
+**How it showed.** In a test, a request was `cancelled` and final. A scheduler then restarted with its clock set back, with
+neither the store nor a peer in reach, and served a resume of it.
+
+**Cause.** Only the store held the latest time that a scheduler had vouched for.
+
+**Fix.** The scheduler also writes that time to its disk with each report. Until the store answers, it refuses with `503` a
+resume whose deadline is before it. With that disk lost too, nothing in reach knows the time, and the only cure would
+be to serve no resume at all.
+
+**Test.** `test_nor_does_a_restart_with_a_slow_clock_and_no_store`, in `tests/api/test_true_outcomes.py`. One case is
+expected to fail.
+
+**Cost.** One synced write of 16 bytes every 2 s, which nothing waits for, to the new file `ledger.vouched`.
+
+**Known issue.** A scheduler that restarts on an empty or old disk with its clock set back, and reaches neither the store nor a scheduler that knows the time, may serve a resume of a request that is already final as `cancelled` or `failed`.
