@@ -12,7 +12,7 @@ import pytest
 
 from lanternfall.api.request_log import copies, wal, writer
 from lanternfall.api.request_log.records import Record, pack, salvage, unpack
-from lanternfall.protocol.messages import KeepRecords
+from lanternfall.protocol.messages import AskForCopies, KeepRecords
 from lanternfall.runtime.store import StoreConnection
 from tests.api import test_request_log
 from tests.api.rig import FLEET, completion, eventually
@@ -158,6 +158,25 @@ async def test_a_restart_that_keeps_its_disk_logs_no_more_copies(rig, store, mon
     size_bytes, holder = log_of(site).wal.size_bytes, log_of(site)._others_copies
     adopt, holder._adopt = holder._adopt, lambda record: offered.append(record) or adopt(record)
     await eventually(lambda: len(offered) >= 2 and not holder._held)
+    assert log_of(site).wal.size_bytes == size_bytes
+
+
+async def test_nor_do_copies_that_its_predecessor_asked_for(rig, store, monkeypatch):
+    """They can come before it has read its log."""
+    monkeypatch.setattr(copies, "ADOPT_S", 0)
+    await store.kill()
+    site, peer, sent = await rig.start("a"), await rig.start("b"), []
+    await site.run(completion())
+    await eventually(lambda: log_of(peer).wal.size_bytes)
+    await left_memory(site)
+    site.core.handlers[KeepRecords] = lambda sender, keep: sent.append(keep)
+    log_of(peer)._refills._on_ask("a", AskForCopies(1))
+    await eventually(lambda: any(keep.records for keep in sent))
+    rig.kill(site)
+    site = await rig.start("a")
+    size_bytes = log_of(site).wal.size_bytes
+    for keep in sent:
+        site.core.handlers[KeepRecords]("b", keep)
     assert log_of(site).wal.size_bytes == size_bytes
 
 

@@ -410,6 +410,7 @@ class KeepRecords(Message):
         tuple[bytes, bytes], ...
     ] = ()  # The key of each call that was accepted, and its first event id.
     has_trace: bool = False  # Of a resume. The receiver's watermark must then cover these as it does its own.
+    asker: Id = 0  # In answer to `AskForCopies`: its process.
 
 
 class RecordsKept(Message):

@@ -42,7 +42,7 @@ Call = tuple[bytes, bytes]  # Its key, and its first event id.
 class CopySender:
     """One message is under way at a time, and takes all that gathered while the last was."""
 
-    _gather_s = GATHER_S
+    _gather_s, _asker = GATHER_S, 0
 
     def __init__(self, node: Node, on_progress: Callable[[], None]) -> None:
         self.copied = Safeguard(on_progress)
@@ -124,9 +124,10 @@ class CopySender:
         self.copied.travel_s = 2 * self._rtt_s(peer)  # The next record must first wait for this message.
         self.copied.on_change()
         has_trace = from_s <= self._trace_s
-        self._node.io.send(
-            peer, KeepRecords(self._process, from_s, through_s, bytes(batch), tuple(calls), has_trace)
+        keep = KeepRecords(
+            self._process, from_s, through_s, bytes(batch), tuple(calls), has_trace, self._asker
         )
+        self._node.io.send(peer, keep)
         if not await self._is_kept_within(self._rtt_s(peer) + _ANSWER_S * (1 if heard[1:] else 2)):
             self._silent.add(peer)
 
@@ -194,6 +195,7 @@ class CopyHolder:
         note_call: Callable[[bytes, bytes], None],
         is_registered: Callable[[], bool],
         is_shipping: Callable[[], bool],
+        is_stale: Callable[[KeepRecords], bool],
     ) -> None:
         self._node, self._adopt, self._note_call, self._is_registered = node, adopt, note_call, is_registered
         # By process and first record, so that a message which is sent again is held once. Oldest first.
@@ -201,7 +203,7 @@ class CopyHolder:
         # Adopted, by request id, oldest first. A resume needs them even while the store is away.
         self._moves: OrderedDict[str, list[Record]] = OrderedDict()
         self._logged_bytes: dict[tuple[int, float], int] = {}  # Of those, while the store is away.
-        self._is_shipping, self._is_closed = is_shipping, False
+        self._is_shipping, self._is_stale, self._is_closed = is_shipping, is_stale, False
         node.handlers |= {KeepRecords: self._on_keep, RecordsStored: self._on_stored}
 
     @property
@@ -245,7 +247,7 @@ class CopyHolder:
         self.adopt_overdue()
 
     def _on_keep(self, sender: str, keep: KeepRecords) -> None:
-        if not self._is_closed:
+        if not self._is_closed and not self._is_stale(keep):
             key = keep.process, keep.from_s
             received_s, known = self._held.get(key, (time.monotonic(), keep))
             self._held[key] = received_s, max(known, keep, key=lambda each: each.through_s)

@@ -19,7 +19,7 @@ import numpy as np
 from lanternfall.api.request_log import copies
 from lanternfall.api.request_log.records import is_from, split
 from lanternfall.api.request_log.wal import Segment, WriteAheadLog
-from lanternfall.protocol.messages import AskForCopies, RecordsKept
+from lanternfall.protocol.messages import AskForCopies, KeepRecords, RecordsKept
 from lanternfall.protocol.node import Node
 
 _GATHER_S = 0.05  # So that the copies which endings wait for have most of a link's quota.
@@ -35,9 +35,9 @@ class _RefillSender(copies.CopySender):
 
     _gather_s = _GATHER_S
 
-    def __init__(self, node: Node, peer: str) -> None:
+    def __init__(self, node: Node, peer: str, asker: int) -> None:
         super().__init__(node, lambda: None)
-        self._peer, self._numbers = peer, count(1)
+        self._peer, self._asker, self._numbers = peer, asker, count(1)
 
     async def send_all(self, records: list[bytes], is_wanted: Callable[[], bool]) -> None:
         for record in records:
@@ -67,6 +67,10 @@ class Refills:
         """Whether it was in the log when this process started."""
         at = self._found.searchsorted(wanted := hash(record))
         return bool(at < len(self._found) and self._found[at] == wanted)
+
+    def is_stale(self, keep: KeepRecords) -> bool:
+        """Whether a predecessor asked for it. This process asks again, once it knows what its log has."""
+        return keep.asker not in (0, self._process)
 
     def on_kept(self, sender: str, kept: RecordsKept) -> None:
         if refill := self._senders.get(sender):
@@ -111,7 +115,7 @@ class Refills:
         await asyncio.sleep(1.5 * copies.ADOPT_S)  # Until the last that its predecessor sent are in the log.
         if self.has_shipped and not self._is_behind():
             return
-        sender = self._senders[peer] = _RefillSender(self._node, peer)
+        sender = self._senders[peer] = _RefillSender(self._node, peer, process)
         authors = [peer, *[self._node.io.me.name] * self._copies_to(peer)]
         self._wal.roll()
         for segment in reversed(list(self._wal.closed)):  # A crash takes only the newest.

@@ -572,6 +572,7 @@ class Writer:
             self.calls.note,
             lambda: self.watermark.has_registered,
             lambda: self._is_shipping,
+            self._refills.is_stale,
         )
         near = [self.wal.written, self.wal.synced, self._copies.copied]
         self.held_endings.safeguards = {False: near, True: [*near, self._far.copied]}
