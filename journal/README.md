@@ -310,6 +310,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A node reported that the store had refused its secret, which was right](bug-new-a-false-report-of-a-refused-secret.md)
 - [A crash of the peer that holds a copy can take a completion whose own disk is lost](bug-new-a-holder-crashes-as-a-disk-is-lost.md) (**open**)
 - [The first large surge after a long calm is not held](bug-new-a-large-surge-after-a-calm.md) (**open**)
+- [A try that arrived late ended the one that its client was waiting for](bug-new-a-late-try-ends-the-live-one.md)
 - [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
 - [A lost correction left a false cache hit in the usage](bug-new-a-lost-correction-leaves-a-false-hit.md)
 - [One lost probe could keep a mended link closed to KV cache for 40 minutes](bug-new-a-lost-probe-keeps-a-link-closed.md)
@@ -324,6 +325,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A passthrough stream that was resumed from its last event had no `finish_reason`](bug-new-a-resumed-passthrough-has-no-finish-reason.md)
 - [A pod took a role with less memory while it held more](bug-new-a-role-with-less-memory.md)
 - [A restart with a slow clock and no store reopened a final request](bug-new-a-slow-clock-reopens-a-final-request.md) (**partly fixed**)
+- [A rolling restart forgot every kept reply](bug-new-a-rolling-restart-forgets-kept-replies.md)
 - [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
 - [A try that still waited was accepted as well as the next](bug-new-a-waiting-try-is-accepted-too.md)
 - [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
@@ -357,6 +359,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store let in a node with another name, count or address](bug-new-a-store-let-in-a-stranger.md)
 - [`drain` took the last node that streams could use](bug-new-drain-took-the-last-usable-node.md)
 - [`explain` denied a request whose record had expired](bug-new-explain-denied-an-expired-request.md)
+- [Streams on slow pods were broken again and again while one scheduler was silent](bug-new-slow-streams-were-let-go-for-nothing.md)
 - [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**partly fixed**)
 - [A store node with an empty log, or that had lent its vote, could elect a laggard](bug-new-empty-or-lent-votes.md)
 - [After a leader was cut off, replacing another disk stopped the store for minutes](bug-new-a-deposed-leader-left-no-node-to-spare.md)

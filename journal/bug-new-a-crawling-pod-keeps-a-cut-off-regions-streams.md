@@ -10,7 +10,8 @@ there for five minutes and ran out of time, though their clients could reach thr
 **Cause.** A scheduler [lets its streams go](bug-a2-cut-off-scheduler-strands-streams.md), and fails `/health`, only if it has no pod. Any pod that reported counted.
 
 **Fix.** For those two purposes a pod does not count while it has slowed so much that a step takes over a second, and over ten times
-`tpot_ms`. It is treated as a frozen one is, so streams still stay if no scheduler has a better pod.
+`tpot_ms`. It is treated as a frozen one is, so streams still stay if every other scheduler says that it has no better pod,
+or [no pod is out of sight](bug-new-slow-streams-were-let-go-for-nothing.md).
 
 **Test.** `tests/scheduler/test_isolation.py::test_a_region_that_is_cut_off_with_a_pod_that_has_all_but_stopped_lets_its_streams_go`,
 and the test after it. Both seeds pass.

@@ -15,5 +15,5 @@ A scheduler that does not hear it is [a known issue](bug-new-lost-status-line.md
 **Test.** `tests/api/test_one_call.py::test_a_try_that_a_proxy_keeps_waiting_is_not_accepted_after_the_next` and
 `test_a_try_that_was_accepted_before_a_late_question_is_heard_does_not_complete`.
 
-**Cost.** Each scheduler remembers the keys of the last 20,000 such questions. One that is held up can end a later try, whose client must then try again.
+**Cost.** Each scheduler remembers the keys of the last 20,000 such questions.
 A try that is broken off may need a new attempt when the next resumes it.

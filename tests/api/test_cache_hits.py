@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.api.rig import PLACEMENT, completion, eventually
+from tests.api.test_resume import set_clock
 
 COLD = replace(PLACEMENT, cached_tokens=0)
 # What follows a grant that quoted a hit of 2: a placement, a measured hit, or `None` for some tokens.
@@ -94,6 +95,29 @@ async def test_a_reply_that_is_made_again_from_its_start_has_the_hit_that_it_was
         finish(other.core.last)
     assert (await again.until()).events[-2]["usage"] == heard.events[-2]["usage"]
     assert heard.events[-2]["usage"]["prompt_tokens_details"]["cached_tokens"] == 0
+
+
+async def test_so_has_one_that_is_made_again_just_before_it_would_be_given_up(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
+    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 30)  # So that a busy machine has time.
+    monkeypatch.setattr("lanternfall.api.replies._MAX_KEPT_BYTES", 0)
+    first, other = await rig.start("a"), await rig.start("b", stepping=True)
+    body, streams = completion(5, stream_options={"include_usage": True}), other.api_server.streams
+    whole = await first.run(body, x_deadline_ms="60000")
+    find, is_near = streams.find_completion, asyncio.Event()
+    monkeypatch.setattr(streams, "find_completion", lambda *asked: after(is_near, find, *asked))
+    set_clock(other, monkeypatch, first.core.last, -15)
+    again = await other.open(body, last_event_id=whole.marks[0][0])
+    streams.measured(other.core.last, 1)
+    other.core.emit(7)
+    await asyncio.sleep(0.05)
+    is_near.set()
+    assert (await again.until()).events[-2]["usage"] == whole.events[-2]["usage"]
+
+
+async def after(event, find, *asked):
+    await event.wait()
+    return await find(*asked)
 
 
 async def test_its_ending_does_not_wait_long_for_a_scheduler_that_is_silent(rig, monkeypatch):

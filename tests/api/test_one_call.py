@@ -477,6 +477,48 @@ async def test_a_try_that_was_accepted_before_a_late_question_is_heard_does_not_
     assert not paused.core.jobs and not paused.api_server.streams.open
 
 
+@pytest.mark.parametrize("late", [{}, {"x_sent_before": "1"}], ids=["the first", "the second"])
+@pytest.mark.parametrize("goes_to", "ab")
+async def test_a_try_that_arrives_late_does_not_end_a_later_one_that_waits(rig, monkeypatch, late, goes_to):
+    monkeypatch.setattr("lanternfall.api.calls._ASK_S", 30)
+    sites, held = {name: await rig.start(name) for name in "ab"}, []
+    with monkeypatch.context() as slow:
+        slow.setattr(sites["a"].core, "submit", held.append)
+        live = asyncio.ensure_future(
+            sites["a"].run(completion(), x_call_key="same", x_sent_before=str(len(late) + 1))
+        )
+        await eventually(lambda: held)
+    await asyncio.sleep(0.02)
+    assert (await sites[goes_to].open(completion(), x_call_key="same", **late)).response.status_code == 429
+    sites["a"].core.submit(held[0])
+    assert (await live).ending == "length"
+
+
+async def test_nor_does_the_question_of_an_earlier_try_that_is_heard_late(rig):
+    paused, other = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
+    hear, unread = paused.core.handlers[AskCall], []
+    paused.core.handlers[AskCall] = lambda *question: unread.append(question)
+    other.core.refusal = Refusal.BUSY
+    await other.open(completion(), x_call_key="same", x_sent_before="1")
+    live = await paused.open(completion(), x_call_key="same", x_sent_before="2")
+    hear(*unread[0])
+    paused.core.emit(7)
+    assert (await live.until(lambda heard: heard.tokens)).tokens
+
+
+@both_clients
+async def test_each_try_says_how_many_went_unanswered(proxy, call):
+    async def swallow_twice(head, far, near):
+        await (swallow if proxy.posts < 3 else proxy.pass_on)(head, far, near)
+
+    counts, proxy.answer = [], swallow_twice
+    proxy.on_request = lambda head, body: (
+        counts.extend(re.findall(rb"(?i)x-sent-before: (\d+)", head)) or head + body
+    )
+    await call([proxy.url], ASK | {"stream": True})
+    assert counts == [b"1", b"2"]
+
+
 async def test_a_try_that_is_overtaken_by_the_next_is_not_a_second_request(site):
     later = await site.run(completion(), x_call_key="same", x_sent_before="1")
     earlier = await site.run(completion(), x_call_key="same")

@@ -291,6 +291,28 @@ async def test_a_late_resume_of_a_long_reply_needs_no_pod_in_its_own_region(rig,
     assert not await far.api_server.streams.request_log.replies.find(whole.id)
 
 
+def keeps(site, heard):
+    return heard.id in site.api_server.streams.request_log.replies._kept
+
+
+@pytest.mark.parametrize("order", ["ab", "ba"])
+async def test_a_kept_reply_outlasts_a_restart_of_each_scheduler_in_turn(rig, order):
+    sites = {name: await rig.start(name) for name in "ab"}
+    whole = await sites["a"].run(completion())
+    for name in order:
+        rig.kill(sites[name])
+        sites[name] = await rig.start(name)
+        await eventually(lambda: all(keeps(site, whole) for site in sites.values()))
+
+
+async def test_a_regions_only_scheduler_hands_its_short_replies_over_when_it_drains(rig):
+    only, far = await rig.start("a"), await rig.start("b", region=FLEET.regions[1].name)
+    short, long = await only.run(completion()), await only.run(completion(17_000))
+    assert not keeps(far, short)
+    await only.api_server.drain(0)
+    assert (keeps(far, short), keeps(far, long)) == (True, False)
+
+
 async def test_kept_replies_take_bounded_memory(site, monkeypatch):
     monkeypatch.setattr("lanternfall.api.replies._MAX_KEPT_BYTES", 1000)
     for _ in range(5):

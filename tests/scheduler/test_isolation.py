@@ -54,6 +54,41 @@ def test_streams_stay_if_every_pod_crawls_or_theirs_is_only_slow(factor, is_cut)
     assert (client.outcome, rig.clients.seen["resumes"]) == ("length", 0)
 
 
+@pytest.mark.parametrize("prompt", [100, 3000])
+def test_a_stream_on_a_crawling_pod_ends_in_time_though_another_scheduler_is_silent(prompt):
+    rig = Rig(decode=2, schedulers=2)
+    rig.cluster.kill("r0-scheduler-1", silently=True)
+    client = rig.ask(prompt, 45, deadline_s=75)
+    rig.run_for(0.6)
+    for host, _ in rig.world.pods():
+        rig.faults.strike(host.me.name, Slow(factor=55, for_s=inf))
+    rig.finish()
+    assert client.outcome == "length"
+
+
+def test_it_is_not_even_let_go_if_no_pod_is_out_of_sight():
+    rig = Rig(decode=2, schedulers=2)
+    rig.cluster.kill("r0-scheduler-1", silently=True)
+    client = rig.ask(8000, 45, deadline_s=160)
+    rig.run_for(0.6)
+    for host, _ in rig.world.pods():
+        rig.faults.strike(host.me.name, Slow(factor=55, for_s=inf))
+    rig.finish()
+    assert (client.outcome, rig.clients.seen["resumes"]) == ("length", 0)
+
+
+def test_if_one_is_then_its_resumes_find_its_attempt_still_running():
+    rig = Rig(decode=2, regions=2)
+    client = rig.ask(100, 45, deadline_s=45)
+    rig.run_for(0.6)
+    rig.faults.apply(Partition(regions=("r1",), for_s=inf))
+    rig.cluster.kill("r1-scheduler-0")
+    for host, _ in rig.world.pods():
+        rig.faults.strike(host.me.name, Slow(factor=55, for_s=inf))
+    rig.finish()
+    assert client.outcome == "length" and rig.clients.seen["resumes"]
+
+
 def blind(rig, schedulers, pods):
     for scheduler in schedulers:
         for pod in pods:

@@ -7,6 +7,7 @@ the request as a resume from there. A key is also copied with the request's reco
 scheduler, and its region.
 
 An earlier try may not have been accepted yet, and a proxy may keep it open. So the question also ends such tries.
+Tries may arrive in any order, so each says how many went before it.
 """
 
 import asyncio
@@ -41,6 +42,14 @@ def call_key(tenant: str, http: HttpRequest) -> bytes:
     return blake2s(b"%b\n%b" % (tenant.encode(), key), digest_size=16).digest() if key else b""
 
 
+def tries_before(http: HttpRequest) -> int:
+    count = http.headers.get(b"x-sent-before", b"0").strip()
+    return int(count) if count.isdigit() and len(count) < 10 else 1
+
+
+Try = tuple[int, float]  # How many went before it, and when it was heard of. A later one is greater.
+
+
 @dataclass
 class _Question:
     silent: set[str]
@@ -53,8 +62,8 @@ class Calls:
         self._node = node
         self._accepted: OrderedDict[bytes, tuple[float, bytes]] = OrderedDict()  # Until when, and which id.
         self._sweep_at_s = 0.0
-        self._sent_again: OrderedDict[bytes, float] = OrderedDict()  # When the latest try was heard of.
-        self.end_waiting_tries: Callable[[bytes, float], None] = lambda key, before_s: None
+        self._sent_again: OrderedDict[bytes, Try] = OrderedDict()  # The latest.
+        self.end_waiting_tries: Callable[[bytes], None] = lambda key: None
         self._questions: dict[int, _Question] = {}
         node.handlers |= {AskCall: self._on_ask, TellCall: self._on_tell}
 
@@ -72,24 +81,24 @@ class Calls:
     def has_heard_of(self, key: bytes) -> bool:
         return key in self._accepted or key in self._sent_again
 
-    def was_sent_again(self, key: bytes, since_s: float) -> bool:
-        return self._sent_again.get(key, since_s) > since_s
+    def was_sent_again(self, key: bytes, since: Try) -> bool:
+        return self._sent_again.get(key, since) > since
 
-    def _note_try(self, key: bytes, at_s: float) -> None:
-        self._sent_again[key] = max(self._sent_again.pop(key, at_s), at_s)
+    def _note_try(self, key: bytes, heard: Try) -> None:
+        self._sent_again[key] = max(self._sent_again.pop(key, heard), heard)
         if len(self._sent_again) > _MAX_SENT_AGAIN:
             self._sent_again.popitem(last=False)
-        self.end_waiting_tries(key, at_s)
+        self.end_waiting_tries(key)
 
-    async def find(self, key: bytes, arrived_s: float, left_s: float) -> bytes:
+    async def find(self, key: bytes, asking: Try, left_s: float) -> bytes:
         """The id to resume from, or nothing if no scheduler that answers has accepted the call."""
-        self._note_try(key, arrived_s)
+        self._note_try(key, asking)
         io, number = self._node.io, random.getrandbits(63)
         question = _Question(set(self._node.names_of("scheduler")) - {io.me.name}, self.recall(key))
         if question.silent and not question.event_id:
             self._questions[number] = question
             try:
-                io.broadcast(sorted(question.silent), AskCall(number, key))
+                io.broadcast(sorted(question.silent), AskCall(number, key, asking[0]))
                 wait_s = max(min(_ASK_S, _ASK_SHARE * left_s), self._rtt_s(question.silent) + _ANSWER_S)
                 with suppress(TimeoutError):
                     await asyncio.wait_for(question.settled.wait(), wait_s)
@@ -106,7 +115,7 @@ class Calls:
         return self._accepted.get(key, (0.0, b""))[1]
 
     def _on_ask(self, sender: str, ask: AskCall) -> None:
-        self._note_try(ask.key, time.monotonic())
+        self._note_try(ask.key, (ask.tries_before, time.monotonic()))
         self._node.io.send(sender, TellCall(ask.question, self.recall(ask.key)))
 
     def _on_tell(self, sender: str, tell: TellCall) -> None:

@@ -64,6 +64,7 @@ MAX_PROXIED_WAIT_S = 45.0
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 _WORLD_TRIP_S = 0.3  # There and back.
 _LAST_WAIT_SHARE = 0.2  # Of the time that is left, for a resume that comes too late for any margin.
+_TAKE_OVER_SHARE = 0.25  # Likewise, for a real engine's resume to hear of its other connections.
 _MAX_INQUIRIES = 4096
 _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
 
@@ -207,9 +208,7 @@ class OutputProcessor:
             raise errors.no_room_to_resume(request.id, request.give_up_s - time.monotonic())
         if not parsed.resume_token and request.give_up_s <= time.monotonic():
             raise replace(errors.BUSY)  # Its time went by before it could be read.
-        if not parsed.resume_token and self.request_log.calls.was_sent_again(
-            parsed.call_key, request.arrived_s
-        ):
+        if not parsed.resume_token and self._was_sent_again(parsed):
             raise replace(errors.BUSY)
         earlier = self._streams_by_request.get(request.id)
         # A resume must not wait for its own earlier connection, which may be dead without our knowing.
@@ -232,21 +231,28 @@ class OutputProcessor:
                     stream.fail(errors.DEADLINE)
                 return
             # The answers have as long to come as an error would have to arrive.
-            wait_s = request.give_up_s - time.monotonic() - (request.deadline_s - request.give_up_s)
+            left_s = request.give_up_s - time.monotonic()
+            wait_s = left_s - (request.deadline_s - request.give_up_s)
             self._last_tries[stream] = asyncio.get_running_loop().call_later(
                 wait_s, self._make_last_try, stream
             )
             if request.sampling:
                 self._inquire(self._submit_as_only_connection(stream))
+            has_asked = request.sampling and left_s * _TAKE_OVER_SHARE >= _WORLD_TRIP_S
+            if not (parsed.resume_token.position or has_asked):
+                stream.awaits_hit = self._inquire(self._ask_for_final_hit(stream, left_s)) is not None
+            if request.sampling:
                 return
-            if not parsed.resume_token.position:
-                stream.awaits_hit = self._inquire(self._ask_for_final_hit(stream, wait_s)) is not None
         self.limits.submit(stream)
 
-    def _end_waiting_tries(self, call_key: bytes, before_s: float) -> None:
+    def _was_sent_again(self, parsed: ParsedRequest) -> bool:
+        since = parsed.tries_before, parsed.request.arrived_s
+        return self.request_log.calls.was_sent_again(parsed.call_key, since)
+
+    def _end_waiting_tries(self, call_key: bytes) -> None:
         """Their client has sent the call again. If it is still there after all, it may try once more."""
         for stream in list(self._streams_by_call.get(call_key, ())):
-            if stream.closed or stream.parsed.request.arrived_s >= before_s:
+            if stream.closed or not self._was_sent_again(stream.parsed):
                 continue
             if not stream.accepted:
                 stream.fail(errors.BUSY)
@@ -290,7 +296,7 @@ class OutputProcessor:
         request = stream.parsed.request
         self.end_connections(request.id, but=stream)
         records, is_all = await self.take_over(
-            stream.parsed.signed_id, (request.give_up_s - time.monotonic()) / 4
+            stream.parsed.signed_id, (request.give_up_s - time.monotonic()) * _TAKE_OVER_SHARE
         )
         if not stream.closed and any(record.event == "completed" for record in records):
             await self._finish_if_kept(stream)  # Its pod may have forgotten it, and could not make it again.

@@ -15,7 +15,7 @@ import msgspec
 from jinja2 import TemplateError
 from msgspec import Meta
 
-from lanternfall.api.calls import call_key
+from lanternfall.api.calls import call_key, tries_before
 from lanternfall.api.chat_template import Moment, template_for, template_inputs
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import HttpRequest
@@ -74,6 +74,7 @@ class ParsedRequest:
     traceparent: bytes
     is_resumable: bool  # Whether its events have ids. Common SSE clients cannot parse them.
     call_key: bytes = b""
+    tries_before: int = 0
 
     @property
     def has_events(self) -> bool:
@@ -287,6 +288,7 @@ class Preprocessor:
             traceparent,
             is_resumable,
             b"" if resume else call_key(account.name, http),
+            tries_before(http),
         )
 
     def _other_prompts(

@@ -22,7 +22,7 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from lanternfall.api import errors
-from lanternfall.api.calls import call_key
+from lanternfall.api.calls import call_key, tries_before
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http import HttpConnection, HttpRequest, LastCall, Listener, Routed
 from lanternfall.api.ids import FleetClock, IdSigner, read_unverified
@@ -321,7 +321,9 @@ class ApiServer:
         for connection in list(listener.connections):
             connection.transport.close()  # After what has been written.
         flushes = self._writer.close(_FLUSH_LOG_S), self._tracer.close(1.0)
-        await asyncio.gather(*flushes, _until(lambda: not listener.connections, 1.0))
+        await asyncio.gather(
+            *flushes, self._writer.hand_over_replies(), _until(lambda: not listener.connections, 1.0)
+        )
         for task in self._safekeeping:
             task.cancel()
         for connection in list(listener.connections):
@@ -446,9 +448,8 @@ class ApiServer:
         key = b"" if http.headers.get(b"last-event-id") else call_key(account.name, http)
         # A first try may have been held up on its way until after the second.
         if key and (b"x-sent-before" in http.headers or self._writer.calls.has_heard_of(key)):
-            find = partial(
-                self._writer.calls.find, key, http.arrived_s, self._preprocessor.time_left_s(http, account)
-            )
+            left_s = self._preprocessor.time_left_s(http, account)
+            find = partial(self._writer.calls.find, key, (tries_before(http), http.arrived_s), left_s)
             self._task_pool.finish(
                 connection, len(http.body), find, partial(self._read_again, account, connection, http, chat)
             )

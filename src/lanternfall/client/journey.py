@@ -71,7 +71,7 @@ class _Call:
     began_s: float = field(default_factory=monotonic)
     key: str = field(default_factory=lambda: secrets.token_hex(16))
     retries: int = 0
-    may_be_accepted: bool = False  # A try went unanswered.
+    unanswered: int = 0  # Tries that may have been accepted.
     headers: httpx2.Headers | None = None  # Of its first `200`.
     event_id: bytes = b""
 
@@ -235,8 +235,8 @@ class Journey:
             headers["Accept-Encoding"] = "identity"
             headers["X-Resumable" if self.streamed else "X-Resumable-Whole"] = "1"
             headers["X-Call-Key"] = self._call.key
-            if self._call.may_be_accepted:
-                headers["X-Sent-Before"] = "1"
+            if self._call.unanswered:
+                headers["X-Sent-Before"] = str(self._call.unanswered)
         if self.streamed or (self._waits_for_reply and (endpoint.sends_early_heartbeats or self.begun)):
             limits |= {"connect": wait_s, "read": wait_s, "write": wait_s}
             headers["Connection"] = _ASK_FOR_HEARTBEATS
@@ -284,7 +284,7 @@ class Journey:
     def takes(self, response: httpx2.Response) -> bool:
         """Whether this is the answer, or another scheduler should be asked."""
         status, move_to = response.status_code, response.headers.get("x-move-to")
-        self._call.may_be_accepted |= status >= 500 and not _is_from_scheduler(response)
+        self._call.unanswered += status >= 500 and not _is_from_scheduler(response)
         if move_to and self.endpoint and self._can_move:
             if status == 200:
                 Hint(move_to, self.endpoint, monotonic()).note_followed(monotonic())
@@ -352,7 +352,7 @@ class Journey:
         if isinstance(error, httpx2.TimeoutException):
             self._note_timeout()
         if error and not isinstance(error, httpx2.ConnectError | httpx2.ConnectTimeout):
-            self._call.may_be_accepted = True
+            self._call.unanswered += 1
         is_timeout, self.fell_silent = self.fell_silent or isinstance(error, httpx2.TimeoutException), False
         if self.endpoint and (self.wait_s if self.begun else self.left_s) > 0:
             if not is_timeout:

@@ -437,6 +437,7 @@ class AskCall(Message):
 
     question: int
     key: bytes
+    tries_before: Amount = 1
 
 
 class TellCall(Message):

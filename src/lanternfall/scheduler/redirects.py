@@ -148,15 +148,19 @@ class Isolation:
     Its clients can still reach it, so its keep-alives would hold them until their deadlines. A hint would not do:
     a client behind a load balancer has no other URL to take it to. But only a scheduler that answers can say that
     it has no pod, so clients may find nothing better, and come back. The longer that this goes on, the longer they
-    are held before they are sent to look again.
+    are held before they are sent to look again. A pod that crawls still makes progress. So its streams stay if no
+    pod is out of sight, and unless a better one is known, their attempts run on for the resumes to claim.
     """
 
     def __init__(self, node: Node, sequencer: TokenSequencer, dispatcher: Dispatcher) -> None:
         self._node, self._sequencer, self._dispatcher = node, sequencer, dispatcher
         self._no_better_s: dict[str, float] = {}  # When each other scheduler last said that it had no pod.
+        self._better_s = -inf  # When any last said that it had one.
         self._held_until_s: dict[Stream, float] = {}
 
     def on_pong(self, sender: str, pong: Pong) -> None:
+        if pong.has_pods:
+            self._better_s = self._node.io.now_s()
         if pong.has_pods or sender not in self._node.members:
             self._no_better_s.pop(sender, None)
         else:
@@ -175,9 +179,22 @@ class Isolation:
         # A scheduler that is cut off may not even know the others by name.
         expected = max(len(others), sum(region.schedulers for region in self._node.config.fleet.regions) - 1)
         if sum(now_s - at_s < 2 * _MIN_HOLD_S for at_s in self._no_better_s.values()) < expected:
+            is_guess = self._dispatcher.has_pods() and now_s - self._better_s > 2 * _MIN_HOLD_S
+            if is_guess and self._sees_every_pod():
+                return
             for stream in streams:
                 if self._held_until_s[stream] <= now_s and sequencer.holds(stream):
+                    stream.may_come_back = is_guess
                     sequencer.api_server.let_go(stream.request)
+                    stream.may_come_back = False  # It may be one that cannot be let go.
+
+    def _sees_every_pod(self) -> bool:
+        """Then a scheduler that is silent can have none better. One that is cut off may not know them by name."""
+        cluster_state = self._dispatcher.planner.cluster_state
+        seen = {name: pod.region for name, pod in cluster_state.pods.items() if pod.up}
+        listed = self._node.names_of("prefill") + self._node.names_of("decode")
+        regions = [region for region in cluster_state.regions.values() if region.spec.pods]
+        return all(name in seen for name in listed) and all(region in seen.values() for region in regions)
 
 
 _PARTITION_TICK_S = 0.05

@@ -244,7 +244,7 @@ class Scheduler(Node):
             has_begun = stream.silent_until or stream.has_first_token or self.sequencer.position(stream)
             if request.sampling and request.may_resume and has_begun:
                 self._await_resume(stream, _AWAIT_REAL_RESUME_S)
-            elif stream.live and self.health.may_be_losing_clients():
+            elif stream.live and (stream.may_come_back or self.health.may_be_losing_clients()):
                 self._await_resume(stream, _AWAIT_RESUME_S)
             self.dispatcher.abandon(stream)
             self.sequencer.remove(stream)

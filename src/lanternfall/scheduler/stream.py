@@ -250,6 +250,7 @@ class Stream:
     was_replayed: bool = False  # The pod that was asked has sent all of a running attempt, or never began.
     took_over: bool = False  # And its attempt was still running, so no client can have had more.
     has_claimed_again: bool = False  # It is a resume that has once taken its stream back from another.
+    may_come_back: bool = False  # Its client was sent to look for a better pod, and none is known.
     was_hung_up: bool = False  # It is a resume that a working pod had let go of, as a client can arrange.
     yields_until_s: float = -inf  # Until then, it asks for no more than a new request would.
     missed_slo: bool = False

@@ -58,9 +58,14 @@ class CopySender:
         self._sorted_from: object = None
 
     @property
+    def nearest(self) -> str | None:
+        """The peer that is being sent to."""
+        return next((name for name in self._peers() if name not in self._silent), None)
+
+    @property
     def neighbour(self) -> str | None:
         """The peer that is being sent to, if it is in this region."""
-        peer = next((name for name in self._peers() if name not in self._silent), None)
+        peer = self.nearest
         return peer if peer and self._node.members[peer].region == self._node.io.me.region else None
 
     def relies_on(self, peer: str) -> bool:
@@ -75,7 +80,7 @@ class CopySender:
 
     def send_ahead(self, record: bytes, written_s: float) -> bool:
         """Across a link, for an ending that will not wait. It is sent in its turn too, and confirmed only then."""
-        peer = next((name for name in self._peers() if name not in self._silent), None)
+        peer = self.nearest
         if (
             not peer or self.neighbour or self.copied.is_away
         ):  # A link that is behind has no room for it twice.

@@ -9,7 +9,7 @@ restarts cannot multiply records.
 
 import asyncio
 import random
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 from itertools import count
@@ -61,6 +61,7 @@ class Refills:
         self._askers: dict[str, int] = {}  # The latest process of each.
         self._due: asyncio.Queue[tuple[str, int]] = asyncio.Queue()
         self._senders: dict[str, _RefillSender] = {}
+        self.refill_replies: Callable[[str], Awaitable[None]] = lambda peer: asyncio.sleep(0)
         node.handlers[AskForCopies] = self._on_ask
 
     def was_found(self, record: bytes) -> bool:
@@ -80,7 +81,9 @@ class Refills:
         async with asyncio.TaskGroup() as refills:
             refills.create_task(self._keep_asking())
             while True:
-                refills.create_task(self._refill(*await self._due.get()))
+                peer, process = await self._due.get()
+                refills.create_task(self._refill(peer, process))
+                refills.create_task(self._refill_replies(peer))
 
     async def _keep_asking(self) -> None:
         """Each peer acts only on the first that it hears."""
@@ -107,6 +110,10 @@ class Refills:
         if self._askers.get(sender) != ask.process:
             self._askers[sender] = ask.process
             self._due.put_nowait((sender, ask.process))
+
+    async def _refill_replies(self, peer: str) -> None:
+        await asyncio.sleep(_ASK_S)  # Until it is listed at its new address.
+        await self.refill_replies(peer)
 
     async def _refill(self, peer: str, process: int) -> None:
         def is_wanted(segment: Segment) -> bool:

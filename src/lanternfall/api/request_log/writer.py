@@ -566,6 +566,7 @@ class Writer:
         )
         node.handlers[RecordsKept] = self._on_kept
         self.calls, self.replies = Calls(node), CompletedReplies(node)
+        self._refills.refill_replies = self.replies.refill
         self._others_copies = CopyHolder(
             node,
             self._adopt,
@@ -629,6 +630,10 @@ class Writer:
 
     def note_reply(self, reply: KeepReply, give_up_s: float) -> None:
         self.replies.keep(reply, self._copies.neighbour, give_up_s)
+
+    async def hand_over_replies(self) -> None:
+        if peer := self._copies.nearest:
+            await self.replies.hand_over(peer)
 
     def when_safe(self, send: Callable[[], None], until_s: float, *, can_resume: bool) -> None:
         """Calls `send` once all that has been written is safe, or else by `until_s`."""
