@@ -30,7 +30,7 @@ async def rot(store, folder, mark: bytes) -> None:  # noqa: F811
     await store.kill()
     (path,) = (path for path in folder.rglob("*.blk") if mark in path.read_bytes())
     with path.open("r+b") as file:
-        os.pwrite(file.fileno(), b"!", file.read().index(mark))
+        os.pwrite(file.fileno(), bytes([mark[0] ^ 1]), file.read().index(mark))
     await store.start()
 
 
