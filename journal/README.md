@@ -358,11 +358,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After a restore of the store, a pod was started twice](bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)
 - [A store let in a node with another name, count or address](bug-new-a-store-let-in-a-stranger.md)
 - [`drain` took the last node that streams could use](bug-new-drain-took-the-last-usable-node.md)
+- [`drain` and `/health` counted a pod that a scheduler had only heard of](bug-new-drain-trusted-hearsay.md)
+- [A store let in a second node under a living node's name](bug-new-two-store-nodes-of-one-name.md)
+- [One start of `up` with its clock behind brought back a dropped key](bug-new-a-slow-clock-revived-a-key.md)
 - [`explain` denied a request whose record had expired](bug-new-explain-denied-an-expired-request.md)
 - [Streams on slow pods were broken again and again while one scheduler was silent](bug-new-slow-streams-were-let-go-for-nothing.md)
 - [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**partly fixed**)
 - [A store node with an empty log, or that had lent its vote, could elect a laggard](bug-new-empty-or-lent-votes.md)
-- [After a leader was cut off, replacing another disk stopped the store for minutes](bug-new-a-deposed-leader-left-no-node-to-spare.md)
+- [After a leader was cut off, replacing another disk stopped the store for minutes](bug-new-a-deposed-leader-left-no-node-to-spare.md) (**partly fixed**)
 - [A store node with a corrupt snapshot on a half-copied disk never came back](bug-new-a-half-copied-disk-that-cannot-be-read.md)
 - [A node that woke from a long pause logged an exception](bug-new-an-exception-after-a-long-pause.md)
 - [The Kubernetes job could undo a later publication](bug-new-the-publish-job-undoes-a-later-publication.md)

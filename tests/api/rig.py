@@ -87,9 +87,13 @@ class ScriptedCore(Node):
         self.last: Request | None = None
         self.stepping, self.refusals = False, 0
         self.refusal: Refusal | None = None
+        self.probes = 0
 
     def has_pods(self) -> bool:
         return self.refusal is not Refusal.NO_PODS
+
+    def probe_other_regions(self) -> None:
+        self.probes += 1
 
     def count_refusal(self) -> None:
         self.refusals += 1

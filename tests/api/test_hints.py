@@ -118,6 +118,7 @@ async def test_a_scheduler_with_no_pod_is_alive_but_does_not_say_that_it_can_ser
     assert (health.status_code, health.json()["error"]["code"], live.status_code) == (503, "no_pods", 200)
     site.core.refusal = None
     assert (await site.http.get(f"{site.url}/health")).status_code == 200
+    assert site.core.probes == 2  # Or it would never learn that the pods which it hears of are out of reach.
 
 
 @every_client

@@ -96,3 +96,34 @@ def test_a_key_that_0_2_0_removed_is_listed_as_revoked_by_the_next_publication(s
     cluster = start_cluster(replace(FLEET, name="another"), cluster.state)
     with pytest.raises(OSError, match="401"):
         fetch(cluster, f"{cluster.nodes('scheduler')[0].url}/v1/models", key="leaked")
+
+
+HOUR_S = 3600
+STARTS = {  # After a publication: each start's fleet, whether its file is written first, and its clock's error.
+    "a slow start after the write": [("first", True, 0), ("first", False, -HOUR_S)],
+    "a slow start with the write": [("first", True, -HOUR_S)],
+    "a slow start of another fleet": [("another", False, -HOUR_S), ("first", False, 0)],
+    "a slow return of the first fleet": [("another", False, 0), ("first", False, -HOUR_S)],
+}
+
+
+@pytest.mark.parametrize("starts", STARTS.values(), ids=STARTS)
+def test_a_wrong_clock_neither_drops_a_publication_nor_brings_one_back(tmp_path, monkeypatch, starts):
+    def start(basis, is_written, error_s):
+        time.sleep(0.02)
+        if is_written:
+            path.write_text("# Edited.")
+        with monkeypatch.context() as wrong:
+            now_ns = time.time_ns() + error_s * 10**9
+            wrong.setattr(launch, "time_ns", lambda: now_ns)
+            wrong.setattr(time, "time_ns", lambda: now_ns)
+            return launch.note_start(tmp_path, basis, version_of(str(path)))
+
+    path = tmp_path / "fleet.toml"
+    start("first", True, 0)
+    serial = time.time_ns() // 10**6 + 1
+    (tmp_path / "settings").mkdir()
+    (tmp_path / "settings" / f".scheduler.had-0123abcd-{serial}").touch()
+    assert start("first", False, -HOUR_S) < serial
+    assert [start(*each) for each in starts][-1] >= serial
+    assert start("first", False, 0) >= serial

@@ -1,7 +1,7 @@
 """`drain` takes a node only if it sees another that serves."""
 
 import asyncio
-from contextlib import aclosing
+from contextlib import aclosing, nullcontext
 from pathlib import Path
 
 import pytest
@@ -118,6 +118,27 @@ async def test_a_node_is_drained_only_if_its_streams_could_use_another(heard, na
         else:
             with pytest.raises(InputError, match="nowhere to go"):
                 await check_drain(poller, name, force=False)
+
+
+CUTS = {  # A scheduler, the pods that it hears of but cannot reach, the node to drain, and whether it may go.
+    "the other scheduler reaches no pod": (FAR, {"us-east-pod-0", "eu-west-pod-0"}, FIRST, False),
+    "the other scheduler reaches one": (FAR, {"us-east-pod-0"}, FIRST, True),
+    "the other pod is out of reach": (FIRST, {"eu-west-pod-0"}, "us-east-pod-0", False),
+    "the pod itself is out of reach": (FIRST, {"eu-west-pod-0"}, "eu-west-pod-0", True),
+}
+
+
+@pytest.mark.parametrize(("scheduler", "cut", "name", "may_go"), CUTS.values(), ids=CUTS)
+async def test_a_pod_that_is_only_heard_of_is_no_heir(scheduler, cut, name, may_go):
+    async def call(url, name, body=None, reply_type=None):
+        reply = await uncut(url, name, body, reply_type)
+        is_cut = name == "glance" and url == scheduler
+        return replace(reply, unreached=list(cut & set(body.probed))) if is_cut else reply
+
+    async with poller_hearing({}) as poller:
+        uncut, poller.admin.call = poller.admin.call, call
+        with nullcontext() if may_go else pytest.raises(InputError, match="nowhere to go"):
+            await check_drain(poller, name, force=False)
 
 
 async def test_a_node_of_an_older_release_is_drained_for_its_upgrade():

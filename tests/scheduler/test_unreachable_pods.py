@@ -67,3 +67,23 @@ def test_pods_that_their_own_scheduler_cannot_reach_still_serve_other_regions():
     client = rig.ask(500)
     rig.run_for(3)
     assert client.outcome == "length"
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_an_idle_scheduler_finds_out_whether_it_reaches_the_pods_that_it_hears_of(is_cut):
+    rig, far = Rig(regions=2), ["r1-pod-0", "r1-pod-1"]
+    scheduler = rig.schedulers()[0]
+    reachability = scheduler.dispatcher.reachability
+    for name in ("r0-pod-0", "r0-pod-1"):
+        rig.cluster.kill(name)
+    rig.tamper = lambda sender, to, message: None if is_cut and to in far and "r0" in sender else message
+    rig.run_for(3)
+    assert scheduler.has_pods()
+    reachability.probe_other_regions()
+    rig.run_for(1)
+    assert reachability.probe(far) == far * is_cut
+    rig.run_for(4)
+    assert scheduler.has_pods() != is_cut
+    rig.tamper = lambda sender, to, message: message
+    rig.run_for(1)
+    assert scheduler.has_pods()

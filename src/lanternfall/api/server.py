@@ -526,6 +526,7 @@ class ApiServer:
         One with no pod cannot. It still takes resumes, which are owed an ending, and its hint tells a client so.
         """
         headers = self._region_header + b"X-Early-Heartbeats: 1\r\n" * asks_for_heartbeats(http)
+        self._scheduler.probe_other_regions()
         if self._has_pods():
             headers += (hint := self.streams.health_headers) and hint + b"X-Envoy-Degraded: 1\r\n"
             connection.respond(200, b"", headers=headers, content_type=b"text/plain")

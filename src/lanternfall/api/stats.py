@@ -25,6 +25,7 @@ _FIRST_WRITE_S = 10.0  # A new scheduler may take this long to find out whether 
 
 class StatsQuery(Struct, frozen=True):
     regions: list[str]  # The regions whose pods and links are wanted.
+    probed: list[str] = []  # Pods that the scheduler is to try to reach.
 
 
 class PodStats(Struct, frozen=True, array_like=True, gc=False):
@@ -82,6 +83,7 @@ class StatsSnapshot(Struct, frozen=True):
     token_times: dict[str, float] = {}  # The histogram of each reply's mean TPOT.
     tenants: dict[str, TenantStats] = {}  # Removed tenants are left out.
     tpot_objective_ms: float | None = None
+    unreached: list[str] = []  # The probed pods that have yet to answer.
 
 
 def stats(
@@ -125,6 +127,7 @@ def stats(
         metrics.token_s.buckets(),
         {tenant.name: _tenant(keyring.accounts[tenant.name]) for tenant in cluster_state.fleet.tenants},
         cluster_state.fleet.objectives.tpot_ms,
+        scheduler.dispatcher.reachability.probe(ask.probed),
     )
 
 

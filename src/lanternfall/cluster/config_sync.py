@@ -99,6 +99,13 @@ class SerialMark:
             sync_directory(raised.parent)
 
 
+def highest_serial_in(folder: Path) -> int:
+    """Of every node's `SerialMark` there."""
+    return max(
+        (int(mark.name.rpartition("-")[2]) for mark in folder.glob(".*.had-????????-[0-9]*")), default=0
+    )
+
+
 class SettingsFollower:
     """Keeps one node's tenants and objectives as they were last published.
 

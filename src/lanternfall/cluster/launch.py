@@ -30,6 +30,7 @@ from lanternfall.api.request_log.archive import retained_bytes
 from lanternfall.api.tokenizer import load_tokenizer, text_digest
 from lanternfall.api.tracing import collector_from
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
+from lanternfall.cluster.config_sync import highest_serial_in
 from lanternfall.cluster.layout import (
     DASHBOARD_NODE,
     CountedPorts,
@@ -441,14 +442,20 @@ class _Start(Struct):
 
 
 def note_start(state: Path, basis: str, file: FileVersion) -> int:
-    """Gives the time before which publications do not count. One that was replaced never does again."""
+    """Gives the serial up to which publications do not count. It never falls, and `publish` goes above it.
+
+    Serials are times, but the clock may be behind them. A file that has changed is then taken to be the later.
+    """
     path, last, now_ms = state / "started.json", _Start(), time_ns() // 1_000_000
     with suppress(msgspec.DecodeError):
         last = msgspec.json.decode(read_if_present(path) or b"", type=_Start)
-    written_at_ms = 0 if file.identity == last.file.identity else file.written_at_ms
-    serial = min(max(last.serial if basis == last.basis else last.at_ms, written_at_ms), now_ms)
+    had = highest_serial_in(state / "settings")
+    serial = last.serial if basis == last.basis else max(last.serial, last.at_ms)
+    if file.identity != last.file.identity:
+        serial = max(serial, had if had > now_ms else file.written_at_ms)
     if (basis, file.identity, serial) != (last.basis, last.file.identity, last.serial):
-        write_atomically(path, msgspec.json.encode(_Start(basis, file, now_ms, serial)), durably=True)
+        start = _Start(basis, file, max(now_ms, had), serial)
+        write_atomically(path, msgspec.json.encode(start), durably=True)
     return serial
 
 

@@ -34,6 +34,7 @@ from lanternfall.controller.policy import Snapshot
 from lanternfall.dashboard.snapshot import Answers, ClusterSnapshot, SnapshotBuilder
 from lanternfall.protocol.control_messages import CLOUD_NODE, Listing, Reading
 from lanternfall.protocol.node import POD_ROLES
+from lanternfall.scheduler.reachability import MAX_PROBED, PROBING_S
 
 _CONNECT_S, _READ_S = 1.5, 6.0
 _STORE_WRITE = aiohttp.ClientTimeout(total=2.0)  # As long as any node waits for one.
@@ -227,7 +228,9 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
     if force:
         return node
     others = [other for other in others if other != name and other in nodes]
-    groups = _heirs_needed(node, others, await _pods_heard(poller, [nodes[each] for each in schedulers]))
+    groups = _heirs_needed(
+        node, others, await _pods_reached(poller, [nodes[each] for each in schedulers], name)
+    )
     asked = list({heir for group in groups for heir in group})
     answers = await asyncio.gather(*(_is_leaving(poller, nodes[heir]) for heir in asked))
     if any(set(group) <= set(compress(asked, answers)) for group in groups):
@@ -240,14 +243,28 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
     return node
 
 
-async def _pods_heard(poller: Poller, schedulers: list[NodeEntry]) -> dict[str, list[PodStats]]:
-    """By scheduler, in every region. One may be cut off from some, or have started before they were added."""
+async def _pods_reached(
+    poller: Poller, schedulers: list[NodeEntry], drained: str
+) -> dict[str, list[PodStats]]:
+    """By scheduler: the drained pod and some decode pods, the nearest first, if they answer that scheduler itself.
+
+    It may be cut off from pods that it hears of, or have started before their region was added.
+    """
     query, heard = StatsQuery(list(poller.manifest.fleet.region_named)), {}
 
     async def ask(node: NodeEntry) -> None:
         with suppress(Unreachable, msgspec.DecodeError):
             stats = await poller.admin.call(node.url, "glance", query, StatsSnapshot)
-            heard[node.name] = [pod for each in stats.regions.values() for pod in each.pods if pod.answering]
+            regions = sorted(stats.regions, key=lambda region: region != node.region)
+            pods = [pod for region in regions for pod in stats.regions[region].pods if pod.answering]
+            heirs = [pod for pod in pods if pod.name != drained and pod.decodes and pod.open][:MAX_PROBED]
+            own = [pod for pod in pods if pod.name == drained]
+            unreached, give_up_s = [pod.name for pod in own + heirs], time.monotonic() + PROBING_S
+            while unreached and time.monotonic() < give_up_s:
+                stats = await poller.admin.call(node.url, "glance", StatsQuery([], unreached), StatsSnapshot)
+                unreached = stats.unreached
+                await asyncio.sleep(_POLL_S if unreached else 0)
+            heard[node.name] = [pod for pod in own + heirs if pod.name not in unreached]
 
     await asyncio.gather(*map(ask, schedulers))
     return heard

@@ -211,6 +211,8 @@ class PodState:
     resynced_s: float = float("-inf")
     up: bool = True
     has_answered: bool = False  # Once it has answered an offer of ours, there are connections both ways.
+    answered_s: float = float("-inf")  # When it last answered this scheduler itself.
+    probed_s: float = float("-inf")
     is_deaf: bool = False  # It reports, but what this scheduler sends does not reach it.
     load_for_others: Load | None = None  # While it is deaf, since other schedulers may reach it all the same.
     # By name: the pods that it is not paired with until then, and for how long that was, since an offer was lost.

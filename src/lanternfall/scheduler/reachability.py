@@ -3,9 +3,13 @@
 A pod's reports show only that it can reach this scheduler. An offer goes the other way, and then from pod to pod,
 and if it is lost nothing says where. So each pair on its route is kept apart for a while, which costs little since
 either has other partners. And each pod on it is asked a question, and gets no work while it does not answer.
+
+An idle scheduler makes no offers, and knows other regions' pods only by hearsay. So pods are also probed when
+somebody is about to rely on them: `drain`, or a load balancer if the region has no decode pod of its own.
 """
 
-from itertools import pairwise
+from collections.abc import Sequence
+from itertools import islice, pairwise
 
 from lanternfall.protocol.messages import Attach
 from lanternfall.protocol.node import NodeIO
@@ -14,6 +18,9 @@ from lanternfall.scheduler.cluster_state import ClusterState, PodState
 QUESTION = Attach(0, "", 0, claim=False)  # About no request. A pod of any release answers with a `Replay`.
 _ANSWER_S = 0.3  # Beyond the round trip.
 _MIN_CUT_S, _MAX_CUT_S = 2.0, 60.0
+_PROBE_INTERVAL_S, _FRESH_S = 0.5, 2.0
+PROBING_S = 3.0  # There may be a connection to make each way.
+MAX_PROBED = 32
 
 
 class Reachability:
@@ -32,7 +39,30 @@ class Reachability:
     def on_answer(self, name: str) -> None:
         self._asked.pop(name, None)
         if pod := self._cluster_state.pods.get(name):
-            pod.is_deaf = False
+            pod.is_deaf, pod.answered_s = False, self._io.now_s()
+
+    def probe(self, names: Sequence[str]) -> list[str]:
+        """Gives those that have not answered just now, and asks them."""
+        now_s, unreached = self._io.now_s(), []
+        for name in names:
+            pod = self._cluster_state.pods.get(name)
+            if not pod or now_s > pod.answered_s + _FRESH_S:
+                unreached.append(name)
+                if pod and now_s > pod.probed_s + _PROBE_INTERVAL_S:
+                    pod.probed_s = now_s
+                    self._io.send(name, QUESTION)
+                    self._io.call_at(now_s + PROBING_S, self._check_probe, pod, now_s)
+        return unreached
+
+    def probe_other_regions(self) -> None:
+        """If it has only their pods to serve with."""
+        if not self._cluster_state.local.decoders:
+            regions = self._cluster_state.regions.values()
+            self.probe(list(islice((pod.name for each in regions for pod in each.decoders), MAX_PROBED)))
+
+    def _check_probe(self, pod: PodState, probed_s: float) -> None:
+        if pod.answered_s < probed_s:
+            self.on_unanswered((pod.name,))
 
     def _cut(self, one: PodState, other: PodState) -> None:
         """For far longer each time, unless the last was long ago, since only a request can try the pair again."""

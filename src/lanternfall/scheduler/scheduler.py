@@ -174,6 +174,9 @@ class Scheduler(Node):
     def has_pods(self) -> bool:
         return self.dispatcher.can_serve()
 
+    def probe_other_regions(self) -> None:
+        self.dispatcher.reachability.probe_other_regions()
+
     def start(self) -> None:
         self.dispatcher.had_pods_s = self.started_s = self._watched_s = self.io.now_s()
         self.state_sync.start()

@@ -4,11 +4,15 @@ import asyncio
 import shutil
 import subprocess
 import sys
+from dataclasses import replace
 
 import pytest
 
 from lanternfall.cluster.store.peers import ask_status
+from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.roster import Roster, objection, read_roster, voter_id
+from lanternfall.cluster.store.server import StoreSite
+from lanternfall.config.fleet import InputError
 from lanternfall.runtime.store import StoreConnection, Table
 from tests.cluster.bare import SECRET, free_port_pair
 from tests.cluster.store.test_store import patiently
@@ -35,6 +39,18 @@ def test_who_belongs(name, addresses, rosters, words):
     (rank,) = (n for n, address in enumerate(addresses) if address not in answers)
     why = objection(name, rank, addresses, answers)
     assert words in why and bool(why) == bool(words)
+
+
+async def test_a_node_does_not_go_on_beside_a_waiting_one_of_its_name(tmp_path):
+    async def greet(_, writer):
+        writer.write(bytes(Admission(replace(site, rank=1)).me))
+        writer.close()
+
+    async with await asyncio.start_server(greet, "127.0.0.1", 0) as twin:
+        addresses = "127.0.0.1:1", f"127.0.0.1:{twin.sockets[0].getsockname()[1]}", "127.0.0.1:2"
+        site = StoreSite("A", 0, addresses, addresses, "127.0.0.1", 1, 1, tmp_path, SECRET, is_by_hand=True)
+        with pytest.raises(InputError, match="is named A too"):
+            await Admission(site)._ask_peers()
 
 
 @pytest.mark.live
@@ -80,8 +96,10 @@ async def test_a_stranger_is_refused_and_the_true_replacement_is_let_in(tmp_path
         await asyncio.to_thread(last.wait, 40)
         for _ in range(2):  # The first try runs a server on that disk, to check it.
             assert "--name" in await refusal("X", "c", c, a, b)
+        assert f"{a} is named A too" in await refusal("A", "c", c, a, b)
         shutil.rmtree(tmp_path / "c")
         assert "--name" in await refusal("X", "c", c, a, b)
+        assert f"{a} is named A too" in await refusal("A", "c", c, a, b)
         assert f"lacks {d}" in await refusal("C", "c", d, a, b)
         start("C", "c", c, a, b)
         await write_through(c)

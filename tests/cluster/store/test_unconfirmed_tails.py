@@ -89,3 +89,28 @@ async def test_another_disk_may_be_replaced_soon_after_a_leader_was_cut_off(star
         store.erase(deposed - 2)
     store.until_all_hold(range(3))
     assert not await store.denied(range(3))
+
+
+@pytest.mark.live
+@pytest.mark.xfail(
+    strict=True, reason="NATS undoes them one by one, and a node that restarted could not come back"
+)
+async def test_a_leader_that_was_cut_off_confirms_writes_when_it_is_back_and_another_is_dead(start_cluster):
+    store = Store(cluster := start_cluster(small_fleet()))
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    deposed = await leader_of_log(store)
+    async with store.at(deposed) as cut_off, store.at(deposed - 1) as other:
+        await store.append(range(1, 2), node=deposed)
+        await patiently(cut_off.ask, "log.0", b"")
+        cluster.apply(Partition(regions=(cluster.nodes("store")[deposed].region,), for_s=20))
+        give_up_s = asyncio.get_running_loop().time() + 45
+        await write_blindly(cut_off, 150)
+        await store.append(range(2, 3), node=deposed - 1)
+        await write_blindly(other, 200)
+    await store.freeze(deposed - 2)
+    try:
+        async with asyncio.timeout_at(give_up_s):
+            await store.append(range(3, 4), node=deposed - 1)
+    finally:
+        store.signal(signal.SIGCONT, deposed - 2)

@@ -42,6 +42,7 @@ class PeerStatus(Struct):
     absent: list[str] = []  # The same: the peers that do not answer it.
     server_name: str = ""  # Only from a server that is open to clients.
     roster: Roster = Roster()  # As it was when it started.
+    name: str = ""  # Only from one that waits.
 
     def __bytes__(self) -> bytes:
         return b"%s %s\r\n" % (self.disk_status.encode(), msgspec.json.encode(self))

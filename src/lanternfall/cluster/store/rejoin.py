@@ -111,7 +111,7 @@ class Admission:
     def __init__(self, site: StoreSite) -> None:
         self.site, self.reader = site, Reader(site.disk)
         self.me = PeerStatus(DiskStatus.OLD if disk.has_data(site.disk) else DiskStatus.BLANK, site.rank)
-        self.me.roster = read_roster(site.disk, site.client_addresses)
+        self.me.name, self.me.roster = site.name, read_roster(site.disk, site.client_addresses)
         self.replicas: Replicas | None = None  # As they were at the start, once they have been read.
         self.may_be_behind = False  # When it is let in.
         self._has_lost = False  # Something that a peer has, and that its own Raft logs cannot give it again.
@@ -538,6 +538,12 @@ class Admission:
         addresses = self.site.peers
         answers = zip(addresses, await asyncio.gather(*map(ask_status, addresses)), strict=True)
         peers = {address: peer for address, peer in answers if peer}
+        for address, peer in peers.items():  # NATS would take the two for one voter.
+            if self.site.is_by_hand and self.site.name in (peer.name, peer.server_name):
+                raise InputError(
+                    f"the node at {address} is named {self.site.name} too; "
+                    "give a replacement the --name of the node that it replaces"
+                )
         self.me.note_absent([address for address in addresses if address not in peers])
         if len(peers) == len(addresses):
             self._peers = list(peers.values())
