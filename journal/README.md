@@ -308,7 +308,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
 - [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)
 - [A node reported that the store had refused its secret, which was right](bug-new-a-false-report-of-a-refused-secret.md)
-- [A crash of the peer that holds a copy can take a completion whose own disk is lost](bug-new-a-holder-crashes-as-a-disk-is-lost.md) (**open**)
+- [A crash of the peer that holds a copy can take a completion whose own disk is lost](bug-new-a-holder-crashes-as-a-disk-is-lost.md)
 - [The first large surge after a long calm is not held](bug-new-a-large-surge-after-a-calm.md) (**open**)
 - [A try that arrived late ended the one that its client was waiting for](bug-new-a-late-try-ends-the-live-one.md)
 - [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)

@@ -262,9 +262,10 @@ class Rig:
         """Nothing more is said, shipped or written. Its disk stays."""
         del self._cores[site.core.me.name], self._sites[site.core.me.name]
         site.api_server._server.close()
-        wal = site.api_server.streams.request_log.wal
-        wal.close()
-        wal._writing.thread.join(2)  # A real kill would end it, and a test may go on to copy its folder.
+        request_log = site.api_server.streams.request_log
+        for wal in (request_log.wal, request_log.spare):
+            wal.close()
+            wal._writing.thread.join(2)  # A real kill would end it, and a test may go on to copy its folder.
         for duty in site.api_server._background_tasks:
             duty.cancel()
         for connection in list(site.api_server.listener.connections):

@@ -22,6 +22,7 @@ from tests.api.test_request_log import (
     hang_up,
     left_memory,
     let_deadlines_pass,
+    no_room,
     outcome,
     registered,
     shipped,
@@ -180,16 +181,93 @@ async def test_nor_do_copies_that_its_predecessor_asked_for(rig, store, monkeypa
     assert log_of(site).wal.size_bytes == size_bytes
 
 
-@pytest.mark.xfail(strict=True, reason="A holder that can ship keeps its copies only in memory at first.")
-async def test_a_completion_outlasts_its_schedulers_disk_and_a_crash_of_its_holder(rig, monkeypatch):
+async def test_a_completion_outlasts_its_schedulers_disk_and_a_crash_of_its_holder(rig, patient, monkeypatch):
     lost, holder = await registered(rig, "a", "b")
     lost.core.stepping = False
     monkeypatch.setattr(copies, "ADOPT_S", 60)
-    monkeypatch.setattr(log_of(lost).wal, "roll", lambda: None)  # It has yet to ship.
+    log_of(lost)._archive.connection = StoreConnection([], b"", 1)  # It has yet to ship.
     heard = await lost.run(completion(), x_resumable="0")
     await eventually(lambda: b"completed" in log_of(holder).recall_copies(heard.id))
     rig.kill(lost)
     rig.kill(holder)
+    holder = await rig.start("b")
+    await shipped(holder)
+    assert await outcome(holder, heard) == COMPLETED
+
+
+def stall_syncs_in(folder, monkeypatch):
+    """Returns what thaws them."""
+    thawed, sync = threading.Event(), wal._sync
+
+    def stalling(paths):
+        if any(folder in path.parents for path in paths):
+            thawed.wait(30)
+        sync(paths)
+
+    monkeypatch.setattr(wal, "_sync", stalling)
+    return thawed.set
+
+
+@pytest.mark.parametrize("has_store", [True, False])
+async def test_no_reply_is_seen_complete_before_its_holder_has_synced_it(
+    rig, store, patient, tmp_path, monkeypatch, has_store
+):
+    monkeypatch.setattr(wal, "HOLD_S", 600)
+    site, holder = await rig.start("a"), await rig.start("b")
+    await vouched(time.time(), site, holder)
+    if not has_store:
+        await store.kill()
+        log_of(holder).write(Record("another", 1, "failed", 0))  # It notices only when it has some to ship.
+        await eventually(lambda: not log_of(holder)._is_shipping)
+    thaw = stall_syncs_in(tmp_path / "b", monkeypatch)
+    running = await is_held(site, site.run(completion()))
+    await eventually(lambda: log_of(site).wal.synced.through_s >= log_of(site)._written_s)
+    assert log_of(site).held_endings
+    thaw()
+    assert (await running).ending == "length"
+
+
+@pytest.mark.parametrize("fault", ["stalls", "is full"])
+async def test_a_holder_whose_disk_fails_still_answers(rig, patient, tmp_path, monkeypatch, fault):
+    monkeypatch.setattr(wal, "HOLD_S", 0.25)
+    site, _ = await registered(rig, "a", "b")
+    site.core.stepping = False
+    thaw, write = stall_syncs_in(tmp_path / "b", monkeypatch), wal._write
+    if fault == "is full":
+        monkeypatch.setattr(
+            wal,
+            "_write",
+            lambda path, *rest: (no_room if tmp_path / "b" in path.parents else write)(path, *rest),
+        )
+    async with asyncio.timeout(20):
+        for _ in range(3):
+            assert (await site.run(completion())).ending == "length"
+    assert not log_of(site)._copies._silent
+    thaw()
+
+
+async def test_a_holder_keeps_no_file_of_copies_that_the_store_has(rig, patient, tmp_path):
+    site, holder = await registered(rig, "a", "b")
+    site.core.stepping = False
+    await site.run(completion())
+    await eventually(lambda: not log_of(holder).spare.size_bytes)
+    await eventually(lambda: not list((tmp_path / "b").rglob(f"*{wal.SPARE}")))
+
+
+async def test_but_it_keeps_those_that_it_has_adopted_and_cannot_log(rig, store, patient, monkeypatch):
+    monkeypatch.setattr(copies, "ADOPT_S", 60)
+    monkeypatch.setattr(writer, "SHIP_S", 0.05)
+    lost, holder = await registered(rig, "a", "b")
+    lost.core.stepping, log_of(lost)._archive.connection = False, StoreConnection([], b"", 1)
+    heard = await lost.run(completion())
+    rig.kill(lost)
+    await store.kill()
+    monkeypatch.setattr(wal, "_write", no_room)
+    monkeypatch.setattr(copies, "ADOPT_S", 0)
+    await eventually(lambda: not log_of(holder)._others_copies._held)
+    await asyncio.sleep(0.5)
+    rig.kill(holder)
+    await store.start()
     holder = await rig.start("b")
     await shipped(holder)
     assert await outcome(holder, heard) == COMPLETED

@@ -4,7 +4,8 @@ A completion is a bill, and cannot be worked out again, so one disk is not enoug
 records to the nearest other that answers, and later tells it how far the store has them. That usually takes half a
 second. If no such word comes, the holder adopts the copies: it logs and ships them as it does its own. It need not
 know whether their sender or the store is away, since a record may be stored twice.
-One that cannot ship logs them at once, so that a crash does not take them.
+So that a crash does not take them, one that cannot ship logs them at once, and any other writes them to a
+spare log. It answers for a completion once that is synced.
 
 A whole region can be lost too. So if that peer is a neighbour, another region gets a copy as well. The ending of
 a reply that can be resumed waits for both.
@@ -18,11 +19,12 @@ import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from math import inf
 from zlib import crc32
 
 from lanternfall.api.request_log.records import Record, find, split, unpack
-from lanternfall.api.request_log.wal import GATHER_S, Safeguard
+from lanternfall.api.request_log.wal import GATHER_S, Safeguard, WriteAheadLog
 from lanternfall.protocol.messages import KeepRecords, RecordsKept, RecordsStored
 from lanternfall.protocol.node import Node
 
@@ -191,18 +193,22 @@ class FarCopySender(CopySender):
 
 
 class CopyHolder:
-    """Keeps other schedulers' copies in memory, for no longer than `ADOPT_S`."""
+    """Keeps other schedulers' copies, for no longer than `ADOPT_S`."""
 
     def __init__(
         self,
         node: Node,
+        wal: WriteAheadLog,
+        spare: WriteAheadLog,
         adopt: Callable[[bytes], None],
+        put_by: Callable[[bytes], None],
         note_call: Callable[[bytes, bytes], None],
         is_registered: Callable[[], bool],
         is_shipping: Callable[[], bool],
         is_stale: Callable[[KeepRecords], bool],
     ) -> None:
         self._node, self._adopt, self._note_call, self._is_registered = node, adopt, note_call, is_registered
+        self._wal, self._spare, self._put_by = wal, spare, put_by
         # By process and first record, so that a message which is sent again is held once. Oldest first.
         self._held: dict[tuple[int, float], tuple[float, KeepRecords]] = {}
         # Adopted, by request id, oldest first. A resume needs them even while the store is away.
@@ -210,6 +216,11 @@ class CopyHolder:
         self._logged_bytes: dict[tuple[int, float], int] = {}  # Of those, while the store is away.
         self._is_shipping, self._is_stale, self._is_closed = is_shipping, is_stale, False
         node.handlers |= {KeepRecords: self._on_keep, RecordsStored: self._on_stored}
+
+    @property
+    def oldest_s(self) -> float:
+        """When the oldest that is still held was received."""
+        return next((received_s for received_s, _ in self._held.values()), inf)
 
     @property
     def oldest_trace_s(self) -> float:
@@ -256,11 +267,18 @@ class CopyHolder:
             key = keep.process, keep.from_s
             received_s, known = self._held.get(key, (time.monotonic(), keep))
             self._held[key] = received_s, max(known, keep, key=lambda each: each.through_s)
-            if not self._is_shipping():
+            if is_shipping := self._is_shipping():
+                self._put_by(keep.records)
+            else:
                 self._log(key)
             for call in keep.calls:
                 self._note_call(*call)
-            self._node.io.send(sender, RecordsKept(keep.process, keep.through_s, self._is_registered()))
+            kept = RecordsKept(keep.process, keep.through_s, self._is_registered())
+            if b"completed" in keep.records:
+                log = self._spare if is_shipping else self._wal
+                log.when_synced(partial(self._node.io.send, sender, kept))
+            else:
+                self._node.io.send(sender, kept)
             self.adopt_overdue()
 
     def _on_stored(self, _: str, stored: RecordsStored) -> None:

@@ -14,6 +14,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from math import inf
 from pathlib import Path
 
 from lanternfall.api.request_log.records import salvage
@@ -22,6 +23,8 @@ from lanternfall.runtime.process import DiskThread
 log = logging.getLogger(__name__)
 
 MAX_WAL_BYTES = 1024 * 1024 * 1024
+SPARE = ".copies"
+_MAX_SPARE_BYTES = 64 * 1024 * 1024
 MAX_IN_MEMORY = 100_000  # Records: a minute's worth at full load.
 HOLD_S = 0.25  # The longest that an ending waits for its record to be safe, beyond the time to travel.
 GATHER_S = 0.002  # Between two turns, so that a busy scheduler pays for batches and not for records.
@@ -62,6 +65,8 @@ class Segment:
 
 
 class WriteAheadLog:
+    _suffix = ".records"
+
     def __init__(self, folder: Path, on_progress: Callable[[], None]) -> None:
         self.closed = deque(_left_over(folder))  # Oldest first.
         self.size_bytes = sum(segment.size_bytes for segment in self.closed)
@@ -75,6 +80,8 @@ class WriteAheadLog:
         self._in_memory: dict[Segment, None] = {}
         self._records_in_memory = 0
         self._shipped: list[Path] = []
+        self._waiting: dict[Callable[[], None], tuple[float, asyncio.TimerHandle]] = {}
+        self._is_slow = False  # Since the last sync, one of those has waited in vain.
         self.current = self._new_segment()
 
     @property
@@ -104,6 +111,23 @@ class WriteAheadLog:
     def ask_for_sync(self) -> None:
         self._wants_sync = True
         self._to_write.set()
+
+    def when_synced(self, then: Callable[[], None]) -> None:
+        """Or else soon enough that a peer does not take this scheduler for silent."""
+        self.ask_for_sync()
+        if self._is_slow or self.synced.is_away:
+            then()
+        else:
+            timer = asyncio.get_running_loop().call_later(HOLD_S / 8, self._stop_waiting, inf)
+            self._waiting[then] = time.monotonic(), timer
+
+    def _stop_waiting(self, through_s: float) -> None:
+        self._is_slow = through_s == inf
+        for then, (since_s, timer) in list(self._waiting.items()):
+            if since_s <= through_s:
+                del self._waiting[then]
+                timer.cancel()
+                then()
 
     async def read(self, segment: Segment) -> bytes:
         """Its intact records, which fall short of its size if the disk has lost some."""
@@ -161,6 +185,7 @@ class WriteAheadLog:
                 if segment is not self.current and segment.synced_bytes == segment.size_bytes:
                     self._free(segment)
             self.synced.reach(through_s)
+            self._stop_waiting(through_s)
 
     def close(self) -> None:
         for thread in (self._writing, self._syncing, self._reading):
@@ -178,7 +203,7 @@ class WriteAheadLog:
 
     def _new_segment(self) -> Segment:
         self._number += 1
-        segment = Segment(self._folder / f"{self._number:012}.records")
+        segment = Segment(self._folder / f"{self._number:012}{self._suffix}")
         self._in_memory[segment] = None
         return segment
 
@@ -186,6 +211,24 @@ class WriteAheadLog:
         self._in_memory.pop(segment, None)
         self._records_in_memory -= len(segment.records)
         segment.records = []
+
+
+class SpareLog(WriteAheadLog):
+    """Other schedulers' copies, which this process never ships from here.
+
+    If it dies, the next finds the files in the same folder, and takes them as part of its own log.
+    """
+
+    _suffix = SPARE
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder, lambda: None)
+        self.closed.clear()
+        self.size_bytes = 0
+
+    def append(self, record: bytes) -> bool:
+        """Here it is a whole message, so their number would not bound the memory."""
+        return bool(record) and self.size_bytes < _MAX_SPARE_BYTES and super().append(record)
 
 
 def read(segment: Segment) -> bytes:
@@ -212,7 +255,7 @@ def read(segment: Segment) -> bytes:
 def _left_over(folder: Path) -> list[Segment]:
     segments = []
     try:
-        for path in sorted(folder.glob("*.records")):
+        for path in sorted([*folder.glob("*.records"), *folder.glob(f"*{SPARE}")]):
             with suppress(OSError):
                 if path.stem.isdecimal():
                     segments.append(Segment(path, path.stat().st_size, is_to_remove=True))

@@ -31,7 +31,7 @@ from lanternfall.api.request_log.copies import CopyHolder, CopySender, FarCopySe
 from lanternfall.api.request_log.records import Record, pack, split, unpack
 from lanternfall.api.request_log.refill import Refills
 from lanternfall.api.request_log.traces import Receipts, ResumeTraces
-from lanternfall.api.request_log.wal import HOLD_S, Safeguard, WriteAheadLog, read
+from lanternfall.api.request_log.wal import HOLD_S, SPARE, Safeguard, SpareLog, WriteAheadLog, read
 from lanternfall.config.fleet import Fleet, LinkQuotas
 from lanternfall.protocol.messages import KeepReply, RecordsKept
 from lanternfall.protocol.node import Node, starting_nodes
@@ -556,6 +556,7 @@ class Writer:
     ) -> None:
         self.held_endings = HeldEndings()
         self.wal = WriteAheadLog(folder, self.held_endings.review)
+        self.spare = SpareLog(folder)
         self._copies, self._far = CopySender(node, self._on_copied), FarCopySender(node, self._on_copied)
         self._senders = self._copies, self._far
         # With no supervisor nobody will read the note, so no peer need hold its watermark back for a trace.
@@ -569,7 +570,10 @@ class Writer:
         self._refills.refill_replies = self.replies.refill
         self._others_copies = CopyHolder(
             node,
+            self.wal,
+            self.spare,
             self._adopt,
+            self._put_by,
             self.calls.note,
             lambda: self.watermark.has_registered,
             lambda: self._is_shipping,
@@ -581,6 +585,9 @@ class Writer:
         self.safekeeping = (
             self.wal.keep_writing,
             self.wal.keep_syncing,
+            self.spare.keep_writing,
+            self.spare.keep_syncing,
+            self._keep_dropping_spares,
             self._refills.keep_refilling,
             *(s.keep_sending for s in self._senders),
         )
@@ -601,7 +608,7 @@ class Writer:
         metrics.store_writable = lambda: self.store_is_writable
         metrics.unlogged_records = lambda: self.wal.unlogged_records
         metrics.wal_bytes = lambda: self.wal.size_bytes
-        for segment in list(self.wal.closed)[-32:]:
+        for segment in [each for each in self.wal.closed if each.path.suffix != SPARE][-32:]:
             for record in unpack(read(segment)):
                 self._remember(record.id, pack(record))
 
@@ -686,6 +693,20 @@ class Writer:
             if time.monotonic() - self._caught_up_s > 1.5 * SHIP_S:
                 self.wal.ask_for_sync()
 
+    async def _keep_dropping_spares(self) -> None:
+        """A file goes once each copy in it is stored, or has been adopted and synced."""
+        while True:
+            await asyncio.sleep(SHIP_S)
+            self.spare.roll()
+            files, rolled_s = len(self.spare.closed), time.monotonic()
+            while self._others_copies.oldest_s <= rolled_s:
+                await asyncio.sleep(SHIP_S)
+            let_go_s = time.monotonic()
+            while files and max(self.wal.synced.through_s, self._caught_up_s) < let_go_s:
+                await asyncio.sleep(SHIP_S)
+            for _ in range(files):
+                self.spare.drop_oldest()
+
     async def close(self, within_s: float) -> None:
         self._others_copies.close()
         self.wal.ask_for_sync()
@@ -700,6 +721,7 @@ class Writer:
                 break
             await asyncio.sleep(0.01)
         self.wal.close()
+        self.spare.close()
 
     async def _ship(self) -> None:
         started_s = time.monotonic()
@@ -756,6 +778,11 @@ class Writer:
     def _adopt(self, packed: bytes) -> None:
         if not (self._refills.was_found(packed) or self.wal.append(packed)):
             self.watermark.note_loss(since_s=self._vouched_s)
+
+    def _put_by(self, packed: bytes) -> None:
+        if not self._refills.has_shipped:
+            packed = b"".join(record for _, record in split(packed) if not self._refills.was_found(record))
+        self.spare.append(packed)
 
     def _on_copied(self) -> None:
         self.held_endings.review()
