@@ -371,6 +371,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The Kubernetes job could undo a later publication](bug-new-the-publish-job-undoes-a-later-publication.md)
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)
+- [A final record had the usage of a reply that no client received](bug-new-two-completions-of-one-reply.md) (**partly fixed**)
 - [A reply's text could differ from the engine's own](bug-new-text-differed-from-the-engines.md)
 - [The shipped Envoy gave up any resume that took over 0.4 s](bug-new-envoy-gave-up-a-slow-resume.md)
 - [The client dropped the path of a scheduler's URL](bug-new-client-dropped-a-urls-path.md)

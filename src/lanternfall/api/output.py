@@ -298,7 +298,8 @@ class OutputProcessor:
         records, is_all = await self.take_over(
             stream.parsed.signed_id, (request.give_up_s - time.monotonic()) * _TAKE_OVER_SHARE
         )
-        if not stream.closed and any(record.event == "completed" for record in records):
+        if not stream.closed and (completion := next((r for r in records if r.event == "completed"), None)):
+            stream.completed_tokens = completion.completion_tokens
             await self._finish_if_kept(stream)  # Its pod may have forgotten it, and could not make it again.
         if not (stream.closed or stream.end):
             stream.note_sent(records, is_all=is_all)

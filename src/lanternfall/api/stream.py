@@ -214,6 +214,7 @@ class ResponseStream:
         # After a token, the pod that a resume attaches to may be running a later attempt, with another hit.
         self._is_first_prefill = not position
         self._is_hit_final = False  # It is that of an earlier connection, which completed the reply.
+        self.completed_tokens: int | None = None  # Of the completion that counts, if one is known.
         self.awaits_hit = False  # Its ending waits to hear whether there was one.
         self._owner, self._number = owner, next(_connection_numbers)
         self._epoch_s = time.time() - time.monotonic()  # Its records stay in order if the clock is set.
@@ -361,6 +362,7 @@ class ResponseStream:
         """Sends the rest of a reply that another connection completed, whatever a pod may be doing for this one."""
         if (
             not (self.end or self.closed)
+            and self.completed_tokens in (None, len(reply.tokens) // TOKEN_BYTES)
             and self._has_sent_start_of(reply.tokens)
             and self._load_deltas(reply)
         ):

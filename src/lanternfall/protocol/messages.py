@@ -377,6 +377,7 @@ class AskOutcome(Message):
     until_ms: Id
     takes_over: bool = False  # The sender has a resume of it, so any other connection must end first.
     wants_copies: bool = False  # Also what it holds of other schedulers' records.
+    shown: bytes = b""  # A completion that may be made final on this answer, so later resumes are held to it.
 
 
 class TellOutcome(Message):

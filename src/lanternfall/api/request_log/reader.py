@@ -9,10 +9,14 @@ since any might have taken a resume: even an open connection may be one that its
 silent, or may have lost records, the answer is `unknown`. `failed` and `cancelled` become final when no resume can
 add anything, and every scheduler's watermark shows that the store has all that it wrote. The first reader to find
 that writes the final record, so nothing has to watch for it.
+
+A tentative completion (see `records`) is final once every scheduler has said that it has no rival to it. Each is
+shown the completion as it is asked, and holds any later resume to that, even if it is cut off by then.
 """
 
 import asyncio
 import random
+from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -34,10 +38,13 @@ from lanternfall.api.request_log.records import (
     decisive,
     final_prefix,
     final_record_for,
+    is_disputed,
     pack,
     summarize,
     timeline,
     unpack,
+    with_open_rivals,
+    without_outranked,
 )
 from lanternfall.api.request_log.writer import WatermarkReader
 from lanternfall.api.stream import usage
@@ -48,6 +55,9 @@ from lanternfall.runtime.store import StoreAway
 
 GRACE_S = 5.0  # After the deadline. A scheduler whose clock is then set back might otherwise serve a resume.
 ASK_S, STORE_S = 0.75, 2.5
+# After a tentative completion. A scheduler that has been silent for so long may never be back, and a bill is due.
+MAX_DOUBT_S = 6 * 3600.0
+_MAX_SHOWN = 65_536
 _MAX_COMPARED = 4
 USUAL_RECORDS = 64  # Each connection of a request writes two. This many cost about what a look-up is charged.
 NOT_FOUND = ApiError(
@@ -101,6 +111,7 @@ class Reader:
         self._node, self._archive, self._watermarks = node, archive, watermarks
         self._streams, self._clock = streams, clock
         self._questions: dict[int, Question] = {}
+        self._shown: OrderedDict[str, bytes] = OrderedDict()  # Completions that may have been made final.
         node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
 
     async def describe(self, signed_id: RequestId, max_records: float = USUAL_RECORDS) -> dict[str, Any]:
@@ -127,11 +138,10 @@ class Reader:
             # Copies are slow to search, and only a resume that waits for the answer is worth that.
             return (await self._ask(signed_id, among, wants_copies=before is None)).records
 
-        stored = self._archive.read(signed_id.page, signed_id.id, max_records=USUAL_RECORDS)
-        sources = [asyncio.ensure_future(each) for each in (told(), stored)]
+        sources = [asyncio.ensure_future(each) for each in (told(), self._first_stored(signed_id))]
         try:
             for source in asyncio.as_completed(sources, timeout=STORE_S):
-                with suppress(StoreAway, LongHistory, TimeoutError):
+                with suppress(StoreAway, TimeoutError):
                     if completion := among(await source):
                         return completion
             return None
@@ -145,22 +155,26 @@ class Reader:
         within_s, records = min(within_s, ASK_S), list[Record]()
 
         async def read() -> None:
-            with suppress(StoreAway, LongHistory, TimeoutError):
+            with suppress(StoreAway, TimeoutError):
                 async with asyncio.timeout(within_s):
-                    records.extend(
-                        await self._archive.read(signed_id.page, signed_id.id, max_records=USUAL_RECORDS)
-                    )
+                    records.extend(await self._first_stored(signed_id))
 
         async with asyncio.TaskGroup() as tasks:
             reading = tasks.create_task(read())
             question = await self._ask(signed_id, takes_over=True, wants_copies=True, within_s=within_s)
             if has_all := not question.silent and all(question.recalls_whole.values()):
                 reading.cancel()
-        records += question.records
+        records = without_outranked(records + question.records)
         # A scheduler that is gone for good is not even silent. The connection that asks is still open.
         name = self._node.io.me.name
         others = [r for r in records if r.event in ENDINGS or r.scheduler != name]
         return records, (has_all and all_have_ended(others)) or any(r.event == "completed" for r in records)
+
+    async def _first_stored(self, signed_id: RequestId) -> list[Record]:
+        try:
+            return await self._archive.read(signed_id.page, signed_id.id, max_records=USUAL_RECORDS)
+        except LongHistory as history:
+            return history.first if decisive(history.first) else []
 
     async def _settle(self, signed_id: RequestId, max_records: float) -> dict[str, Any]:
         stored = await self._archive.read(signed_id.page, signed_id.id, max_records=max_records)
@@ -173,11 +187,15 @@ class Reader:
             raise replace(_EXPIRED)
         if prefix:
             return _response(signed_id, prefix, is_final=True)
-        question = await self._ask(signed_id)
+        if (outcome := decisive(stored)) and outcome.is_tentative:
+            return await self._confirm(signed_id, outcome)
+        question = await self._ask(signed_id, lambda told: final_prefix(told) or _has_tentative(told))
         if question.silent and not question.records and not decisive(stored) and not all_have_ended(stored):
             question = await self._ask(signed_id)  # Its scheduler may just be slow.
         told = question.records
         if outcome := decisive(stored + told):
+            if outcome.is_tentative:
+                return await self._confirm(signed_id, outcome)
             return await self._finalize(signed_id, told, outcome)
         if _is_open(told):
             if not _is_sole(told):
@@ -197,6 +215,8 @@ class Reader:
             # The page is read again, since only what was stored before the watermark was read is sure to be there.
             stored = await self._archive.read(signed_id.page, signed_id.id)
             if outcome := decisive(stored):
+                if outcome.is_tentative:
+                    return await self._confirm(signed_id, outcome)
                 return await self._finalize(signed_id, [], outcome)
         unconfirmed = unaccounted_for - question.complete
         if not unconfirmed:  # A watermark holds only if the store still has the records that it covers.
@@ -207,6 +227,32 @@ class Reader:
             crashed = self._watermarks.crashed(*_lifetime_ms(signed_id))
             return _unknown(signed_id, stored + told, unconfirmed or crashed)
         return _response(signed_id, stored + told)
+
+    async def _confirm(self, signed_id: RequestId, shown: Record) -> dict[str, Any]:
+        """Answers for a request that has a tentative completion."""
+        question = await self._ask(signed_id, lambda _: False, shown=shown)
+        unaccounted_for = await self._watermarks.unaccounted_for(*_lifetime_ms(signed_id))
+        # Only now is the store sure to have what those who vouched have left out.
+        stored = await self._archive.read(signed_id.page, signed_id.id)
+        if prefix := final_prefix(stored):
+            return _response(signed_id, prefix, is_final=True)
+        told = list(dict.fromkeys([*question.records, shown]))
+        records = stored + told
+        outcome = decisive(records) or shown
+        doubted = (unaccounted_for & self._watermarks.may_be_serving()) - question.complete
+        doubted |= with_open_rivals(outcome, records)
+        if is_disputed(outcome, records):
+            return _unknown(signed_id, records, doubted)
+        if not doubted and outcome.completion_tokens != shown.completion_tokens:
+            return await self._confirm(signed_id, outcome)
+        if doubted and outcome.inherited:
+            waited_s = self._clock.now_s() - max(outcome.at_ms, signed_id.arrived_ms) / 1000
+            if waited_s < MAX_DOUBT_S or _is_open(told):
+                caveats = {"usage_in_doubt": True, "unaccounted_for": sorted(doubted)}
+                return _response(signed_id, records) | caveats
+            outline = msgspec.structs.replace(outcome.inherited, is_in_doubt=True)
+            outcome = msgspec.structs.replace(outcome, inherited=outline)
+        return await self._finalize(signed_id, told, outcome)
 
     async def _finalize(self, signed_id: RequestId, told: list[Record], outcome: Record) -> dict[str, Any]:
         news = [record for record in told if record.event != "progress"]
@@ -225,7 +271,10 @@ class Reader:
         records = stored + question.records
         has_all = all(map(question.recalls_whole.get, self._watermarks.may_be_serving()))
         is_sure = _is_sole(records) or (has_all and _agree(signed_id, records))
-        if is_sure and (decisive(records) or _is_open(records)):
+        outcome = decisive(records)
+        if outcome and outcome.is_tentative:
+            is_sure = is_sure and not (is_disputed(outcome, records) or with_open_rivals(outcome, records))
+        if is_sure and (outcome or _is_open(records)):
             return _response(signed_id, records)
         # The store may hold a final record that says otherwise.
         raise replace(_UNKNOWN)
@@ -238,11 +287,13 @@ class Reader:
         takes_over: bool = False,
         wants_copies: bool = False,
         within_s: float = 0.0,
+        shown: Record | None = None,
     ) -> Question:
         """What the schedulers know of the request."""
         io, number = self._node.io, random.getrandbits(63)
         others = set(self._node.names_of("scheduler")) - {io.me.name}
-        ask = AskOutcome(number, signed_id.id, *_lifetime_ms(signed_id), takes_over, wants_copies)
+        packed = pack(shown) if shown else b""
+        ask = AskOutcome(number, signed_id.id, *_lifetime_ms(signed_id), takes_over, wants_copies, packed)
         question = Question(set(others), [], is_enough)
         question.hear(io.me.name, self._answer(ask))
         if question.settled.is_set():
@@ -262,11 +313,20 @@ class Reader:
             map(pack, self._streams.progress(ask.request_id))
         )
         if ask.wants_copies:
-            packed += request_log.recall_copies(ask.request_id)
+            packed += request_log.recall_copies(ask.request_id) + self._shown.get(ask.request_id, b"")
         is_complete = request_log.recalls_all_unstored(ask.from_ms, ask.until_ms)
-        return TellOutcome(
-            ask.question, packed, is_complete, request_log.recalls_whole(ask.request_id, ask.from_ms)
-        )
+        is_whole = request_log.recalls_whole(ask.request_id, ask.from_ms)
+        if ask.shown:
+            self._note_shown(ask)
+            is_complete = is_whole or request_log.recalls_all_that_is_left()  # What is lost will not be back.
+        return TellOutcome(ask.question, packed, is_complete, is_whole)
+
+    def _note_shown(self, ask: AskOutcome) -> None:
+        with suppress(msgspec.DecodeError):
+            if best := decisive(unpack(self._shown.get(ask.request_id, b"") + ask.shown)):
+                self._shown[ask.request_id] = pack(best)
+        if len(self._shown) > _MAX_SHOWN:
+            self._shown.popitem(last=False)
 
     def _on_ask(self, sender: str, ask: AskOutcome) -> None:
         if ask.takes_over:
@@ -298,6 +358,10 @@ def _comes_before(one: Record, other: Record | None) -> bool:
 
 def _has_acceptance(records: list[Record]) -> bool:
     return any(record.event == "accepted" for record in records)
+
+
+def _has_tentative(records: list[Record]) -> bool:
+    return any(record.is_tentative for record in records)
 
 
 def _is_open(records: list[Record]) -> bool:
@@ -409,6 +473,7 @@ def _response(signed_id: RequestId, records: list[Record], is_final: bool = Fals
         "created": signed_id.arrived_ms // 1000,
         "deadline": signed_id.deadline_ms / 1000 if signed_id.has_deadline else None,
         "usage": usage(outcome.prompt_tokens, outcome.cached_tokens, outcome.completion_tokens),
+        **({"usage_in_doubt": True} if outcome.inherited and outcome.inherited.is_in_doubt else {}),
         **{
             name: outline and getattr(outline, name)
             for name in ("prefill_pod", "decode_pod", "transport", "reason")

@@ -3,6 +3,9 @@
 Records may be stored twice, late, or out of order, and a resumed request has them from several schedulers.
 Two endings are decisive by themselves: a completion, and any ending of a request that cannot be resumed. Any other
 outcome needs a final record (the event `verdict`), which a reader writes once it is sure that it has every record.
+
+So does a *tentative* completion, which is that of a resumable reply on a real engine. It may have been written to a
+proxy whose client had left, and a resume that did not know of it may have made the reply again at another length.
 """
 
 import struct
@@ -36,6 +39,7 @@ class Outline(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False
     reason: str
     # In a resumable stream's ending on a real engine: the position and digest of the most that has been sent.
     sent: tuple[int, int] | None = None
+    is_in_doubt: bool = False  # In a final record that could wait no longer to hear of other connections.
 
 
 class Record(Struct, frozen=True, array_like=True, gc=False):
@@ -64,9 +68,45 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
                 return ending
         return self.verdict or "running"
 
+    @property
+    def is_tentative(self) -> bool:
+        return self.event == "completed" and self.inherited is not None and self.inherited.sent is not None
+
 
 def decisive(records: list[Record]) -> Record | None:
-    return next((record for record in records if record.event == "completed" or record.verdict), None)
+    """Of tentative completions it is the latest connection's, since a client resumes only what it did not get."""
+    outcomes = [record for record in records if record.event == "completed" or record.verdict]
+    return next((record for record in outcomes if not record.is_tentative), None) or max(
+        outcomes, key=lambda record: (record.connection_number, record.completion_tokens), default=None
+    )
+
+
+def _rivals(completion: Record, records: list[Record]) -> list[Record]:
+    """The records of the connections that its client may have had instead."""
+    return [record for record in records if record.connection_number >= completion.connection_number]
+
+
+def is_disputed(completion: Record, records: list[Record]) -> bool:
+    """Whether a rival was sent another reply, so that nobody can tell which the client has."""
+    return completion.is_tentative and any(
+        rival.completion_tokens > completion.completion_tokens
+        or (rival.event == "completed" and rival.completion_tokens < completion.completion_tokens)
+        for rival in _rivals(completion, records)
+    )
+
+
+def with_open_rivals(completion: Record, records: list[Record]) -> set[str]:
+    """The schedulers that have a rival whose ending is not among these records."""
+    ended = {(record.scheduler, record.connection) for record in records if record.event in ENDINGS}
+    return {r.scheduler for r in _rivals(completion, records) if (r.scheduler, r.connection) not in ended}
+
+
+def without_outranked(records: list[Record]) -> list[Record]:
+    """Leaves out the endings that show another reply than the one that counts, which no resume is to be sent."""
+    if not (outcome := decisive(records)) or outcome.status != "completed":
+        return records
+    tokens = outcome.completion_tokens
+    return [r for r in records if r.event not in ENDINGS or r.completion_tokens == tokens]
 
 
 def final_prefix(stored: list[Record]) -> list[Record]:
@@ -77,7 +117,7 @@ def final_prefix(stored: list[Record]) -> list[Record]:
     """
     is_decided = is_accepted = False
     for count, record in enumerate(stored, 1):
-        is_decided |= decisive([record]) is not None
+        is_decided |= decisive([record]) is not None and not record.is_tentative
         is_accepted |= record.event == "accepted"
         if record.event == "verdict" or (is_decided and is_accepted):
             return stored[:count]
@@ -188,6 +228,9 @@ def is_from(record: bytes, schedulers: list[str]) -> bool:
 class LongHistory(Exception):
     """The request has more records than the caller was prepared to read."""
 
+    def __init__(self, first: list[Record]) -> None:
+        self.first = first
+
 
 def find(packed: bytes | bytearray, request_id: str, max_records: float = inf) -> list[Record]:
     """Decodes only this request's records: a page has thousands, and a look-up runs on the serving loop."""
@@ -197,7 +240,7 @@ def find(packed: bytes | bytearray, request_id: str, max_records: float = inf) -
         if len(records) >= max_records:
             if final_prefix(records):
                 break  # Later ones never count.
-            raise LongHistory
+            raise LongHistory(records)
         start = at - 1  # The id is the first field, and msgpack opens up to 15 fields with one byte.
         end = start + _HEADER.unpack_from(packed, start - _HEADER.size)[0]
         records.append(_decode(packed[start:end]))

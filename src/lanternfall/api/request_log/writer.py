@@ -658,6 +658,10 @@ class Writer:
         """Whether each record written between those times is in the store, or can be recalled."""
         return self._forgotten_s < self._caught_up_s and not self.watermark.may_have_lost(from_ms, until_ms)
 
+    def recalls_all_that_is_left(self) -> bool:
+        """Whether each record that this scheduler still has is in the store, or can be recalled."""
+        return self._refills.has_shipped and self._forgotten_s < self._caught_up_s
+
     def recalls_whole(self, request_id: str, arrived_ms: int) -> bool:
         """Whether `recall` gives all that this scheduler has written of the request, stored or not."""
         since_s = self._clock.now_s() - (time.monotonic() - self._recalls_since_s)

@@ -1,0 +1,31 @@
+# New: a final record had the usage of a reply that no client received
+
+**Status:** partly fixed
+
+**Found by:** an independent tester of real engines
+
+**How it showed.** One region and the clients were cut off from the other, which had the store and nginx. The clients resumed and
+completed their replies. The first connections completed too, into nginx. With bfloat16 engines that round differently, 16 of 16
+final records had the first connection's length: 481 tokens, say, where the client had 641.
+
+**Cause.** The first completion to be stored was final. That is right only if all completions of a request have one length.
+
+**Fix.** A resumable completion on a real engine is tentative, and the latest connection's counts. A look-up makes it final once every
+scheduler has answered, and no connection as late is without its ending. The question carries the completion, and each scheduler
+holds later resumes to it, so one that is cut off afterwards cannot make another. Until then the answer is `completed`, not final, with
+`usage_in_doubt`. If the records cannot show which reply the client has, it is `unknown`: two resumes from one event completed at
+different lengths, or one was sent more than the completion had. A resume that hears of both replies is sent only the one that counts,
+except in the last 1.5 s before its deadline, when it takes the first that is found.
+
+Refusing the resume instead would have ended every such stream whose scheduler dies, since silence looks the same.
+
+**Test.** `tests/api/test_two_completions.py`. In the tester's case on real vLLM, 0 of 16 records are now wrong.
+
+**Cost.** Only for resumable replies on real engines. The first look-up of a completion asks every scheduler and writes to the store. While any
+scheduler is away, or after one was killed with a resume of it open, it is not final for up to six hours. A look-up, or a resume of a completed
+reply, waits 0.75 s for a silent scheduler. With the store away too, a completion that was not yet made final gets `503`. Each scheduler
+remembers up to 65,536 completions. `AskOutcome` and a record's outline each have one more field.
+
+**Known issue.** On real engines, a final record can have another length than its client received if the scheduler that took the resume stays cut off for over six hours (the record then has `usage_in_doubt`), or if a reply that is already final is resumed at a scheduler that has since restarted, or been shown 65,536 other completions, and can reach no other scheduler and no store. A scheduler that is cut off cannot be told from one that will never be back, so any bound on the wait allows the first. The
+second needs what a scheduler is shown to be kept on its disk until the deadline, which was not tried. The expected failures are
+`test_a_scheduler_that_is_back_after_a_day_still_corrects_the_usage` and `test_a_scheduler_that_is_cut_off_later_holds_a_resume_to_the_final_record[True]`.

@@ -1,0 +1,190 @@
+"""A real engine may make a reply again at another length, and two connections may each complete one."""
+
+import pytest
+
+from lanternfall.api.ids import FleetClock
+from lanternfall.api.output import OutputProcessor
+from lanternfall.api.replies import CompletedReplies
+from lanternfall.api.request_log import copies, writer
+from lanternfall.protocol.request import Sampling
+from tests.api.rig import completion, eventually
+from tests.api.test_request_log import UNKNOWN, cut_off, hang_up, outcome, registered, shipped
+from tests.api.test_request_log import store as store
+
+pytestmark = pytest.mark.live
+
+HEADERS = {"x_resumable_whole": "1", "x_is_latest": "1"}
+STREAMED = completion(100)
+BODIES = {"streamed": STREAMED, "seeded": completion(100, seed=7), "whole": completion(100, stream=False)}
+
+
+@pytest.fixture(autouse=True)
+def real_engines(monkeypatch):
+    begin = OutputProcessor.begin
+
+    def begin_sampled(self, connection, parsed):
+        parsed.request.sampling = Sampling(seed=1)
+        begin(self, connection, parsed)
+
+    monkeypatch.setattr(OutputProcessor, "begin", begin_sampled)
+
+
+def partition(rig, site):
+    """Nothing that it sends arrives either. Returns what heals that."""
+    reconnect, site.core.send = cut_off(rig, site), lambda *_: None
+
+    def heal():
+        del site.core.send
+        reconnect()
+
+    return heal
+
+
+async def begin(site, body=STREAMED):
+    """Gives the connection, and the last event that its client will have from it."""
+    heard = await site.open(body, **HEADERS)
+    site.core.emit(5)
+    await heard.until(lambda heard: heard.tokens if body["stream"] else heard.marks)
+    return heard, heard.marks[-1][0]
+
+
+async def resume(site, event_id, body=STREAMED):
+    heard = await site.open(body, last_event_id=event_id, **HEADERS)
+    await eventually(lambda: site.core.jobs)
+    return heard
+
+
+async def finish(site, heard, tokens):
+    """The engine there stops when the reply has that many."""
+    (job,) = site.core.jobs.values()
+    del job.left[len(job.left) - (len(job.reply) - tokens) :], job.reply[tokens:]
+    while site.core.jobs:
+        site.core.emit(7)
+    assert (await heard.until()).ending == "length"
+
+
+@pytest.mark.parametrize("body", BODIES.values(), ids=BODIES)
+@pytest.mark.parametrize("resumed_tokens", [20, 60])
+@pytest.mark.parametrize("stored_first", ["the first connection", "the resume"])
+async def test_the_resumes_completion_counts_whichever_is_stored_first(
+    rig, body, resumed_tokens, stored_first
+):
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east, body)
+    near, far = (west, east) if stored_first == "the resume" else (east, west)
+    await shipped(east)
+    heal = partition(rig, far)
+    await finish(west, await resume(west, event_id, body), resumed_tokens)
+    await finish(east, first, 40)
+    await shipped(near)
+    answer = (await near.look_up(first.id)).json()
+    assert (answer["status"], answer["final"]) == ("completed", False)
+    assert (answer["usage_in_doubt"], answer["unaccounted_for"]) == (True, [far.core.me.name])
+    heal()
+    answer = (await near.look_up(first.id)).json()
+    assert (answer["final"], answer["usage"]["completion_tokens"]) == (True, resumed_tokens)
+    assert "usage_in_doubt" not in answer
+    await shipped(far)
+    assert (await far.look_up(first.id)).json() == answer
+
+
+async def test_a_completion_is_final_at_the_first_look_up_if_every_scheduler_answers(rig):
+    east, west = await registered(rig, "a", "b")
+    heard, _ = await begin(east)
+    await finish(east, heard, 40)
+    assert await outcome(west, heard) == ("completed", True, 40)
+
+
+async def test_a_completion_waits_for_a_resume_that_is_still_open(rig):
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    heal = partition(rig, west)
+    resumed = await resume(west, event_id)
+    await finish(east, first, 40)
+    heal()
+    assert await outcome(east, first) == ("completed", False, 40)
+    await finish(west, resumed, 60)
+    assert await outcome(east, first) == ("completed", True, 60)
+
+
+async def test_a_completion_is_not_the_outcome_if_a_resume_was_sent_more(rig):
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    heal = partition(rig, west)
+    resumed = await resume(west, event_id)
+    west.core.emit(7)
+    await finish(east, first, 10)
+    await hang_up(west, resumed)
+    heal()
+    assert await outcome(east, first) == UNKNOWN
+
+
+@pytest.mark.parametrize(("tokens", "expected"), [(40, ("completed", True, 40)), (60, UNKNOWN)])
+async def test_two_resumes_from_one_event_must_agree(rig, tokens, expected):
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    heal = partition(rig, west)
+    one, other = await resume(east, event_id), await resume(west, event_id)
+    await finish(east, one, 40)
+    await finish(west, other, tokens)
+    heal()
+    assert await outcome(east, first) == await outcome(west, first) == expected
+
+
+@pytest.mark.parametrize(
+    "restarts", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a known issue"))]
+)
+async def test_a_scheduler_that_is_cut_off_later_holds_a_resume_to_the_final_record(
+    rig, monkeypatch, restarts
+):
+    monkeypatch.setattr(writer, "ALONE_S", 0)
+    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
+    monkeypatch.setattr(copies.CopyHolder, "find", lambda *_: [])  # As once the store has the records.
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    await finish(east, first, 40)
+    assert await outcome(east, first) == ("completed", True, 40)
+    if restarts:
+        rig.kill(west)
+        (west,) = await registered(rig, "b")
+    heal = partition(rig, west)
+    await resume(west, event_id)
+    heal()
+    assert west.core.last.resume.furthest[0] == 40
+
+
+async def test_a_scheduler_that_restarted_holds_up_no_completion(rig):
+    east, west = await registered(rig, "a", "b")
+    heard, _ = await begin(east)
+    rig.kill(west)
+    await finish(east, heard, 40)
+    assert await outcome(east, heard) == ("completed", False, 40)
+    await registered(rig, "b")
+    assert await outcome(east, heard) == ("completed", True, 40)
+
+
+async def outwaited(rig, monkeypatch):
+    """A resume completes with 60 tokens at a scheduler that stays cut off for a day."""
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    heal = partition(rig, west)
+    await finish(west, await resume(west, event_id), 60)
+    await finish(east, first, 40)
+    monkeypatch.setattr(FleetClock, "ahead_s", 24 * 3600)
+    answer = (await east.look_up(first.id)).json()
+    heal()
+    await shipped(west)
+    return answer, (await west.look_up(first.id)).json()
+
+
+async def test_no_bill_waits_for_ever_and_one_that_stopped_waiting_says_so(rig, monkeypatch):
+    answer, later = await outwaited(rig, monkeypatch)
+    assert (answer["status"], answer["final"], answer["usage_in_doubt"]) == ("completed", True, True)
+    assert later == answer
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+async def test_a_scheduler_that_is_back_after_a_day_still_corrects_the_usage(rig, monkeypatch):
+    _, later = await outwaited(rig, monkeypatch)
+    assert later["usage"]["completion_tokens"] == 60
