@@ -352,7 +352,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A revoked key worked for a moment after `up` renamed its regions](bug-new-renamed-regions-revive-a-key.md)
 - [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)
 - [Two nodes that restarted while the store was away never found each other](bug-new-restarted-nodes-lose-each-other.md) (**partly fixed**)
-- [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md) (**partly fixed**)
+- [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md)
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
 - [A restored store listed nodes at their old addresses for good](bug-new-a-restored-store-lists-earlier-starts.md)
 - [After a restore of the store, a pod was started twice](bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)

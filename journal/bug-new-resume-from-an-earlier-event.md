@@ -1,6 +1,6 @@
 # A resume could be sent other tokens than an earlier connection was
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the project's developers, on a fake engine that does not repeat itself
 
@@ -25,16 +25,21 @@ as if only its scheduler had died. So no token follows a move until its record i
 resume looks for that record at the store and among the schedulers' copies. It goes to the pod that the stream moved to,
 or to none if the records leave that in doubt.
 
-What is left is a move whose record cannot be reached, as when a partition cuts the old pod off from its scheduler, and
-the client then changes sides. The resume's side sees exactly what it would if that scheduler had died before any move.
-So one side would have to end its streams whenever it cannot reach the store: either every stream that loses its pod,
-or every one that loses its scheduler. That would stop ordinary clients in any partition, for the sake of one that
-resumes from an event older than its last.
+A scheduler that was cut off from all the others and the store still went on after a move, and from the other side that
+looks as if it had died before any. Now such a stream waits until a peer or the store has the record. A resume that needs
+it waits, with keep-alives, until it has heard from all schedulers but one, and then read the store. So the loss of one
+scheduler still ends no stream. A request with `X-Call-Key`, which the shipped client's all have, never waits after a
+move. Its id says so, and a resume of it without `X-Is-Latest` must hear from every scheduler.
+
+A partition can also leave two connections with different tokens on record. A resume from before they parted must match
+both, and so gets `resume_mismatch`.
+
+The record of a move is as durable as a completion's: it is lost if its scheduler and every holder of a copy lose it
+before the store has it, or if the store is rolled back.
 
 **Test.**
 `tests/engine/vllm/test_resumes.py::test_a_resume_from_an_earlier_event_sends_no_other_tokens_than_were_sent_before` and
-the tests after it, of which one case of `test_a_pod_that_a_stream_has_left_does_not_vouch_for_what_was_sent` is
-expected to fail.
+the tests after it, above all `test_a_move_that_nobody_else_knows_of_gives_no_resume_other_tokens`.
 
 **Cost.** On real engines a resume waits for the other schedulers' answers: a round trip, or 0.75 s if one is silent,
 and never over a quarter of its time. Tokens that were sent and never arrived must be matched too. After a move, a
@@ -43,6 +48,8 @@ silent or has just restarted, a resume without `X-Is-Latest` gets `resume_mismat
 first token, and may if the stream has moved since an earlier resume. `AskOutcome`, `Replay` and a record's outline have
 new last fields.
 
-**Known issue.** On a real engine that does not repeat itself, resume only from the last event that you received: from
-an earlier one you may be sent other tokens, if the stream had left a pod that was cut off, and its scheduler is now out
-of reach together with every copy of the record of that move.
+Two waits are new, both only on engines that do not repeat themselves, and either may last until the deadline. A
+resumable stream with no call key that loses its pod stands still while its scheduler reaches neither another nor the
+store. And a resume without `X-Is-Latest` stands still while two schedulers are unaccounted for, or one and the store, or
+with a call key just one. If its pod gives the attempt up meanwhile, it then gets `resume_mismatch`. One bit of a request
+id's nonce now says whether it had a call key.

@@ -55,6 +55,11 @@ class RequestId:
     deadline_ms: int
 
     @property
+    def has_call_key(self) -> bool:
+        """Whether the request came with one. That is the last bit of the nonce."""
+        return bool(_REQUEST_ID_FIELDS.unpack_from(urlsafe_b64decode(self.id.removeprefix("req-")))[1] & 1)
+
+    @property
     def has_deadline(self) -> bool:
         return self.deadline_ms - self.arrived_ms < _NO_DEADLINE_MS
 
@@ -115,11 +120,12 @@ class IdSigner:
         self._model = model_digest.encode()  # A reply that one model began is not resumed on another.
         self._key = blake2s(b"request and event ids\0" + secret).digest()
 
-    def issue(self, tenant: str, page: int, arrived_ms: int, allowed_ms: int) -> RequestId:
+    def issue(
+        self, tenant: str, page: int, arrived_ms: int, allowed_ms: int, has_call_key: bool = False
+    ) -> RequestId:
         high, low = divmod(allowed_ms, 2**32)
-        fields = _REQUEST_ID_FIELDS.pack(
-            page, int.from_bytes(os.urandom(4)), high << _ARRIVAL_BITS | arrived_ms, low
-        )
+        nonce = int.from_bytes(os.urandom(4)) & ~1 | has_call_key
+        fields = _REQUEST_ID_FIELDS.pack(page, nonce, high << _ARRIVAL_BITS | arrived_ms, low)
         name = urlsafe_b64encode(fields + self._request_id_mac(tenant, fields)).decode()
         return RequestId(f"req-{name}", page, arrived_ms, arrived_ms + allowed_ms)
 

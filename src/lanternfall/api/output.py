@@ -20,7 +20,7 @@ from lanternfall.api.ids import IdSigner, RequestId
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.passthrough import PassthroughStream
 from lanternfall.api.preprocessor import ParsedRequest
-from lanternfall.api.request_log.records import SOLE, Event, Record
+from lanternfall.api.request_log.records import SOLE, Event, Known, Record
 from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.stream import LATE_MARGIN_S, ResponseStream, escape_vocabulary
@@ -66,6 +66,7 @@ _WORLD_TRIP_S = 0.3  # There and back.
 _LAST_WAIT_SHARE = 0.2  # Of the time that is left, for a resume that comes too late for any margin.
 _TAKE_OVER_SHARE = 0.25  # Likewise, for a real engine's resume to hear of its other connections.
 _MAX_INQUIRIES = 4096
+_ASK_AGAIN_S = 0.5
 _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
 
 
@@ -159,7 +160,7 @@ class OutputProcessor:
 
     # The request log's `Reader.find_completion`. The reader is built later, since it needs these streams.
     find_completion: Callable[[RequestId, Record | None], Awaitable[Record | None]]
-    take_over: Callable[[RequestId, float], Awaitable[tuple[list[Record], bool]]]  # Likewise.
+    take_over: Callable[[RequestId, float, bool], Awaitable[tuple[list[Record], Known]]]  # Likewise.
 
     def __init__(
         self,
@@ -294,16 +295,37 @@ class OutputProcessor:
         if stream.closed:
             return
         request = stream.parsed.request
+        assert request.resume is not None
         self.end_connections(request.id, but=stream)
-        records, is_all = await self.take_over(
-            stream.parsed.signed_id, (request.give_up_s - time.monotonic()) * _TAKE_OVER_SHARE
+        needs_moves = not (request.resume.is_sure or self.engines_repeat_themselves())
+        records, known = await self.take_over(
+            stream.parsed.signed_id, (request.give_up_s - time.monotonic()) * _TAKE_OVER_SHARE, needs_moves
         )
         if not stream.closed and (completion := next((r for r in records if r.event == "completed"), None)):
             stream.completed_tokens = completion.completion_tokens
             await self._finish_if_kept(stream)  # Its pod may have forgotten it, and could not make it again.
-        if not (stream.closed or stream.end):
-            stream.note_sent(records, is_all=is_all)
+        if stream.closed or stream.end:
+            return
+        if needs_moves and known is Known.SOME:  # Its pod might be one that the stream has left.
+            self._take_over_later(stream)
+        else:
+            stream.note_sent(records, is_all=known is Known.ALL)
             self.limits.submit(stream)
+
+    def _take_over_later(self, stream: ResponseStream) -> None:
+        left_s = stream.parsed.request.give_up_s - time.monotonic()
+
+        def try_again() -> None:
+            if stream.closed or stream.end:
+                return
+            if left_s <= _ASK_AGAIN_S or stream.parsed.request.give_up_s <= time.monotonic():
+                stream.fail(errors.DEADLINE)
+            elif 2 * len(self._inquiries) < _MAX_INQUIRIES:  # The rest is for resumes that need not wait.
+                self._inquire(self._submit_as_only_connection(stream))
+            else:
+                self._take_over_later(stream)
+
+        asyncio.get_running_loop().call_later(min(_ASK_AGAIN_S, left_s), try_again)
 
     def end_connections(self, request_id: str, but: ResponseStream | None = None) -> None:
         for stream in list(self._streams_by_request.get(request_id, ())):
@@ -355,6 +377,9 @@ class OutputProcessor:
             request = parsed.request
             request.margin_s = min(LATE_MARGIN_S, request.deadline_s - request.give_up_s)
         return completion
+
+    def engines_repeat_themselves(self) -> bool:
+        return self._scheduler.engines_repeat_themselves()
 
     def reply_so_far(self, stream: ResponseStream) -> bytes:
         return self._scheduler.reply_so_far(stream.parsed.request)

@@ -243,9 +243,9 @@ class Preprocessor:
         elif b"x-is-resume" in http.headers or options.delivered_text:
             raise invalid("Last-Event-ID", "is missing from a resume. A proxy may have dropped it")
         else:
-            signed_id = self._id_signer.issue(
-                account.name, self._pages.next(account.name, time.monotonic()), arrived_ms, allowed_ms
-            )
+            page = self._pages.next(account.name, time.monotonic())
+            has_call_key = b"x-call-key" in http.headers
+            signed_id = self._id_signer.issue(account.name, page, arrived_ms, allowed_ms, has_call_key)
         request = Request(
             id=signed_id.id,
             tenant=account.name,

@@ -164,6 +164,7 @@ def _partial_match_at(text: str, stop: str) -> int:
 _EVENT_TOKENS = 512
 # An ending must arrive by the deadline: across the world, and if there is time, from a busy scheduler too.
 _TRAVEL_S, LATE_MARGIN_S = 0.3, 0.6
+_WITNESS_POLL_S = 0.1
 _connection_numbers = numbers(1 + random.getrandbits(31))  # Apart from those of the process before.
 
 
@@ -178,6 +179,7 @@ class StreamOwner(Protocol):
     records: ResumeLog
     health_headers: bytes
 
+    def engines_repeat_themselves(self) -> bool: ...
     def reply_so_far(self, stream: "ResponseStream") -> bytes: ...
     def withdraw(self, stream: "ResponseStream") -> None: ...
     def forget(self, stream: "ResponseStream", event: Event, reason: str) -> None: ...
@@ -247,20 +249,34 @@ class ResponseStream:
         self._outline = Outline(placement.prefill_pod, placement.decode_pod, transport, placement.reason)
         self.plans.append((time.monotonic(), placement))
         if self.accepted:
-            self._owner.records.write(self.record("moved", placement=placement))
+            self._owner.records.write(move := self.record("moved", placement=placement))
             self._renew_id()
             if self.parsed.is_resumable and self.parsed.request.sampling:
-                self._hold_until_move_is_safe()
+                self._hold_until_safe(move)
 
-    def _hold_until_move_is_safe(self) -> None:
-        """The old attempt may be running on with other tokens, and only that record keeps a resume from those."""
+    def _hold_until_safe(self, move: Record) -> None:
+        """The old attempt may be running on with other tokens, and only that record keeps a resume from those.
+
+        So it must be known somewhere else, however long that takes, and a resume can then do without any one
+        scheduler. A client with call keys is spared the wait, since its resumes can be expected not to need that.
+        """
+        owner, give_up_s = self._owner, self.parsed.request.give_up_s
+        owner.records.show_move(move)
+        is_witnessed = owner.request_log.witness()
 
         def go_on() -> None:
-            self._unsafe_moves -= 1
-            self.on_flow()
+            if self.closed:
+                return
+            if is_witnessed() or self.parsed.signed_id.has_call_key or owner.engines_repeat_themselves():
+                self._unsafe_moves -= 1
+                self.on_flow()
+            elif (left_s := give_up_s - time.monotonic()) > 0:
+                asyncio.get_running_loop().call_later(min(_WITNESS_POLL_S, left_s), go_on)
+            else:
+                self.fail(DEADLINE)
 
         self._unsafe_moves, self.sse_encoder.write = self._unsafe_moves + 1, None
-        self._owner.request_log.when_safe(go_on, self.parsed.request.give_up_s, can_resume=True)
+        owner.request_log.when_safe(go_on, give_up_s, can_resume=True)
 
     def note_cache_hit(self, cached_tokens: int) -> None:
         """The engine's own figure. After a failover it may include some of the reply, which is left out."""
@@ -277,6 +293,10 @@ class ResponseStream:
         """Holds a resume to the most that those records show was sent, and points it to the pod that made that."""
         request = self.parsed.request
         assert request.resume is not None
+        if not request.resume.is_sure:
+            sent = [record.inherited.sent for record in records if record.inherited]
+            later = frozenset(each for each in sent if each and each[0] > request.resume.position)
+            request.resume = dataclasses.replace(request.resume, each_sent=later)
         if is_all:
             request.resume = dataclasses.replace(request.resume, is_sure=True)
         if any(record.event in ("completed", "failed") for record in records):

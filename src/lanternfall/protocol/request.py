@@ -301,6 +301,8 @@ class Resume:
     tokens: bytes = b""  # Those that the client has, packed, if it sent them back and they match.
     # The position and digest of the most that any connection was sent, if that is more. Only real engines need it.
     sent: tuple[int, int] | None = None
+    # Those of every connection. A partition can leave two with different tokens, and then no reply will do.
+    each_sent: frozenset[tuple[int, int]] = frozenset()
     # Whether no client can have more than `furthest`: this one says so, or every connection is accounted for.
     is_sure: bool = False
     has_ended: bool = False  # A connection is on record as completed or failed, so nothing new may be added.
@@ -314,7 +316,7 @@ class Resume:
         return all(
             len(reply) >= position * TOKEN_BYTES
             and digest_of(reply[: position * TOKEN_BYTES], self.digest_key) == digest
-            for position, digest in {(self.position, self.digest), self.furthest}
+            for position, digest in {(self.position, self.digest), self.furthest, *self.each_sent}
         )
 
     def matches(self, tokens: bytes) -> bool:
@@ -572,6 +574,9 @@ class SchedulerInterface(Protocol):
     """
 
     def submit(self, request: Request) -> None: ...
+
+    def engines_repeat_themselves(self) -> bool:
+        """Whether the fleet's real engines are known to make the same reply every time."""
 
     def reply_so_far(self, request: Request) -> bytes:
         """Its packed tokens from the very first, or none once it has ended."""

@@ -238,6 +238,10 @@ class Scheduler(Node):
             )
         self._catch_up_later(stream, name)
 
+    def engines_repeat_themselves(self) -> bool:
+        model = self.cluster_state.fleet_model.model
+        return model is not None and model.repeats_itself
+
     def reply_so_far(self, request: Request) -> bytes:
         stream = self.sequencer.by_request.get(request)
         return self.sequencer.reply(stream) if stream else b""

@@ -1,14 +1,17 @@
 """While its engine and pod are well, a reply that no engine would repeat survives whatever its connections do."""
 
 import asyncio
+import time
+from math import inf
 from operator import eq
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.api.request_log import copies
-from lanternfall.api.request_log.records import Record, outline_after_moves
+from lanternfall.api.request_log.records import Record, outline_after_moves, unpack
 from lanternfall.scheduler import scheduler
 from tests.api.rig import Heard, Site, completion, eventually
 from tests.engine.vllm.fake_vllm import reply_to
@@ -123,6 +126,18 @@ async def test_a_request_that_no_pod_can_take_ends_no_attempt_that_was_left_runn
     assert site.core._awaiting_resume
 
 
+def reach_blank_store(*sites: Site) -> None:
+    """It takes their records, and shows none, so a resume has only the schedulers to learn from."""
+    for site in sites:
+        request_log = site.api_server.streams.request_log
+        request_log._caught_up_s, request_log._archive.read = inf, AsyncMock(return_value=[])
+
+
+def lose_scheduler(rig: Rig, site: Site) -> None:
+    del rig.nodes[site.core.io.me.name]
+    reach_blank_store(*[other for other in rig.sites if other is not site])
+
+
 def lose_pod(rig: Rig, number: int) -> None:
     del rig.nodes[name := rig.pods[number].io.me.name]
     for site in rig.sites:
@@ -156,7 +171,7 @@ async def test_a_resume_from_an_earlier_event_sends_no_other_tokens_than_were_se
     elif first == "completed":
         await heard.until()
     elif first == "died with its scheduler":
-        del rig.nodes[site.core.io.me.name]
+        lose_scheduler(rig, site)
     again = await resume_without_its_pod(rig, number, heard.marks[0][0])
     assert (again.tokens, again.ending) == ([], "resume_mismatch")
 
@@ -171,7 +186,7 @@ async def test_with_its_scheduler_and_pod_lost_a_reply_is_made_again_only_from_t
     rig.set_all(repeats_itself=True)
     heard = await (await site.open(BODY)).until(lambda heard: len(heard.tokens) > 5)
     (event_id, count), number = heard.marks[-1], int(bool(rig.engines[1].calls))
-    del rig.nodes[site.core.io.me.name]
+    lose_scheduler(rig, site)
     again = await resume_without_its_pod(rig, number, event_id, **({"x_is_latest": "1"} if is_latest else {}))
     wanted = (reply_to(BODY)[count:], "length") if is_latest else ([], "resume_mismatch")
     assert (again.tokens, again.ending) == wanted
@@ -189,7 +204,7 @@ async def test_with_every_connection_accounted_for_a_reply_is_made_again_from_an
 
 async def test_a_resume_from_the_first_event_sends_no_other_tokens_after_its_pod_has_restarted(rig):
     site, heard, number = await begin(rig)
-    del rig.nodes[site.core.io.me.name]
+    lose_scheduler(rig, site)
     pod = rig.pods[number]
     for attempt in list(pod.streams.by_attempt):
         pod.streams.cancel(attempt)
@@ -204,10 +219,10 @@ async def test_a_reply_whose_scheduler_was_lost_before_its_first_token_is_resume
     rig.set_all(prefill_s=1000)
     heard = await (await site.open(BODY)).until(lambda heard: heard.marks)
     await eventually(lambda: rig.calls)
-    del rig.nodes[name := site.core.io.me.name]
+    lose_scheduler(rig, site)
     rig.set_all(prefill_s=0.0)
     for pod in rig.pods:
-        pod.on_peer_down(name)
+        pod.on_peer_down(site.core.io.me.name)
     assert (await rig.sites[1].run(BODY, last_event_id=heard.marks[0][0])).ending == "length"
 
 
@@ -256,15 +271,7 @@ def cut(site: Site, *names: str) -> None:
     site.core.on_message = lambda sender, message: sender in names or take(sender, message)
 
 
-UNWITNESSED = pytest.param(
-    "was cut off, like the other scheduler",
-    marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="Nobody who is left knows of the move."
-    ),
-)
-
-
-@pytest.mark.parametrize("first_pod", ["lost its engine", "was cut off", UNWITNESSED])
+@pytest.mark.parametrize("first_pod", ["lost its engine", "was cut off"])
 async def test_a_pod_that_a_stream_has_left_does_not_vouch_for_what_was_sent(rig, first_pod):
     """The stream is continued elsewhere with a new seed. A later attempt happens to repeat the first."""
     rig.set_all(repeats_itself=False, token_s=0.02)
@@ -277,14 +284,90 @@ async def test_a_pod_that_a_stream_has_left_does_not_vouch_for_what_was_sent(rig
     if first_pod == "lost its engine":
         first.fails_with, first.breaks_after = 500, 60
     else:
-        cut(site, name, *([rig.sites[1].core.io.me.name] if "scheduler" in first_pod else []))
+        cut(site, name)
         site.core.on_peer_down(name)
         site.core.on_peer_down(name)
     await heard.until(lambda heard: len(heard.tokens) > 70)
-    del rig.nodes[site.core.io.me.name]
+    lose_scheduler(rig, site)
     rig.set_all(quirk=0, fails_with=0, token_s=0.0)
     again = await rig.sites[1].run(body, last_event_id=event_id)
     assert all(map(eq, again.tokens, heard.tokens[count:]))
+
+
+async def move_in_isolation(rig: Rig, body: dict, **headers: str) -> tuple[Site, Heard, tuple[str, int]]:
+    """The scheduler can reach only the pod that its stream is not on. Gives the last event before that too."""
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site = await rig.start()
+    rig.set_all(repeats_itself=True)
+    heard = await (await site.open(body, **headers)).until(lambda heard: heard.tokens)
+    number, (stream,) = int(bool(rig.engines[1].calls)), site.api_server.streams.open.values()
+    rig.engines[1 - number].quirk, name = 1, rig.pods[number].io.me.name
+    cut(site, name, rig.sites[1].core.io.me.name)
+    site.core.on_peer_down(name)
+    site.core.on_peer_down(name)
+    await eventually(lambda: stream.sse_encoder.position + len(stream._backlog) > 70)
+    mark = heard.marks[-1]
+    await heard.until(
+        lambda heard: len(heard.tokens) >= stream.sse_encoder.position or len(heard.tokens) > 70
+    )
+    return site, heard, mark
+
+
+@pytest.mark.parametrize("headers", [{}, {"x_call_key": "key"}], ids=str)
+async def test_a_move_that_nobody_else_knows_of_gives_no_resume_other_tokens(rig, headers):
+    body = completion(200)
+    site, heard, (event_id, count) = await move_in_isolation(rig, body, x_deadline_ms="15000", **headers)
+    assert (len(heard.tokens) > 70) == bool(headers)
+    lose_scheduler(rig, site)
+    rig.set_all(quirk=0, token_s=0.0)
+    again = await rig.sites[1].run(body, last_event_id=event_id)
+    assert all(map(eq, again.tokens, heard.tokens[count:]))
+    assert again.ending == ("resume_timed_out" if headers else "length")
+
+
+@pytest.mark.parametrize("witness", ["a peer", "the store"])
+async def test_a_stream_that_moved_in_isolation_goes_on_once_another_knows(rig, witness):
+    site, heard, _ = await move_in_isolation(rig, completion(100))
+    if witness == "a peer":
+        del site.core.io.send, site.core.on_message
+    else:
+        reach_blank_store(site)
+    assert (await heard.until()).ending == "length"
+
+
+async def test_a_stream_whose_move_stays_unknown_ends_by_its_deadline(rig):
+    site, heard, _ = await move_in_isolation(rig, completion(100), x_deadline_ms="10000")
+    (stream,) = site.api_server.streams.open.values()
+    assert (await heard.until()).ending == "deadline_exceeded"
+    assert time.monotonic() < stream.parsed.request.deadline_s
+
+
+@pytest.mark.parametrize("excuse", ["none", "it is from the latest event", "the engines repeat themselves"])
+async def test_without_its_scheduler_and_the_store_a_resume_waits_for_either(rig, excuse):
+    rig.set_all(repeats_itself="repeat" in excuse, token_s=0.02)
+    site, other = await rig.start(), rig.sites[1]
+    heard = await (await site.open(BODY)).until(lambda heard: len(heard.tokens) > 5)
+    del rig.nodes[site.core.io.me.name]
+    (event_id, count), engine = heard.marks[-1], rig.engines[bool(rig.engines[1].calls)]
+    again = await other.open(BODY, last_event_id=event_id, x_is_latest=str(int("latest" in excuse)))
+    if excuse == "none":
+        await asyncio.sleep(1.5)
+        assert not other.core.open_streams
+        reach_blank_store(other)
+    assert [heard.tokens[:count] + (await again.until()).tokens] == engine.replies
+
+
+async def test_a_resume_from_before_two_connections_parted_is_sent_the_tokens_of_neither(rig):
+    """As after a partition, in which the first ran on unheard, and the client had the second."""
+    site, heard, _ = await begin(rig)
+    await heard.response.aclose()
+    await eventually(lambda: not site.api_server.streams.open)
+    request_log = site.api_server.streams.request_log
+    ending = unpack(request_log.recall(heard.id))[-1]
+    parted = replace(ending.inherited, sent=(len(heard.tokens) - 1, 7))
+    request_log.write(replace(ending, connection_number=1, connection=1, inherited=parted))
+    again = await rig.sites[1].run(BODY, last_event_id=heard.marks[0][0], x_deadline_ms="10000")
+    assert (again.tokens, again.ending) == ([], "resume_mismatch")
 
 
 @pytest.mark.parametrize("adopt_s", [0.0, 600.0], ids=["adopted", "held"])
@@ -295,7 +378,7 @@ async def test_a_resume_is_served_by_the_pod_that_a_lost_scheduler_had_moved_it_
     heard = await (await site.open(body)).until(lambda heard: heard.tokens)
     lose_pod(rig, int(bool(rig.engines[1].calls)))
     await heard.until(lambda heard: len(heard.tokens) > 40)
-    del rig.nodes[site.core.io.me.name]
+    lose_scheduler(rig, site)
     again = await rig.sites[1].run(body, last_event_id=heard.marks[0][0])
     assert (again.tokens[: len(heard.tokens)], again.ending) == (heard.tokens, "length")
 

@@ -13,7 +13,7 @@ from tests.api.rig import Heard, completion, eventually
 from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
 from tests.engine.vllm.test_real_engine_paths import Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
-from tests.engine.vllm.test_resumes import resume_without_its_pod
+from tests.engine.vllm.test_resumes import lose_scheduler, resume_without_its_pod
 
 BODY = completion(40)
 ALL_STATED = {
@@ -109,7 +109,7 @@ async def test_a_resume_that_finds_no_attempt_is_not_continued_if_its_client_may
     site = await rig.start()
     rig.set_all(repeats_itself=False, token_s=0.02, breaks_after=30)
     heard = await (await site.open(BODY)).until(lambda heard: heard.tokens)
-    del rig.nodes[site.core.io.me.name]
+    lose_scheduler(rig, site)
     await eventually(lambda: not rig.pods[0].jobs_now)
     assert (await rig.sites[1].run(BODY, last_event_id=heard.marks[-1][0])).ending == "resume_mismatch"
 
@@ -137,7 +137,7 @@ async def test_plain_sampling_outlives_its_scheduler_and_its_pod_together(rig, m
     if sends_text:  # The fake engine's tokens are not those that their text would be given.
         monkeypatch.setattr(Preprocessor, "_delivered", lambda *_: array("I", heard.tokens).tobytes())
     number = int(bool(rig.engines[1].calls))
-    del rig.nodes[site.core.io.me.name]
+    lose_scheduler(rig, site)
     again = await resume_without_its_pod(rig, number, heard.marks[-1][0], BODY, x_is_latest="1")
     other = rig.engines[1 - number]
     assert (again.tokens, again.ending, len(heard.tokens + again.tokens)) == (other.replies[-1], "length", 40)

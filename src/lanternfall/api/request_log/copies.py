@@ -54,7 +54,7 @@ class CopySender:
         self._has_news, self._is_kept = asyncio.Event(), asyncio.Event()
         self._holders: dict[str, float] = {}  # When the last record that each was sent was written.
         self._silent: set[str] = set()  # These get only probes, so that no ending waits for them again.
-        self._probed_s = self._trace_s = 0.0
+        self._probed_s = self._trace_s = self._dropped_s = 0.0
         self.unvouched_s = 0.0  # When the last record was written that no peer's watermark will cover.
         self._sorted: list[str] = []
         self._sorted_from: object = None
@@ -74,8 +74,13 @@ class CopySender:
         """Whether the copies go there when every peer answers, or some have that the store lacks."""
         return self._peers()[:1] == [peer] or peer in self._holders
 
+    def has_copied(self, written_s: float) -> bool:
+        """Whether a peer, or else the store, has confirmed the record that was written then."""
+        return self._dropped_s < written_s <= self.copied.through_s
+
     def add(self, news: bytes | Call, written_s: float) -> None:
         if len(self._unsent) == _MAX_UNSENT:
+            self._dropped_s = self._unsent[0][0]
             self.unvouched_s = max(self.unvouched_s, self._unsent[0][0])
         self._unsent.append((written_s, news))
         self._has_news.set()

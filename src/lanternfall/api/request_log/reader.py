@@ -31,6 +31,7 @@ from lanternfall.api.request_log.archive import RETENTION_S, Archive
 from lanternfall.api.request_log.records import (
     ENDINGS,
     SOLE,
+    Known,
     LongHistory,
     Outline,
     Record,
@@ -150,8 +151,10 @@ class Reader:
                 task.cancel()
             await asyncio.gather(*sources, return_exceptions=True)
 
-    async def take_over(self, signed_id: RequestId, within_s: float) -> tuple[list[Record], bool]:
-        """Ends its connections to other schedulers. Gives the records that come in time, and whether all did."""
+    async def take_over(
+        self, signed_id: RequestId, within_s: float, needs_moves: bool
+    ) -> tuple[list[Record], Known]:
+        """Ends its connections to other schedulers, and gives the records that come in time."""
         within_s, records = min(within_s, ASK_S), list[Record]()
 
         async def read() -> None:
@@ -168,7 +171,18 @@ class Reader:
         # A scheduler that is gone for good is not even silent. The connection that asks is still open.
         name = self._node.io.me.name
         others = [r for r in records if r.event in ENDINGS or r.scheduler != name]
-        return records, (has_all and all_have_ended(others)) or any(r.event == "completed" for r in records)
+        if (has_all and all_have_ended(others)) or any(r.event == "completed" for r in records):
+            return records, Known.ALL
+        # A move is known at its scheduler, and unless it had a call key, at another or the store too. The store is
+        # read last, since a peer drops its copies once they are there.
+        in_fleet = sum(region.schedulers for region in self._node.config.fleet.regions)
+        heard = question.complete | {each for each, is_whole in question.recalls_whole.items() if is_whole}
+        unheard = max(in_fleet, len(question.silent) + len(question.recalls_whole)) - len(heard)
+        if needs_moves and unheard <= (0 if signed_id.has_call_key else 1):
+            with suppress(StoreAway, TimeoutError):
+                async with asyncio.timeout(within_s):
+                    return records + await self._archive.read(signed_id.page, signed_id.id), Known.MOVES
+        return records, Known.SOME
 
     async def _first_stored(self, signed_id: RequestId) -> list[Record]:
         try:

@@ -11,6 +11,7 @@ proxy whose client had left, and a resume that did not know of it may have made 
 import struct
 from collections.abc import Iterator
 from contextlib import suppress
+from enum import Enum, auto
 from math import inf
 from typing import Any, Literal
 from zlib import crc32
@@ -28,6 +29,14 @@ Event = Literal[
 Status = Literal["running", "completed", "failed", "cancelled"]
 SOLE = "sole"  # The reason in the `progress` of a stream that cannot be resumed.
 ENDINGS = ("completed", "failed", "cancelled")
+
+
+class Known(Enum):
+    """How much of a request's history a resume has found."""
+
+    SOME = auto()
+    MOVES = auto()  # Every move that any token has followed.
+    ALL = auto()
 
 
 class Outline(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):

@@ -30,6 +30,7 @@ class _Merged:
     ending: Record | None = None
     is_due: bool = False
     is_over: bool = False
+    has_moved: bool = False  # And that is on record.
 
 
 class ResumeLog:
@@ -71,6 +72,12 @@ class ResumeLog:
         else:
             kept = merged.plans[:1] if record.event == "measured" else []
             merged.plans = [*kept, replace(record, connection=merged.connection)]
+
+    def show_move(self, move: Record) -> None:
+        """For one that a later resume must find. After one move of a connection that is open, it trusts no pod."""
+        if (merged := self._members.get(move.connection)) and not merged.has_moved:
+            merged.has_moved = True
+            self._writer.write(replace(move, connection=merged.connection))
 
     def unwritten(self, request_id: str) -> list[Record]:
         """For a reader: how the merged connections have ended so far."""

@@ -647,6 +647,11 @@ class Writer:
         self.wal.ask_for_sync()
         self.held_endings.hold(send, self._written_s, until_s, can_resume)
 
+    def witness(self) -> Callable[[], bool]:
+        """A test of whether the latest record has since reached a peer or the store."""
+        at_s = self._written_s
+        return lambda: at_s < self._caught_up_s or any(sender.has_copied(at_s) for sender in self._senders)
+
     def recall(self, request_id: str) -> bytes:
         """A recent request's records, for readers who ask before the store knows."""
         return self._recent.get(request_id, _NOTHING)[1]
