@@ -314,7 +314,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
 - [A lost correction left a false cache hit in the usage](bug-new-a-lost-correction-leaves-a-false-hit.md)
 - [One lost probe could keep a mended link closed to KV cache for 40 minutes](bug-new-a-lost-probe-keeps-a-link-closed.md)
-- [Behind nginx, one frozen scheduler of two failed streams of the shipped client](bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md)
+- [Behind nginx, one frozen scheduler of two failed streams of the shipped client](bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md) (**partly fixed**)
 - [Restarts in an outage of the store left completions on one disk](bug-new-a-killed-holder-loses-its-copies.md)
 - [A scheduler that restarted in an outage of the store could log its records twice](bug-new-a-refill-for-the-last-process.md)
 - [A look-up on a damaged page could hang for ever](bug-new-a-read-that-never-stops.md)
@@ -373,5 +373,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)
 - [A final record had the usage of a reply that no client received](bug-new-two-completions-of-one-reply.md) (**partly fixed**)
 - [A reply's text could differ from the engine's own](bug-new-text-differed-from-the-engines.md)
+- [`up --engine` took a tokenizer whose added tokens were not the engine's](bug-new-a-copy-with-other-added-tokens.md)
 - [The shipped Envoy gave up any resume that took over 0.4 s](bug-new-envoy-gave-up-a-slow-resume.md)
 - [The client dropped the path of a scheduler's URL](bug-new-client-dropped-a-urls-path.md)

@@ -23,13 +23,17 @@ defaults, and caught a penalty of 0.001.
 A resume that finds its attempt gone takes the tokens from the pod, or else from its client's text, if that gives the
 digest in its event id. Without either it cannot be continued, since a digest cannot give the tokens back.
 
+Nor can it if a record shows that more was sent than its client has, as is usual when a connection breaks. `X-Is-Latest`
+could excuse that, but the request would then have two replies on record, and a later resume or its usage could take the
+wrong one.
+
 **Test.** `tests/engine/vllm/test_unseeded_replies.py`, in which
-one case of `test_plain_sampling_outlives_its_scheduler_and_its_pod_together` is expected to fail. The review's
+one case of `test_plain_sampling_outlives_its_scheduler_and_its_pod_together` is expected to fail, as is the test after it. The review's
 `sampled_stream_dies_with_its_engine` now exits with 0.
 
 **Cost.** The pause includes making the reply again as far as its first difference. The test of defaults adds 0.3 s to a
 pod's start.
 
 **Known issue.** On an engine that does not repeat itself, a sampled stream with no seed still ends with
-`resume_mismatch` if its pod is lost while its client has no connection, unless the client sends back its text, as ours
-does, and that tokenises as it was made.
+`resume_mismatch` if its pod is lost while its client has no connection, unless no event is known to have been lost on
+the way, and the client sends back its text, as ours does, and that tokenises as it was made.

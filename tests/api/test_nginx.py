@@ -16,6 +16,7 @@ import pytest
 from openai._streaming import SSEDecoder
 
 from lanternfall.api import errors, output
+from lanternfall.client import connect_async
 from tests.api.rig import FLEET, completion, eventually, expected
 from tests.api.test_quotas import finish, head, is_served, status
 from tests.api.test_quotas import send as send
@@ -141,6 +142,27 @@ async def test_behind_it_no_deadline_starts_again_at_a_second_scheduler(
                 for _ in range(4)
             ]
     assert {answer.status_code for answer in answers} == statuses
+
+
+SILENCE_SAYS_NOTHING = pytest.mark.xfail(
+    strict=True, raises=openai.APIStatusError, reason="A proxy that holds the answer back is as silent."
+)
+
+
+@pytest.mark.skipif(not NGINX, reason="nginx is not installed")
+@pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
+@pytest.mark.parametrize("stream", [True, pytest.param(False, marks=SILENCE_SAYS_NOTHING)])
+async def test_behind_it_our_client_leaves_a_frozen_scheduler_that_has_not_answered(rig, tmp_path, stream):
+    site = await rig.start()
+    with socket.create_server(("127.0.0.1", 0)) as frozen:  # Its kernel still takes requests.
+        away = replace(site, url=f"http://127.0.0.1:{frozen.getsockname()[1]}")
+        async with (
+            front(tmp_path, [site, away]) as nginx,
+            connect_async([nginx.url], "ada", max_retries=0) as client,
+        ):
+            for _ in range(2):  # One of them is given to each.
+                reply = await client.completions.create(model=FLEET.model, prompt=[1, 2, 3], stream=stream)
+                assert [chunk async for chunk in reply] if stream else reply.choices
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")  # The SDK's, of this route.

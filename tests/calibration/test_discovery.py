@@ -1,5 +1,7 @@
 """`up --engine` makes a fleet file from running engines. `tests/real` runs the whole command on vLLM."""
 
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
 
@@ -30,6 +32,7 @@ async def engines(tmp_path, monkeypatch):
     both = [FakeVllm(), FakeVllm()]
     for engine in both:
         engine.spell = TOKENIZER.decode
+        engine.say = TOKENIZER.detokenizer.text
     yield {await engine.start(): engine for engine in both}
     for engine in both:
         await engine.runner.cleanup()
@@ -54,6 +57,8 @@ async def test_the_file_names_what_the_engines_serve_and_has_objectives_that_the
             {"spell": lambda tokens: TOKENIZER.decode([token + 1 for token in tokens])},
             "not the tokenizer of URL",
         ),
+        ({"say": TOKENIZER.decode}, "not the tokenizer of URL"),
+        ({"say": lambda _: ""}, "not the tokenizer of URL"),
         ({"is_dead": True}, "--engine URL: /health answered 503"),
     ],
 )
@@ -61,6 +66,20 @@ async def test_an_engine_that_would_not_work_is_refused_by_name(engines, change,
     second = list(engines)[1]
     vars(engines[second]).update(change)
     with pytest.raises(InputError, match=complaint.replace("URL", second)):
+        await probe.fleet_file_for(list(engines), None, print)
+
+
+@pytest.mark.parametrize("change", ["another text", "other spaces", "one more", "none but a tidied space"])
+async def test_a_copy_whose_added_tokens_are_not_the_engines_is_refused(engines, change):
+    texts, last = dict(enumerate(TOKENIZER.texts)), TOKENIZER.vocabulary_size - 1
+    texts |= {
+        "another text": {last: "<think>"},
+        "other spaces": {TOKENIZER.texts.index("  "): "   "},
+        "one more": {last + 1: "<think>"},
+    }.get(change, {})
+    for engine in engines.values():
+        engine.spell = lambda tokens: "".join(texts.get(token, "") for token in tokens).replace(" .", ".")
+    with nullcontext() if "none" in change else pytest.raises(InputError, match="not the tokenizer of"):
         await probe.fleet_file_for(list(engines), None, print)
 
 

@@ -388,6 +388,10 @@ class Tokenizer:
         return not self.decodes_exactly or self.detokenizer.ends_unfinished(memoryview(prompt).cast("I"))
 
     @property
+    def added_tokens(self) -> list[int]:
+        return [each["id"] for each in self._read().get("added_tokens") or ()]
+
+    @property
     def vocabulary_size(self) -> int:
         return len(self.texts)
 

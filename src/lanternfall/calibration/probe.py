@@ -8,6 +8,7 @@ import asyncio
 import json
 import math
 import os
+import re
 import statistics
 import time
 from collections.abc import AsyncIterator, Callable
@@ -22,7 +23,7 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.tokenizer import Tokenizer, load_tokenizer
 from lanternfall.calibration.fit import DecodePoint, Fit, Points, PrefillPoint, as_toml, describe, fit_phases
 from lanternfall.config.fleet import InputError, Objectives, endpoints_in
 from lanternfall.engine.vllm.client import KEY_VARIABLE, VllmClient
@@ -209,7 +210,9 @@ def _tokens_in(chunk: dict[str, Any]) -> int:
 
 # Less than `calibrate` times by default, since somebody is waiting for a first reply.
 _MAX_CONTEXT_TOKENS, _MAX_BATCH = 4096, 16
-_CHECKED_TOKENS = 200
+_CHECKED_TOKENS, _TOKENS_AT_ONCE = 200, 1000
+# `/detokenize` may drop these spaces, though a reply keeps them.
+_TIDIED = re.compile(r" +(?=[.?!,']|n't)|(?<=') +")
 _FLEET = """# `lanternfall up --engine` writes this anew each time. To change it, copy it and use --fleet.
 name = "engines"
 model = {model}
@@ -239,6 +242,16 @@ class _Engine(NamedTuple):
     adapters: list[str]
     tokenizer: Path
     hands_off: bool
+
+
+class _Said(Struct):
+    text: str = ""
+    token_ids: list[int] | None = None
+    finish_reason: str | None = None
+
+
+class _Forced(Struct):
+    choices: list[_Said]
 
 
 class _Detokenized(Struct):
@@ -329,9 +342,44 @@ async def _check_tokenizer(engine: VllmClient, path: Path) -> None:
     """Schedulers detokenise the replies, so with another model's tokenizer every one would be nonsense."""
     tokenizer = load_tokenizer(str(path))
     tokens = Random(0).choices(tokenizer.alphabet.tolist(), k=_CHECKED_TOKENS)
-    answer = await engine.post("/detokenize", {"tokens": tokens}, _Detokenized)
-    if answer.prompt.split() != tokenizer.decode(tokens).split():
+    is_same = (await _text_of(engine, tokens)).split() == tokenizer.decode(tokens).split()
+    if not is_same or (tokenizer.decodes_exactly and not await _spells_all_alike(engine, tokenizer)):
         raise InputError(f"{path} is not the tokenizer of {engine.url}. Name the right one with --tokenizer")
+
+
+async def _text_of(engine: VllmClient, tokens: list[int]) -> str:
+    return (await engine.post("/detokenize", {"tokens": tokens}, _Detokenized)).prompt
+
+
+async def _spells_all_alike(engine: VllmClient, tokenizer: Tokenizer) -> bool:
+    """A fine-tuned model often differs from its base in only a few added tokens."""
+    size, detokenizer = tokenizer.vocabulary_size, tokenizer.detokenizer
+    whole = [token for token in range(size) if token not in detokenizer.fragments]
+    for start in range(0, len(whole), _TOKENS_AT_ONCE):
+        tokens = whole[start : start + _TOKENS_AT_ONCE]
+        ours = tokenizer.decode(tokens), detokenizer.text(tokens)  # With special tokens, and without.
+        if _TIDIED.sub("", await _text_of(engine, tokens)) not in [_TIDIED.sub("", text) for text in ours]:
+            return False
+    with suppress(EngineError):  # Some tokenizers refuse an id that they lack.
+        if await _text_of(engine, list(range(size, size + _TOKENS_AT_ONCE))):
+            return False
+    added = [token for token in tokenizer.added_tokens if token not in detokenizer.fragments]
+    for start in range(0, len(added), _MAX_BATCH):
+        checks = [_hides_alike(engine, tokenizer, token) for token in added[start : start + _MAX_BATCH]]
+        if not all(await asyncio.gather(*checks)):
+            return False
+    return True
+
+
+async def _hides_alike(engine: VllmClient, tokenizer: Tokenizer, token: int) -> bool:
+    """Only a reply shows whether a token is special, and so has no text."""
+    body = {"prompt": tokenizer.alphabet[:1].tolist(), "logit_bias": {token: 100}, "max_tokens": 1}
+    body |= {"temperature": 0, "ignore_eos": True, "return_token_ids": True}
+    with suppress(EngineError):  # The model may have no such token.
+        said = (await engine.post("/v1/completions", body, _Forced)).choices[0]
+        if said.token_ids == [token] and said.finish_reason == "length":
+            return bool(said.text) == bool(tokenizer.detokenizer.text([token]))
+    return True
 
 
 def _objectives_for(fits: dict[str, Fit]) -> dict[str, int]:

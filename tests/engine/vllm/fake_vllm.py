@@ -134,6 +134,9 @@ class FakeVllm:
         self.renders, self.model_source = 0, "maker/model"
         self.renderer = asyncio.Lock()  # It has one thread for chats.
         self.spell: Callable[[list[int]], str] = lambda tokens: " word" * len(tokens)
+        self.say: Callable[[list[int]], str] = lambda tokens: (
+            " word" * len(tokens)
+        )  # In a reply, where a special token has no text.
         self.weights = 0  # Engines with different weights say different things, even greedily.
         self.adapter_weights, self.adapter_source, self.reloads_adapters = 0, "maker/adapter", False
         self.rounding: Callable[[list[int]], float] = lambda _: 0.0  # How far it moves a prompt's logprobs.
@@ -261,6 +264,10 @@ class FakeVllm:
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
         body = self.defaults | await http.json()
+        if "logit_bias" in body and body.get("max_tokens") == 1:
+            forced = [int(token) for token in body["logit_bias"]]
+            said = {"text": self.say(forced), "token_ids": forced, "finish_reason": "length"}
+            return web.json_response({"choices": [said]})
         if weights := self.weights + self.adapter_weights * (body["model"] == "adapter"):
             body["weights"] = weights
         if self.bad_gateways and body.get("stream"):

@@ -83,6 +83,20 @@ async def test_a_resume_from_the_last_event_is_told_again_why_the_reply_ended(ri
     assert (again.tokens, list(filter(None, reasons))) == ([], ["length"])
 
 
+@pytest.mark.parametrize("kind", ["one string", "strings", "a token", "the engine's own word"])
+async def test_a_resume_from_the_last_event_is_told_the_stop_reason_again(rig, kind):
+    site, body = await rig.start(), completion(9, logprobs=1, seed=1)
+    token = reply_to(body)[4]
+    more, wanted = {
+        "one string": ({"stop": f"{token}é"}, f"{token}é"),
+        "strings": ({"stop": ["§", f"{token}é"]}, f"{token}é"),
+        "a token": ({"stop_token_ids": [token]}, token),
+        "the engine's own word": ({"repetition_detection": {"min_count": 5}}, "repetition_detected"),
+    }[kind]
+    again = await site.run(body | more, last_event_id=(await site.run(body | more)).marks[-1][0])
+    assert again.events[-2]["choices"][0]["stop_reason"] == wanted
+
+
 async def test_a_whole_reply_may_take_longer_than_a_scheduler_waits_for_a_token(rig):
     site = await rig.start()
     rig.set_all(token_s=0.04)

@@ -144,6 +144,18 @@ async def test_plain_sampling_outlives_its_scheduler_and_its_pod_together(rig, m
     assert other.calls[-1]["prompt"] == BODY["prompt"] + heard.tokens
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Tokens that were sent must be matched, and nobody has them."
+)
+async def test_plain_sampling_outlives_its_pod_and_events_that_were_lost_on_the_way(rig, monkeypatch):
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site, body = await rig.start(), completion(200)
+    heard = await (await site.open(body)).until(lambda heard: len(heard.marks) > 5)
+    (event_id, count), number = heard.marks[2], int(bool(rig.engines[1].calls))
+    monkeypatch.setattr(Preprocessor, "_delivered", lambda *_: array("I", heard.tokens[:count]).tobytes())
+    assert (await resume_without_its_pod(rig, number, event_id, body, x_is_latest="1")).ending == "length"
+
+
 async def test_plain_sampling_that_has_completed_is_not_continued_in_another_way(rig, monkeypatch):
     rig.set_all(repeats_itself=False, token_s=0.02)
     heard = await (await rig.start()).run(BODY)
