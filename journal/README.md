@@ -354,6 +354,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Two nodes that restarted while the store was away never found each other](bug-new-restarted-nodes-lose-each-other.md) (**partly fixed**)
 - [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md)
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
+- [A compare-and-swap that had lost was given back over the one that had won](bug-new-a-lost-swap-was-given-back.md)
+- [A deposed leader that had lost its list of streams stayed out for minutes](bug-new-a-deposed-leader-without-its-list-of-streams.md)
+- [A waiting store node logged an exception after a long answer](bug-new-an-exception-after-a-long-answer.md)
+- [Nothing restarted a store node's monitor](bug-new-a-dead-monitor-stayed-dead.md)
+- [After a restore of the store, a controller that led again forgot another's starts](bug-new-a-controller-forgot-another-leaders-starts.md)
+- [A running node whose clock was ahead evicts its replacement](bug-new-a-fast-clock-evicts-a-replacement.md) (**open**)
 - [A restored store listed nodes at their old addresses for good](bug-new-a-restored-store-lists-earlier-starts.md)
 - [After a restore of the store, a pod was started twice](bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)
 - [A store let in a node with another name, count or address](bug-new-a-store-let-in-a-stranger.md)

@@ -16,4 +16,5 @@ gives it its record's revision afresh. A scheduler that vouches for a pod replac
 
 **Test.** The tests with `RestorableRecords` in `tests/runtime/test_membership.py`.
 
-**Cost.** One more write by each such node. Of two running nodes of one name the older now always stops, even if it joined last.
+**Cost.** One more write by each such node. Of two running nodes of one name the older, [by their clocks](bug-new-a-fast-clock-evicts-a-replacement.md), now always
+stops, even if it joined last.

@@ -270,6 +270,19 @@ async def test_a_restored_store_does_not_make_a_controller_start_a_name_again(
     assert (states(listing), world.ran()) == (["running" if has_booted else "booting"], ["start 0"])
 
 
+@pytest.mark.parametrize("is_stopped", [False, True])
+async def test_a_controller_keeps_what_a_leader_of_a_lower_term_did_in_a_restored_store(world, is_stopped):
+    old, new = world.controller(), world.controller()
+    await world.rounds(old, count=1)
+    backup, world.entry = world.entry, StoreEntry(world.entry.value, 100)
+    await world.rounds(old, term=5)
+    world.entry = backup
+    await world.rounds(new, term=2, launch=[POD])
+    await world.rounds(new, term=2, terminate=[POD] * is_stopped)
+    assert states(await world.rounds(old, term=6, launch=[POD])) == ["booting"] * (not is_stopped)
+    assert world.ran() == ["start 0"] + ["stop 0"] * is_stopped
+
+
 async def test_a_controller_prefers_what_a_later_leader_wrote_to_a_restored_store(world):
     old, new = world.controller(), world.controller()
     await world.rounds(old, count=1)

@@ -266,3 +266,15 @@ async def test_vouching_does_not_keep_an_earlier_start_alive_in_a_restored_store
     records.restore()
     await run_for(3, scheduler.follow(), scheduler.vouch())
     assert records.member_named(POD.name) == POD
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="Which node is the newer goes by their clocks.")
+async def test_a_running_node_whose_clock_was_ahead_does_not_evict_its_replacement(run_for, monkeypatch):
+    records = RestorableRecords(monkeypatch)
+    older = records.follower(replace(POD, incarnation=POD.incarnation + 1, address="10.0.0.9:7000"))
+    await run_for(3, older.follow())
+    await run_for(3, (replacement := records.follower(POD)).follow())
+    with suppress(InputError):
+        await run_for(3, older.follow())
+    await replacement._catch_up()
+    replacement._give_way()

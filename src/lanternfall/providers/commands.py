@@ -177,6 +177,16 @@ class DesiredEngines(Struct):
             elif now > self.stopped_at.get(name, 0.0) + _MEMBERSHIP_LAPSES_S:
                 self.rentals[name] = EngineRental(order, unix_time, RentalStage.STOPPING, now)
 
+    def learn_from(self, other: "DesiredEngines") -> None:
+        """Takes over the starts and the endings that only the other knows of."""
+        for name in other.endings.keys() - self.endings.keys():
+            self.rentals.pop(name, None)
+        for name, rental in other.rentals.items():
+            is_news = name not in self.rentals or self.rentals[name].stage is RentalStage.ORDERED
+            if is_news and name not in self.endings and rental.stage is not RentalStage.ORDERED:
+                self.rentals[name] = rental
+        self.endings, self.stopped_at = other.endings | self.endings, other.stopped_at | self.stopped_at
+
     def begin_starts(self, fleet: Fleet, starter: int, timeouts: Timeouts, now: float) -> None:
         """An engine that is still being stopped has its machine, and so its part of the quota."""
         for rental in self.rentals.values():
@@ -349,6 +359,7 @@ class CommandProvider:
             entry.revision < self._confirmed.revision
             and stored.term <= (own := _decode(self._confirmed)).term
         ):
+            own.learn_from(stored)  # Terms go back too, so another leader may have written it since.
             return own
         return stored
 

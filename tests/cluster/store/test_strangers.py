@@ -89,6 +89,12 @@ def test_the_monitor_tells_only_of_health_has_room_for_a_probe_and_ends_with_the
     eventually(have_ended)
 
 
+def test_a_node_whose_monitor_dies_ends_so_that_it_is_started_again(node):
+    (monitor,) = (each for each in node.process.children() if "monitor.py" in " ".join(each.cmdline()))
+    monitor.kill()
+    eventually(lambda: node.process.status() == psutil.STATUS_ZOMBIE, within_s=15)
+
+
 @pytest.mark.xfail(
     strict=False, raises=AssertionError, reason="NATS bounds each such connection, but not their number"
 )

@@ -20,6 +20,12 @@ _NOT_FOUND, _UNAVAILABLE = (
 )
 
 
+def hang_up(writer: asyncio.StreamWriter) -> None:
+    """In Python 3.11, `abort` raises once a `close` has sent the last of what it had to wait for."""
+    if not writer.is_closing() or writer.transport.get_write_buffer_size():
+        writer.transport.abort()
+
+
 class Monitor:
     def __init__(self, nats_port: int) -> None:
         self._nats_port = nats_port
@@ -31,7 +37,7 @@ class Monitor:
 
     async def _greet(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         if len(self._callers) >= MAX_CALLERS:
-            self._callers.pop(0).transport.abort()
+            hang_up(self._callers.pop(0))
         self._callers.append(writer)
         with suppress(OSError, EOFError, asyncio.LimitOverrunError):
             async with asyncio.timeout(_STAY_S):
@@ -40,7 +46,7 @@ class Monitor:
                 writer.write(await self._health(writer) if is_known else _NOT_FOUND)
                 writer.close()
                 await writer.wait_closed()
-        writer.transport.abort()
+        hang_up(writer)
         self._callers = [each for each in self._callers if each is not writer]
 
     async def _health(self, caller: asyncio.StreamWriter) -> bytes:

@@ -35,6 +35,7 @@ from lanternfall.api.request_log.archive import MIN_RETAINED_BYTES
 from lanternfall.cluster.layout import bind_host_for, lock
 from lanternfall.cluster.store import disk, keeper, salvage
 from lanternfall.cluster.store.disk import META_GROUP, LogPosition, require_capacity, wait_for_room
+from lanternfall.cluster.store.monitor import hang_up
 from lanternfall.cluster.store.peers import (
     DiskStatus,
     Loan,
@@ -154,7 +155,7 @@ class Admission:
     async def _greet(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Anyone may call, so only a few may stay, and not for long. The oldest makes way."""
         if len(self._callers) >= MAX_CALLERS:
-            self._callers.pop(0).transport.abort()
+            hang_up(self._callers.pop(0))
         self._callers.append(writer)
         # Python 3.11 logs an exception for each handler that is cancelled, as these are on admission.
         with suppress(OSError, asyncio.CancelledError):
@@ -167,7 +168,7 @@ class Admission:
             writer.close()
             async with asyncio.timeout(_COMPARING_S):
                 await writer.wait_closed()
-        writer.transport.abort()
+        hang_up(writer)
         self._callers = [each for each in self._callers if each is not writer]
 
     async def _until_vouched_for(self) -> None:
@@ -388,14 +389,18 @@ class Admission:
         """
         site, me = self.site, self.me
         me.disk_status = DiskStatus.RUNNING
-        for group, index in (await keeper.superseded_tails(site)).items():  # NATS takes two seconds for each.
-            log.warning("dropping writes that were never confirmed", extra={"group": group, "index": index})
-            disk.cut_log(site.disk, group, index)
+        await self._drop_superseded()
         if me.joined and not me.has_leftovers and not awaits_leftovers(me, self._peers):
             self.may_be_behind = True
             return
         async with restricted_server(site, can_be_dialled=True) as server:
             await _first_of(self._settle(server), server.raise_on_exit())
+
+    async def _drop_superseded(self) -> None:
+        """NATS would take two seconds for each entry."""
+        for group, index in (await keeper.superseded_tails(self.site)).items():
+            log.warning("dropping writes that were never confirmed", extra={"group": group, "index": index})
+            disk.cut_log(self.site.disk, group, index)
 
     async def _until_needed(self) -> None:
         while not may_learn_first(await self._hear_all()):
@@ -417,6 +422,7 @@ class Admission:
 
         log.info("catching up")
         me.is_learning = True
+        await self._drop_superseded()  # A disk that has lost only its list of streams counts as blank.
         peers = list((await self._ask_peers()).values())
         if len(peers) == len(site.peers) and must_start_again(me, peers):
             log.error(

@@ -2,7 +2,8 @@
 
 A copy that is damaged or half-learned cannot take part in Raft, but after several faults it may be the last one of
 something. Records of the request log are appended again, which their readers allow for. A table's key is written
-again unless the store has a later value. A write that was sent but never confirmed may take effect here.
+again unless the store has a later value. A write that was sent but never confirmed may take effect here,
+but not a compare-and-swap whose key has changed since.
 Whatever fails its checksum is left out, or one bad disk would spoil the good ones.
 """
 
@@ -11,7 +12,7 @@ import logging
 import re
 import shutil
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import suppress
 from datetime import datetime
 from itertools import islice
@@ -56,8 +57,10 @@ async def give_back(connection: StoreConnection, root: Path, replicas: Replicas)
                     kept = True
                 continue
             if read_limits(current.get(name, folder)).is_table:
-                records = _addressed_to(name, [*_messages(folder), *logged.values()])
-                count = await _restore_keys(connection, name, records)
+                applied = list(_messages(folder))
+                records = _addressed_to(name, [*applied, *logged.values()])
+                in_doubt = logged.keys() - {each.at_ns for each in applied}
+                count = await _restore_keys(connection, name, records, in_doubt)
             else:
                 missing = _missing(folder, logged, current.get(name), replicas.get(name, Replica()))
                 count = await _append_all(connection, _addressed_to(name, missing))
@@ -117,13 +120,19 @@ async def _append_all(connection: StoreConnection, records: Iterator[Record]) ->
     return count
 
 
-async def _restore_keys(connection: StoreConnection, table: str, records: Iterable[Record]) -> int:
+async def _restore_keys(
+    connection: StoreConnection, table: str, records: Iterable[Record], in_doubt: Container[int]
+) -> int:
+    """`in_doubt` has the dates of those that only a Raft log has, which may never have been confirmed."""
+
     async def restore(record: Record) -> bool:
         subject, keep_s = record.subject.decode(), keep_s_of(record.headers)
         query = msgspec.json.encode({"last_by_subj": subject})
         while not 0 < keep_s * 10**9 < time.time_ns() - record.at_ns:
             reply = await _ask(connection, f"$JS.API.STREAM.MSG.GET.{table}", query)
             if (stored := reply.get("message")) and not _is_later(record, stored):
+                break
+            if stored and record.at_ns in in_doubt and _expects_earlier(record, stored):
                 break
             if stored or reply["error"].get("err_code") == NO_MESSAGE:
                 headers = {"Nats-Expected-Last-Subject-Sequence": str(stored["seq"] if stored else 0)}
@@ -144,6 +153,12 @@ def _is_later(record: Record, stored: dict[str, Any]) -> bool:
     """Numbers are used again after a loss, and clocks can be wrong, so both must say so."""
     stored_at_s = datetime.fromisoformat(stored["time"]).timestamp()  # To the microsecond.
     return bool(stored["seq"] < record.seq) and stored_at_s + 2e-6 < record.at_ns / 1e9
+
+
+def _expects_earlier(record: Record, stored: dict[str, Any]) -> bool:
+    """Whether it is a compare-and-swap that has lost to the stored value, as a deposed leader's can."""
+    expected = re.search(rb"\r\nNats-Expected-Last-Subject-Sequence: *(\d+)", record.headers)
+    return expected is not None and int(expected[1]) < stored["seq"]
 
 
 async def _create(connection: StoreConnection, folder: Path) -> bool:

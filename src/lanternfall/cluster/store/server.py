@@ -5,6 +5,7 @@ gives a node its ports, and a probe that writes answers for its health.
 """
 
 import asyncio
+import fcntl
 import math
 import os
 import shutil
@@ -13,8 +14,8 @@ import socket
 import subprocess
 import sys
 import sysconfig
-from collections.abc import AsyncIterator, Callable, Collection, Sequence
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Collection, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -107,8 +108,28 @@ def behind_our_monitor(site: StoreSite) -> StoreSite:
     with socket.create_server((site.bind_host, site.monitor_port)) as listener:
         nats_port = FreePorts(LOOPBACK).take()
         command = [sys.executable, "-I", "-S", monitor.__file__, str(nats_port)]
-        subprocess.Popen(command, stdin=listener.fileno(), preexec_fn=partial(die_with, os.getpid()))
+        with _lifelines() as ends:  # Or the node would run on, and never again be seen to be healthy.
+            subprocess.Popen(
+                command, stdin=listener.fileno(), pass_fds=ends, preexec_fn=partial(die_with, os.getpid())
+            )
     return replace(site, monitor_port=nats_port)
+
+
+@contextmanager
+def _lifelines() -> Iterator[list[int]]:
+    """Pipes for a child to hold. When it dies, the kernel ends this process, even after an `exec`."""
+    ends = []
+    if sys.platform == "linux":
+        for number in (signal.SIGKILL, signal.SIGTERM):  # A container's first process is immune to the first.
+            ours, theirs = os.pipe()
+            os.set_inheritable(ours, True)
+            fcntl.fcntl(ours, fcntl.F_SETOWN, os.getpid())
+            fcntl.fcntl(ours, fcntl.F_SETSIG, number)
+            fcntl.fcntl(ours, fcntl.F_SETFL, os.O_ASYNC)
+            ends.append(theirs)
+    yield ends
+    for end in ends:
+        os.close(end)
 
 
 def allow_direct_reads(site: StoreSite, server_pid: int) -> None:
