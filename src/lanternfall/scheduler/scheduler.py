@@ -249,9 +249,10 @@ class Scheduler(Node):
     def cancel(self, request: Request) -> None:
         if stream := self.sequencer.by_request.get(request):
             has_begun = stream.silent_until or stream.has_first_token or self.sequencer.position(stream)
+            may_come_back = stream.may_come_back or self.health.may_be_losing_clients()
             if request.sampling and request.may_resume and has_begun:
                 self._await_resume(stream, _AWAIT_REAL_RESUME_S)
-            elif stream.live and (stream.may_come_back or self.health.may_be_losing_clients()):
+            elif stream.live and may_come_back and (request.may_resume or not request.sampling):
                 self._await_resume(stream, _AWAIT_RESUME_S)
             self.dispatcher.abandon(stream)
             self.sequencer.remove(stream)

@@ -101,6 +101,18 @@ async def test_an_attempt_that_nobody_comes_back_for_is_cancelled(rig, monkeypat
     await eventually(lambda: not any(pod.jobs_now for pod in rig.pods))
 
 
+async def test_a_scheduler_that_has_stalled_leaves_no_attempt_running_that_nobody_can_resume(
+    rig, monkeypatch
+):
+    monkeypatch.setattr(scheduler, "_AWAIT_RESUME_S", 600)
+    site, _, number = await begin(rig)
+    rig.engines[number].is_paused = True
+    monkeypatch.setattr(type(site.core.health), "may_be_losing_clients", lambda _: True)
+    (stream,) = site.api_server.streams.open.values()
+    stream._withdraw_for_good()
+    assert not site.core._awaiting_resume
+
+
 async def test_a_tenant_that_keeps_hanging_up_leaves_few_attempts_running(rig, monkeypatch):
     monkeypatch.setattr(scheduler, "_MAX_LEFT_RUNNING", 2)
     site = await rig.start()
@@ -317,6 +329,8 @@ async def move_in_isolation(rig: Rig, body: dict, **headers: str) -> tuple[Site,
 async def test_a_move_that_nobody_else_knows_of_gives_no_resume_other_tokens(rig, headers):
     body = completion(200)
     site, heard, (event_id, count) = await move_in_isolation(rig, body, x_deadline_ms="15000", **headers)
+    if headers:  # It is not kept waiting.
+        await heard.until(lambda heard: len(heard.tokens) > 70)
     assert (len(heard.tokens) > 70) == bool(headers)
     lose_scheduler(rig, site)
     rig.set_all(quirk=0, token_s=0.0)
