@@ -300,6 +300,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [A scheduler that was cut off from its pods hid them from other regions](bug-new-a-blind-scheduler-hides-its-region.md)
 - [A store node did not notice a checksum that was spoiled as it was written](bug-new-a-checksum-spoiled-as-it-is-written.md)
+- [A flipped length in a store node's file changed a value, or made up a key](bug-new-a-flipped-length-passes-the-checksum.md) (**partly fixed**)
 - [A completed reply of a real engine could not be fetched once its pod had forgotten it](bug-new-a-completed-sample-could-not-be-fetched.md)
 - [One damaged disk wrote its garbage into the healthy store](bug-new-a-damaged-disk-gives-back-garbage.md)
 - [A completed request's final outcome named no pods](bug-new-a-completion-without-its-pods.md)

@@ -30,6 +30,8 @@ from lanternfall.runtime.tls import Tls, key_for
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
+# NATS's checksum shows a damaged length of a message's subject only if the message has headers.
+ANY_HEADER = {"Lanternfall": "1"}
 TIMEOUT_S = PROBE_S = 2.0
 _PROBED_TABLE = "control"
 _RETRY_S = 0.2
@@ -350,7 +352,7 @@ class Table:
         headers = {"Nats-TTL": f"{keep_s}s"} if keep_s else {}
         if revision is not None:
             headers["Nats-Expected-Last-Subject-Sequence"] = str(revision)
-        reply = await self.connection.ask(self._subject(key), value, headers or None)
+        reply = await self.connection.ask(self._subject(key), value, headers or ANY_HEADER)
         error = reply.get("error")
         if error is None:
             return int(reply["seq"])

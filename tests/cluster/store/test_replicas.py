@@ -16,8 +16,10 @@ from lanternfall.cluster.store.disk import (
     checksum_key,
     checksum_of,
     leftovers,
+    mend_header_lengths,
     read_positions,
     records_in,
+    records_of,
     seal,
     set_aside,
 )
@@ -326,6 +328,27 @@ def test_a_byte_that_flips_before_a_keeper_has_seen_it_is_outvoted(tmp_path, at)
     for keeper, own in zip(keepers, disks, strict=True):
         keeper._reports = [Report(disk.name, Reader(disk).read()) for disk in disks if disk != own]
     assert [keeper.look() for keeper in keepers] == [{"log"}, set(), set()]
+
+
+@pytest.mark.parametrize("length", [0, 20, 27, 2**30])
+def test_a_flipped_length_of_headers_is_noticed_and_mended(tmp_path, length):
+    write(tmp_path, span(1, 2), ROOMY)
+    keeper = keeper_of(tmp_path)
+    path = write(tmp_path, span(3, 4, keep_s=5), ROOMY) / "0.blk"
+    whole = path.read_bytes()
+    overwrite(path, whole.index(b"NATS/") - 4, struct.pack("<I", length))
+    assert keeper.look() == {"log"}
+    mend_header_lengths(tmp_path)
+    assert path.read_bytes() == whole
+
+
+@pytest.mark.parametrize(
+    "keep_s", [5, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="0.2.0 wrote no headers."))]
+)
+def test_a_message_with_a_flipped_length_of_its_subject_is_not_taken_for_intact(tmp_path, keep_s):
+    files = write(tmp_path, span(1, 1, keep_s=keep_s), ROOMY)
+    overwrite(files / "0.blk", 20, b"\5")
+    assert not list(records_of(files.parent))
 
 
 def test_a_keeper_lets_a_replica_that_lagged_drop_what_made_room_before_the_stream_grew(tmp_path):

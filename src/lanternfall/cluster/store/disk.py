@@ -231,10 +231,35 @@ def _is_intact(key: bytes, record: Record) -> bool:
     """The checksum covers a deletion's flag, but not where the headers end."""
     if record.headers and record.headers.find(b"\r\n\r\n") != len(record.headers) - 4:
         return False
+    if true_headers_bytes(record) != len(record.headers):
+        return False
     forms = (
         [record] if record.is_message else [record._replace(seq=record.seq | 1 << bit) for bit in (62, 63)]
     )
     return any(checksum_of(form, key) == record.checksum for form in forms)
+
+
+def true_headers_bytes(record: Record) -> int:
+    """The headers' own end gives their length, which the checksum leaves out."""
+    parts_bytes = len(record.subject) + len(record.headers) + len(record.body)
+    has_length = record.size_bytes > _RECORD.size + parts_bytes + _CHECKSUM_BYTES
+    if not has_length or 0 < record.headers.find(b"\r\n\r\n") == len(record.headers) - 4:
+        return len(record.headers)
+    headers = re.match(rb"NATS/.*?\r\n\r\n", record.headers + record.body, re.DOTALL)
+    return headers.end() if headers else len(record.headers)
+
+
+def mend_header_lengths(disk: Path) -> None:
+    """NATS would serve such a message with part of its body missing, or with part of its headers in it."""
+    for path in (path for stream in streams_in(disk) for path in blocks_in(stream)):
+        at = 0
+        for record in records_in(memoryview(read_if_present(path) or b"")):
+            if (size_bytes := true_headers_bytes(record)) != len(record.headers):
+                log.error("a message's length was damaged, and is mended", extra={"file": str(path)})
+                with path.open("r+b") as file:
+                    file.seek(at + _RECORD.size + len(record.subject))
+                    file.write(struct.pack("<I", size_bytes))
+            at += record.size_bytes
 
 
 def read_config(stream: Path) -> bytes | None:

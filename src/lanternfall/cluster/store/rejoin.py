@@ -144,6 +144,7 @@ class Admission:
             if was_run_by_older_release(site.disk):  # It noted no floors, so what has gone is taken on trust.
                 self.reader.accept(await asyncio.to_thread(Reader(site.disk).read))
             disk.drop_indexes(site.disk)
+            await asyncio.to_thread(disk.mend_header_lengths, site.disk)
             await verify_checksums(site)
             found = await asyncio.to_thread(self.reader.read_with_logs)
             positions = await asyncio.to_thread(self._read_positions, found)

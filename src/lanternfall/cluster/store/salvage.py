@@ -26,7 +26,7 @@ from lanternfall.cluster.store.disk import Record
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES, Replica, Replicas, keep_s_of, read_limits
 from lanternfall.runtime.node import MEMBERS_TABLE
 from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import NO_MESSAGE, StoreAway, StoreConnection
+from lanternfall.runtime.store import ANY_HEADER, NO_MESSAGE, StoreAway, StoreConnection
 
 log = logging.getLogger(__name__)
 
@@ -110,7 +110,7 @@ def _missing(old: Path, logged: dict[int, Record], new: Path | None, replica: Re
 
 async def _append_all(connection: StoreConnection, records: Iterator[Record]) -> int:
     async def append(record: Record) -> None:
-        while "error" in await _ask(connection, record.subject.decode(), bytes(record.body)):
+        while "error" in await _ask(connection, record.subject.decode(), bytes(record.body), ANY_HEADER):
             await rest(_RETRY_S)
 
     count = 0
