@@ -318,6 +318,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Behind nginx, one frozen scheduler of two failed streams of the shipped client](bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md) (**partly fixed**)
 - [Restarts in an outage of the store left completions on one disk](bug-new-a-killed-holder-loses-its-copies.md)
 - [A scheduler that restarted in an outage of the store could log its records twice](bug-new-a-refill-for-the-last-process.md)
+- [A resumed request became final without its plan, though nothing was lost](bug-new-a-resume-was-final-before-its-plan.md)
 - [A look-up on a damaged page could hang for ever](bug-new-a-read-that-never-stops.md)
 - [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md) (**partly fixed**)
 - [A reply that was fetched again claimed a hit on its own prefill](bug-new-a-reply-made-again-hits-its-own-cache.md)

@@ -220,6 +220,22 @@ async def test_an_outcome_has_its_plan_though_every_earlier_scheduler_is_lost_wi
         assert answer[name] == getattr(plan, name)
 
 
+async def test_an_outcome_has_its_latest_plan_though_a_resumes_completion_is_stored_before_the_move(rig):
+    first, second = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await begun(first)
+    await shipped(first)
+    first.api_server._background_tasks[1].cancel()
+    first.api_server.streams.placed(first.core.last, replace(PLACEMENT, decode_pod="successor"))
+    first.core.emit(5)
+    await heard.until(lambda heard: heard.tokens)
+    second.api_server.streams.placed = lambda *_: None  # A resume that finds its pod makes no plan.
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    await shipped(second)
+    answer = (await second.look_up(heard.id)).json()
+    assert answer["final"] and (answer["plan"] or {}).get("decode_pod") == "successor"
+    assert (await first.look_up(heard.id)).json() == answer
+
+
 async def test_an_outcome_names_the_latest_pods_though_the_store_has_only_an_earlier_plan(rig):
     first, second = await rig.start("a", stepping=True), await rig.start("b")
     heard = await begun(first)

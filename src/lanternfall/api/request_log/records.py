@@ -121,14 +121,20 @@ def without_outranked(records: list[Record]) -> list[Record]:
 def final_prefix(stored: list[Record]) -> list[Record]:
     """The records that a final answer is made from, or none if there are not yet enough. Later ones never count.
 
-    A resume's completion may be stored before the acceptance, which has the plan. It then waits for that, or for
-    a reader that has looked for it.
+    A resume's completion may be stored before the acceptance, or the move, which has its plan. It then waits for
+    that, or for a reader that has looked for it.
     """
     is_decided = is_accepted = False
+    awaited: Outline | None = None
+    pods: set[tuple[str, str]] = set()  # Of the plans so far.
     for count, record in enumerate(stored, 1):
-        is_decided |= decisive([record]) is not None and not record.is_tentative
+        if not is_decided and decisive([record]) and not record.is_tentative:
+            is_decided, awaited = True, record.inherited if record.connection_number else None
         is_accepted |= record.event == "accepted"
-        if record.event == "verdict" or (is_decided and is_accepted):
+        if record.placement:
+            pods.add((record.placement.prefill_pod, record.placement.decode_pod))
+        has_plan = not awaited or (awaited.prefill_pod, awaited.decode_pod) in pods
+        if record.event == "verdict" or (is_decided and is_accepted and has_plan):
             return stored[:count]
     return []
 
