@@ -20,6 +20,8 @@ would never use. Each tenant now has its own guess, which `ignore_eos` replies d
 **Test.** `tests/scheduler/test_what_can_finish.py`. `long_replies_are_overbooked` (18 of 18 complete) and `admission_ignores_deadlines` (8
 of 8) exit with 0. Two tests of replies that outgrow memory, and one of what a whole reply reserves, now ask for replies of unknown length,
 since known ones no longer can.
+The second script needs idle cores, since admission plans with the speed that the engine has had so far. It once exited with 1 on shared ones,
+and did again when six busy processes joined its three cores after calibration: 5 were accepted, and all ended with `deadline_exceeded`.
 The shared guess: `tests/scheduler/test_other_tenants.py`, its first test.
 
 **Cost.** None was seen near goodput, for this and all other fixes to admission and recovery together (`lanternfall sim --scale 0.025 --seed 11
