@@ -157,10 +157,13 @@ def lose_pod(rig: Rig, number: int) -> None:
         site.core.on_peer_down(name)
 
 
+def crowd_out_kept_replies(site: Site) -> None:
+    site.api_server.streams.request_log.replies.find = AsyncMock(return_value=None)
+
+
 async def resume_without_its_pod(
     rig: Rig, number: int, event_id: str, body: dict = BODY, **headers: str
 ) -> Heard:
-    rig.sites[1].api_server.streams.request_log.replies.find = AsyncMock(return_value=None)  # Crowded out.
     lose_pod(rig, number)
     resumed = asyncio.create_task(rig.sites[1].run(body, last_event_id=event_id, **headers))
     may_not_race = rig.sites[0].core.io.me.name not in rig.nodes  # Nobody knows what was sent.
@@ -182,10 +185,23 @@ async def test_a_resume_from_an_earlier_event_sends_no_other_tokens_than_were_se
         await heard.response.aclose()
     elif first == "completed":
         await heard.until()
+        crowd_out_kept_replies(rig.sites[1])
     elif first == "died with its scheduler":
         lose_scheduler(rig, site)
     again = await resume_without_its_pod(rig, number, heard.marks[0][0])
     assert (again.tokens, again.ending) == ([], "resume_mismatch")
+
+
+async def test_nor_does_it_if_the_store_is_lost_too_and_it_ends_by_its_deadline(rig):
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site = await rig.start()
+    heard = await (await site.open(BODY, x_deadline_ms="10000")).until(lambda heard: len(heard.tokens) > 5)
+    (stream,) = site.api_server.streams.open.values()
+    del rig.nodes[site.core.io.me.name]
+    lose_pod(rig, int(bool(rig.engines[1].calls)))
+    again = await rig.sites[1].run(BODY, last_event_id=heard.marks[0][0])
+    assert (again.tokens, again.ending) == ([], "resume_timed_out")
+    assert time.monotonic() < stream.parsed.request.deadline_s
 
 
 @pytest.mark.parametrize("is_latest", [False, True])
@@ -201,6 +217,21 @@ async def test_with_its_scheduler_and_pod_lost_a_reply_is_made_again_only_from_t
     lose_scheduler(rig, site)
     again = await resume_without_its_pod(rig, number, event_id, **({"x_is_latest": "1"} if is_latest else {}))
     wanted = (reply_to(BODY)[count:], "length") if is_latest else ([], "resume_mismatch")
+    assert (again.tokens, again.ending) == wanted
+
+
+@pytest.mark.parametrize("headers", [{}, {"x_call_key": "key"}], ids=str)
+async def test_with_the_store_lost_too_it_is_made_again_only_if_it_had_a_call_key(rig, headers):
+    """Without one it waits for another to know of its move."""
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site = await rig.start()
+    rig.set_all(repeats_itself=True)
+    heard = await site.open(BODY, x_deadline_ms="60000" if headers else "10000", **headers)
+    await heard.until(lambda heard: len(heard.tokens) > 5)
+    (event_id, count), number = heard.marks[-1], int(bool(rig.engines[1].calls))
+    del rig.nodes[site.core.io.me.name]
+    again = await resume_without_its_pod(rig, number, event_id, x_is_latest="1")
+    wanted = (reply_to(BODY)[count:], "length") if headers else ([], "resume_timed_out")
     assert (again.tokens, again.ending) == wanted
 
 
@@ -257,6 +288,7 @@ async def test_an_unstreamed_reply_that_completed_is_never_answered_with_another
     rig.set_all(repeats_itself=repeats_itself)
     first = await site.run(body, x_resumable_whole="1")
     event_id, number = first.response.headers["x-resume-from"], int(bool(rig.engines[1].calls))
+    crowd_out_kept_replies(rig.sites[1])
     again = await resume_without_its_pod(rig, number, event_id, body, x_resumable_whole="1")
     if repeats_itself:
         assert again.events[-2]["choices"] == first.events[-2]["choices"]
