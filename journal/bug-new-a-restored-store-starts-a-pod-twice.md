@@ -15,7 +15,7 @@ controller takes an ordered pod that is already a member as booting.
 That leaves a machine which has yet to join, when the process that started it does not lead. Nothing that the leader can ask knows of it:
 the store has forgotten, and the commands have no way to list machines. Such a name, or one that was started and stopped since the backup, can be used again.
 
-**Test.** The three tests of a restored store in `tests/providers/test_commands.py`. One case of the last is expected to fail.
+**Test.** The tests of a restored store in `tests/providers/test_commands.py`. One case of the last is expected to fail.
 
 **Cost.** None.
 

@@ -130,3 +130,23 @@ Every line that was changed or removed was read by someone who wrote none of the
 | `test_costly_input.py` stubs the loop's use of CPU | As strict. The stub no longer tolerates a missing method | `test_saturation.py` tests the real one |
 | The store: `test_replicas.py` writes true checksums and no empty `floors`, and `test_last_copies.py` reads settings as JSON and grows a stream of one copy | As strict, or stricter | By reading: missing floors and empty ones are the same to the reader |
 | Settings, the request log, nginx, exposure and vLLM's other tests | Expected failures became passing tests of the same case, and what is left of each has a new one. The case of a resume that finds its attempt still running is now a test of its own | By reading. `test_vllm_pauses.py` allows 27 tokens after its start, where it allowed 30 in all. No test of real engines was run |
+
+## Since ff18761
+
+Every line of a test, rig or checker that was changed or removed was read by someone who wrote none of them. The simulated checkers and the scorer did not change. Two things were looser, and are restored.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `resume_without_its_pod` hid the schedulers' kept replies from every test | **Looser:** no such resume took the real path. Restored | Only the two tests of a completed reply hide them now, since a kept reply is the right answer there, and has its own test. The rest pass without |
+| `test_resumes.py`: losing a scheduler now gives the others a store, where they had none | **Looser:** the old cases were dropped, and **three of them no longer end as they did.** Restored as new tests, of what now happens | That is the [recorded cost](bug-new-resume-from-an-earlier-event.md) of a fix. With scheduler, pod and store all lost, a resume sends no token and gets `resume_timed_out` by its deadline. It had got `resume_mismatch` or, with `X-Is-Latest`, its reply, which now takes a call key too. The two old cases whose pod lives were not run again without a store; that wait has a test of its own |
+| `resume_without_its_pod` reports the pod gone each second, and not once | The same assertions | By reading: a dead pod fails every message, and the resume may not have sent one yet |
+| `test_a_long_crash_leaves_it_unknown` now expects `cancelled`, with its usage | The old one required the bug. Stricter | The client had hung up, so that is the truth. Three new tests require `unknown` after a long crash that could hide a resume, and the one with no supervisor is unchanged |
+| `test_a_restart_that_keeps_its_disk_...` is sent copies, and must log none twice | The old one required [a bug](bug-new-a-killed-holder-loses-its-copies.md). As strict on the log; the traffic is a recorded cost | Planted: with neither check for copies that it has, this test and the next fail |
+| `test_unseeded_replies.py`: the resume that is not continued now loses its scheduler too | The old case was also an expected failure, with the opposite ending. That one now passes, unchanged | By reading. The refusal is still required where nobody knows what was sent |
+| `test_strangers.py` floods a whole store node, and not NATS alone | Stricter: the same 200 callers and 32 MiB, over all its processes | By reading. The expected failure at the port for clients is new, and is not strict, since a slow machine passes it |
+| `test_store_copying.py`, `test_last_copies.py`, the restarted pod in `test_resumes.py` | Expected failures must now pass, with the same assertions | By reading |
+| `test_model_template.py`: a lag of 1 s must pass, in a fleet that has engines | As strict. 9 s is new, and 30 s is expected to fail | By reading: only such a fleet has prompts that an engine rendered |
+| `test_vllm_relay.py` lost its two uses of `logprob_token_ids` | The field is now [refused](bug-new-false-top-logprobs.md), which `test_one_model.py` requires | By reading. No test of real engines was run |
+| `fake_vllm.py` follows the new probes | As strict. It now also notes a call that would spoil others' logprobs | By reading. No older test forces a single token, which it answers apart |
+| `test_turns.py`, `test_replicas.py`, `test_kv_events.py`, `test_unreadable_messages.py`, the API's rig | A set for a name, true checksums, a renamed constant, a byte that always changes, and a kill that closes both logs. As strict | By reading |
+| The restorations of c0700e7 | None accepts anything that ff18761 refused | By reading. Three rare paths that came with the wide seeds are still counted over all seeds |
