@@ -137,7 +137,7 @@ Every line of a test, rig or checker that was changed or removed was read by som
 
 | Change | Verdict | Evidence |
 |---|---|---|
-| `resume_without_its_pod` hid the schedulers' kept replies from every test | **Looser:** no such resume took the real path. Restored | Only the two tests of a completed reply hide them now, since a kept reply is the right answer there, and has its own test. The rest pass without |
+| `resume_without_its_pod` hid the schedulers' kept replies from every test | **Looser:** no such resume took the real path. Restored | Only the three tests of a completed reply hide them now, since a kept reply is the right answer there, and has its own test. The rest pass without |
 | `test_resumes.py`: losing a scheduler now gives the others a store, where they had none | **Looser:** the old cases were dropped, and **three of them no longer end as they did.** Restored as new tests, of what now happens | That is the [recorded cost](bug-new-resume-from-an-earlier-event.md) of a fix. With scheduler, pod and store all lost, a resume sends no token and gets `resume_timed_out` by its deadline. It had got `resume_mismatch` or, with `X-Is-Latest`, its reply, which now takes a call key too. The two old cases whose pod lives were not run again without a store; that wait has a test of its own |
 | `resume_without_its_pod` reports the pod gone each second, and not once | The same assertions | By reading: a dead pod fails every message, and the resume may not have sent one yet |
 | `test_a_long_crash_leaves_it_unknown` now expects `cancelled`, with its usage | The old one required the bug. Stricter | The client had hung up, so that is the truth. Three new tests require `unknown` after a long crash that could hide a resume, and the one with no supervisor is unchanged |

@@ -13,7 +13,7 @@ from tests.api.rig import Heard, completion, eventually
 from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
 from tests.engine.vllm.test_real_engine_paths import Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
-from tests.engine.vllm.test_resumes import lose_scheduler, resume_without_its_pod
+from tests.engine.vllm.test_resumes import crowd_out_kept_replies, lose_scheduler, resume_without_its_pod
 
 BODY = completion(40)
 ALL_STATED = {
@@ -161,6 +161,7 @@ async def test_plain_sampling_that_has_completed_is_not_continued_in_another_way
     heard = await (await rig.start()).run(BODY)
     (event_id, count), number = heard.marks[2], int(bool(rig.engines[1].calls))
     monkeypatch.setattr(Preprocessor, "_delivered", lambda *_: array("I", heard.tokens[:count]).tobytes())
+    crowd_out_kept_replies(rig.sites[1])
     again = await resume_without_its_pod(rig, number, event_id, BODY, x_is_latest="1")
     assert (again.tokens, again.ending) == ([], "resume_mismatch")
 
