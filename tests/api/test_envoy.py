@@ -50,10 +50,12 @@ def front(folder, *regions):
 
 
 async def until_served_in(region, url, http):
+    """By one that is not degraded. A scheduler whose first check was late is left out until it has passed five."""
     async with asyncio.timeout(30):
         while True:
             try:
-                if (await http.get(f"{url}/health")).headers.get("x-lanternfall-region") == region:
+                headers = (await http.get(f"{url}/health")).headers
+                if headers.get("x-lanternfall-region") == region and "x-move-to" not in headers:
                     return
             except httpx2.TransportError:
                 pass
