@@ -149,4 +149,5 @@ Every line of a test, rig or checker that was changed or removed was read by som
 | `test_vllm_relay.py` lost its two uses of `logprob_token_ids` | The field is now [refused](bug-new-false-top-logprobs.md), which `test_one_model.py` requires | By reading. No test of real engines was run |
 | `fake_vllm.py` follows the new probes | As strict. It now also notes a call that would spoil others' logprobs | By reading. No older test forces a single token, which it answers apart |
 | `test_turns.py`, `test_replicas.py`, `test_kv_events.py`, `test_unreadable_messages.py`, the API's rig | A set for a name, true checksums, a renamed constant, a byte that always changes, and a kill that closes both logs. As strict | By reading |
+| `test_envoy.py` waits until Envoy knows of a scheduler that is not degraded | The old one could begin before Envoy had any other to choose. As strict | By reading: none of the same 20 requests may reach the degraded one |
 | The restorations of c0700e7 | None accepts anything that ff18761 refused | By reading. Three rare paths that came with the wide seeds are still counted over all seeds |
