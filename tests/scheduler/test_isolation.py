@@ -41,6 +41,18 @@ def test_a_region_that_is_cut_off_with_a_pod_that_has_all_but_stopped_lets_its_s
     assert (client.outcome, pod_of(client)) == ("length", "r1-pod-0")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a pod that crawls loses its streams")
+@pytest.mark.parametrize("factor", [15, 40])
+def test_a_region_that_is_cut_off_lets_go_of_a_stream_that_its_slow_pod_cannot_finish(factor):
+    rig = Rig(decode=1, regions=2, schedulers=2)
+    client = rig.ask(100, 200, deadline_s=60)
+    rig.run_for(0.3)
+    rig.faults.apply(Partition(regions=("r0",), for_s=inf))
+    rig.faults.strike(pod_of(client), Slow(factor=factor, for_s=inf))
+    rig.finish()
+    assert (client.outcome, pod_of(client)) == ("length", "r1-pod-0")
+
+
 @pytest.mark.parametrize(("factor", "is_cut"), [(1000, False), (10, True)], ids=["everywhere", "only slow"])
 def test_streams_stay_if_every_pod_crawls_or_theirs_is_only_slow(factor, is_cut):
     rig = Rig(decode=1, regions=2)
