@@ -361,6 +361,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A deposed leader that had lost its list of streams stayed out for minutes](bug-new-a-deposed-leader-without-its-list-of-streams.md)
 - [A waiting store node logged an exception after a long answer](bug-new-an-exception-after-a-long-answer.md)
 - [Nothing restarted a store node's monitor](bug-new-a-dead-monitor-stayed-dead.md)
+- [A store node's monitor turned an orderly stop into a kill](bug-new-a-monitor-turned-a-stop-into-a-kill.md)
 - [After a restore of the store, a controller that led again forgot another's starts](bug-new-a-controller-forgot-another-leaders-starts.md)
 - [A running node whose clock was ahead evicts its replacement](bug-new-a-fast-clock-evicts-a-replacement.md) (**open**)
 - [A restored store listed nodes at their old addresses for good](bug-new-a-restored-store-lists-earlier-starts.md)

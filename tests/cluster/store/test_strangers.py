@@ -1,5 +1,6 @@
 """What a caller with no secret can make a store node hold."""
 
+import signal
 import socket
 import subprocess
 import sys
@@ -93,6 +94,16 @@ def test_a_node_whose_monitor_dies_ends_so_that_it_is_started_again(node):
     (monitor,) = (each for each in node.process.children() if "monitor.py" in " ".join(each.cmdline()))
     monitor.kill()
     eventually(lambda: node.process.status() == psutil.STATUS_ZOMBIE, within_s=15)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP], ids=["TERM", "HUP"])
+def test_a_signal_to_all_of_a_nodes_processes_does_not_end_it_through_its_monitor(node, number):
+    for child in node.process.children():
+        child.send_signal(number)
+    time.sleep(1)
+    assert node.process.status() != psutil.STATUS_ZOMBIE and node.status_of("/healthz") == 200
+    node.process.terminate()
+    assert node.process.wait(15) == 0
 
 
 @pytest.mark.xfail(

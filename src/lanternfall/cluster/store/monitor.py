@@ -70,5 +70,10 @@ class Monitor:
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # It ends with the server.
+    for number in (
+        signal.SIGINT,
+        signal.SIGTERM,
+        signal.SIGHUP,
+    ):  # If it ended first, it would kill the server.
+        signal.signal(number, signal.SIG_IGN)
     asyncio.run(Monitor(int(sys.argv[1])).serve(socket.socket(fileno=sys.stdin.fileno())))
