@@ -238,6 +238,9 @@ class Preprocessor:
             delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, account)
             if resume.matches(delivered):
                 resume = replace(resume, tokens=delivered)
+            # Gain: on engines that do not repeat themselves, a stream can outlive its pod and its scheduler; not
+            # measured. Why off: only the client knows that it has no later event. Turn on: in a client that
+            # resumes from its last, as the shipped one does. See journal/bug-new-resume-from-an-earlier-event.md.
             if http.headers.get(b"x-is-latest") == b"1":
                 resume = replace(resume, is_sure=True)
         elif b"x-is-resume" in http.headers or options.delivered_text:
