@@ -1,15 +1,28 @@
 """A real engine may make a reply again at another length, and two connections may each complete one."""
 
+import asyncio
+import shutil
+from array import array
+
 import pytest
 
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.output import OutputProcessor
 from lanternfall.api.replies import CompletedReplies
 from lanternfall.api.request_log import copies, writer
-from lanternfall.protocol.request import Sampling
-from tests.api.rig import completion, eventually
-from tests.api.test_request_log import UNKNOWN, cut_off, hang_up, outcome, registered, shipped
+from lanternfall.protocol.request import Ending, Sampling
+from tests.api.rig import PLACEMENT, completion, eventually
+from tests.api.test_request_log import (
+    UNKNOWN,
+    cut_off,
+    hang_up,
+    let_deadlines_pass,
+    outcome,
+    registered,
+    shipped,
+)
 from tests.api.test_request_log import store as store
+from tests.api.test_true_outcomes import stop
 
 pytestmark = pytest.mark.live
 
@@ -188,3 +201,129 @@ async def test_no_bill_waits_for_ever_and_one_that_stopped_waiting_says_so(rig, 
 async def test_a_scheduler_that_is_back_after_a_day_still_corrects_the_usage(rig, monkeypatch):
     _, later = await outwaited(rig, monkeypatch)
     assert later["usage"]["completion_tokens"] == 60
+
+
+async def moved(site, event_id):
+    """A resume that a new attempt serves, and whose client has 12 tokens. Its reply is another than the first's."""
+    heard = await resume(site, event_id)
+    site.api_server.streams.request_log.witness = lambda: lambda: True  # A client with call keys needs none.
+    site.core.api_server.placed(site.core.last, PLACEMENT)
+    site.core.emit(7)
+    async with asyncio.timeout(10):
+        return await heard.until(lambda heard: len(heard.tokens) == 7)
+
+
+async def diverged(rig):
+    """The first connection is about to go on into a proxy, with tokens that no resume will have."""
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    (job,) = east.core.jobs.values()
+    job.left[0] = job.reply[5] = job.reply[4] if job.reply[4] != job.reply[5] else job.reply[3]
+    heal = partition(rig, west)
+    return east, west, first, await moved(west, event_id), heal
+
+
+@pytest.mark.parametrize(
+    ("ending", "expected"),
+    [(Ending.MISMATCH, UNKNOWN), (Ending.DEADLINE, ("completed", True, 40))],
+    ids=["an error", "a timeout"],
+)
+async def test_a_completion_is_not_the_outcome_if_its_client_was_then_told_of_an_error(rig, ending, expected):
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    heal = partition(rig, west)
+    resumed = await resume(west, event_id)
+    west.core.end(west.core.last, ending)
+    await resumed.until()
+    await finish(east, first, 40)
+    heal()
+    assert await outcome(east, first) == await outcome(west, first) == expected
+
+
+async def test_a_resume_that_failed_does_not_dispute_a_second_try_that_completed(rig):
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    resumed = await resume(west, event_id)
+    west.core.end(west.core.last, Ending.MISMATCH)
+    await resumed.until()
+    await finish(west, await resume(west, event_id), 40)
+    assert await outcome(east, first) == ("completed", True, 40)
+
+
+async def test_a_client_cannot_undo_its_bill_by_resuming_and_hanging_up(rig, monkeypatch):
+    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    await finish(east, first, 40)
+    await hang_up(west, await moved(west, event_id))
+    assert await outcome(east, first) == ("completed", True, 40)
+
+
+@pytest.mark.parametrize("first_completes", [True, False])
+async def test_a_client_that_went_on_with_another_reply_is_not_held_to_the_one_it_left(rig, first_completes):
+    east, west, first, resumed, heal = await diverged(rig)
+    if first_completes:
+        await finish(east, first, 40)
+    else:
+        east.core.emit(11)
+        await hang_up(east, first)
+    heal()
+    await hang_up(west, resumed)
+    if first_completes:
+        assert await outcome(east, first) == UNKNOWN
+    again = await resume(east, resumed.marks[-1][0])
+    assert (east.core.last.resume.furthest[0], east.core.last.resume.has_ended) == (12, False)
+    await finish(east, again, 30)
+    assert await outcome(west, first) == ("completed", True, 30)
+
+
+async def test_a_resume_is_held_to_its_own_of_two_completions_of_one_length(rig, monkeypatch):
+    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
+    east, west, first, resumed, heal = await diverged(rig)
+    event_id = resumed.marks[-1][0]
+    await finish(east, first, 40)
+    await finish(west, resumed, 40)
+    heal()
+    await resume(east, event_id)
+    held = east.core.last.resume
+    assert held.has_ended and held.is_met_by(array("I", east.core.jobs[east.core.last].reply[:40]).tobytes())
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+async def test_a_client_is_not_held_to_the_reply_it_left_if_its_second_scheduler_is_killed(rig):
+    east, west, first, resumed, heal = await diverged(rig)
+    east.core.emit(11)
+    await hang_up(east, first)
+    heal()
+    rig.kill(west)
+    await resume(east, resumed.marks[-1][0])
+    assert east.core.last.resume.furthest[0] == 12
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+async def test_a_request_whose_completion_is_disputed_ends_as_failed(rig, monkeypatch):
+    east, west, first, resumed, heal = await diverged(rig)
+    west.core.end(west.core.last, Ending.MISMATCH)
+    await resumed.until()
+    await finish(east, first, 40)
+    heal()
+    await let_deadlines_pass(monkeypatch, east, west)
+    assert await outcome(east, first) == ("failed", True, 12)
+
+
+@pytest.mark.parametrize("then_stops", [False, True])
+async def test_a_scheduler_that_lost_its_disk_does_not_vouch_for_the_usage(rig, tmp_path, then_stops):
+    east, west, first, resumed, _ = await diverged(rig)
+    await finish(west, resumed, 60)
+    await finish(east, first, 40)
+    rig._cores["b"] = west.core
+    rig.kill(west)
+    shutil.rmtree(tmp_path / "b")
+    (west,) = await registered(rig, "b")
+    if then_stops:
+        await stop(rig, west)
+        east.core.on_members({"a": east.core.me})
+    answer = (await east.look_up(first.id)).json()
+    assert (answer["status"], answer["final"], answer.get("usage_in_doubt")) == ("completed", True, True)
+    assert (await east.look_up(first.id)).json() == answer

@@ -160,7 +160,7 @@ class OutputProcessor:
 
     # The request log's `Reader.find_completion`. The reader is built later, since it needs these streams.
     find_completion: Callable[[RequestId, Record | None], Awaitable[Record | None]]
-    take_over: Callable[[RequestId, float, bool], Awaitable[tuple[list[Record], Known]]]  # Likewise.
+    take_over: Callable[[RequestId, float, bool, int], Awaitable[tuple[list[Record], Known]]]  # Likewise.
 
     def __init__(
         self,
@@ -298,9 +298,9 @@ class OutputProcessor:
         assert request.resume is not None
         self.end_connections(request.id, but=stream)
         needs_moves = not (request.resume.is_sure or self.engines_repeat_themselves())
-        records, known = await self.take_over(
-            stream.parsed.signed_id, (request.give_up_s - time.monotonic()) * _TAKE_OVER_SHARE, needs_moves
-        )
+        within_s = (request.give_up_s - time.monotonic()) * _TAKE_OVER_SHARE
+        latest = stream.connection_number - 1 if request.resume.is_sure else 0
+        records, known = await self.take_over(stream.parsed.signed_id, within_s, needs_moves, latest)
         if not stream.closed and (completion := next((r for r in records if r.event == "completed"), None)):
             stream.completed_tokens = completion.completion_tokens
             await self._finish_if_kept(stream)  # Its pod may have forgotten it, and could not make it again.

@@ -385,6 +385,7 @@ class TellOutcome(Message):
     records: bytes  # Empty if the request was never here.
     is_complete: bool  # All that the sender wrote in that time is here, or in the store.
     is_whole: bool  # All that it wrote of this request is here, so the store has nothing more from it.
+    may_have_lost: bool = False  # Some of what it wrote in that time may be nowhere.
 
 
 class AskWitness(Message):

@@ -45,6 +45,7 @@ from lanternfall.api.request_log.records import (
     timeline,
     unpack,
     with_open_rivals,
+    without_abandoned,
     without_outranked,
 )
 from lanternfall.api.request_log.writer import WatermarkReader
@@ -88,6 +89,7 @@ class Question:
     recalls_whole: dict[str, bool] = field(default_factory=dict)
     # The schedulers that have reported, or stored, all that they wrote.
     complete: set[str] = field(default_factory=set)
+    forgetful: set[str] = field(default_factory=set)  # Those that may have lost some of it for good.
     settled: asyncio.Event = field(default_factory=asyncio.Event)
 
     def hear(self, scheduler: str, tell: TellOutcome) -> None:
@@ -96,6 +98,8 @@ class Question:
         self.recalls_whole[scheduler] = tell.is_whole
         if tell.is_complete:
             self.complete.add(scheduler)
+        if tell.may_have_lost:
+            self.forgetful.add(scheduler)
         if not self.silent or _is_sole(self.records) or self.is_enough(self.records):
             self.settled.set()
 
@@ -152,9 +156,12 @@ class Reader:
             await asyncio.gather(*sources, return_exceptions=True)
 
     async def take_over(
-        self, signed_id: RequestId, within_s: float, needs_moves: bool
+        self, signed_id: RequestId, within_s: float, needs_moves: bool, latest_connection: int
     ) -> tuple[list[Record], Known]:
-        """Ends its connections to other schedulers, and gives the records that come in time."""
+        """Ends its connections to other schedulers, and gives the records that come in time.
+
+        `latest_connection` is the number of the one that gave the client its last event, or 0 if it has not said.
+        """
         within_s, records = min(within_s, ASK_S), list[Record]()
 
         async def read() -> None:
@@ -167,10 +174,11 @@ class Reader:
             question = await self._ask(signed_id, takes_over=True, wants_copies=True, within_s=within_s)
             if has_all := not question.silent and all(question.recalls_whole.values()):
                 reading.cancel()
-        records = without_outranked(records + question.records)
+        found = records + question.records
+        records = without_outranked(without_abandoned(found, latest_connection))
         # A scheduler that is gone for good is not even silent. The connection that asks is still open.
         name = self._node.io.me.name
-        others = [r for r in records if r.event in ENDINGS or r.scheduler != name]
+        others = [r for r in found if r.event in ENDINGS or r.scheduler != name]
         if (has_all and all_have_ended(others)) or any(r.event == "completed" for r in records):
             return records, Known.ALL
         # A move is known at its scheduler, and unless it had a call key, at another or the store too. The store is
@@ -181,7 +189,8 @@ class Reader:
         if needs_moves and unheard <= (0 if signed_id.has_call_key else 1):
             with suppress(StoreAway, TimeoutError):
                 async with asyncio.timeout(within_s):
-                    return records + await self._archive.read(signed_id.page, signed_id.id), Known.MOVES
+                    found += await self._archive.read(signed_id.page, signed_id.id)
+                    return without_abandoned(found, latest_connection), Known.MOVES
         return records, Known.SOME
 
     async def _first_stored(self, signed_id: RequestId) -> list[Record]:
@@ -245,6 +254,8 @@ class Reader:
     async def _confirm(self, signed_id: RequestId, shown: Record) -> dict[str, Any]:
         """Answers for a request that has a tentative completion."""
         question = await self._ask(signed_id, lambda _: False, shown=shown)
+        if question.forgetful and not question.silent:  # What one has lost, a peer may not have shipped yet.
+            question = await self._ask(signed_id, lambda _: False, wants_copies=True, shown=shown)
         unaccounted_for = await self._watermarks.unaccounted_for(*_lifetime_ms(signed_id))
         # Only now is the store sure to have what those who vouched have left out.
         stored = await self._archive.read(signed_id.page, signed_id.id)
@@ -259,11 +270,13 @@ class Reader:
             return _unknown(signed_id, records, doubted)
         if not doubted and outcome.completion_tokens != shown.completion_tokens:
             return await self._confirm(signed_id, outcome)
-        if doubted and outcome.inherited:
+        if doubted:
             waited_s = self._clock.now_s() - max(outcome.at_ms, signed_id.arrived_ms) / 1000
             if waited_s < MAX_DOUBT_S or _is_open(told):
                 caveats = {"usage_in_doubt": True, "unaccounted_for": sorted(doubted)}
                 return _response(signed_id, records) | caveats
+        stopped_with_gaps = unaccounted_for - self._watermarks.may_be_serving()
+        if (doubted or question.forgetful or stopped_with_gaps) and outcome.inherited:
             outline = msgspec.structs.replace(outcome.inherited, is_in_doubt=True)
             outcome = msgspec.structs.replace(outcome, inherited=outline)
         return await self._finalize(signed_id, told, outcome)
@@ -333,7 +346,8 @@ class Reader:
         if ask.shown:
             self._note_shown(ask)
             is_complete = is_whole or request_log.recalls_all_that_is_left()  # What is lost will not be back.
-        return TellOutcome(ask.question, packed, is_complete, is_whole)
+        may_have_lost = not is_whole and request_log.watermark.may_have_lost(ask.from_ms, ask.until_ms)
+        return TellOutcome(ask.question, packed, is_complete, is_whole, may_have_lost)
 
     def _note_shown(self, ask: AskOutcome) -> None:
         with suppress(msgspec.DecodeError):

@@ -29,6 +29,8 @@ Event = Literal[
 Status = Literal["running", "completed", "failed", "cancelled"]
 SOLE = "sole"  # The reason in the `progress` of a stream that cannot be resumed.
 ENDINGS = ("completed", "failed", "cancelled")
+# A client that is told of one of these does not resume. A timeout says only that the end did not reach it.
+_LAST_WORDS = ("resume_mismatch", "engine_error", "engine_rejected", "reply_too_large", "internal_error")
 
 
 class Known(Enum):
@@ -78,8 +80,12 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
         return self.verdict or "running"
 
     @property
+    def sent(self) -> tuple[int, int] | None:
+        return self.inherited.sent if self.inherited else None
+
+    @property
     def is_tentative(self) -> bool:
-        return self.event == "completed" and self.inherited is not None and self.inherited.sent is not None
+        return self.event == "completed" and self.sent is not None
 
 
 def decisive(records: list[Record]) -> Record | None:
@@ -95,13 +101,52 @@ def _rivals(completion: Record, records: list[Record]) -> list[Record]:
     return [record for record in records if record.connection_number >= completion.connection_number]
 
 
+def _went_on_without(ending: Record, records: list[Record]) -> list[Record]:
+    """The endings of later connections that sent tokens of a new attempt, which was not held to what this one sent.
+
+    One that was held to it shows as much in its own `sent`, unless it has got further.
+    """
+    if not (sent := ending.sent):
+        return []
+    moves = [record for record in records if record.event == "moved"]
+    moves.sort(key=lambda move: -move.completion_tokens)
+    first_moved_at = {(move.scheduler, move.connection): move.completion_tokens for move in moves}
+    return [
+        later
+        for later in records
+        if later.connection_number > ending.connection_number
+        and later.completion_tokens > first_moved_at.get((later.scheduler, later.connection), inf)
+        and later.sent
+        and later.sent != sent
+        and (ending.event == "completed" or later.sent[0] <= sent[0])
+    ]
+
+
 def is_disputed(completion: Record, records: list[Record]) -> bool:
-    """Whether a rival was sent another reply, so that nobody can tell which the client has."""
-    return completion.is_tentative and any(
-        rival.completion_tokens > completion.completion_tokens
-        or (rival.event == "completed" and rival.completion_tokens < completion.completion_tokens)
-        for rival in _rivals(completion, records)
+    """Whether a rival was sent another reply, or an error, so that the client may not have this one."""
+
+    def contradicts(rival: Record) -> bool:
+        if rival.event == "completed":
+            return rival.completion_tokens != completion.completion_tokens
+        is_earlier_try = (
+            rival.connection_number == completion.connection_number
+            and rival.scheduler == completion.scheduler
+            and rival.at_ms <= completion.at_ms
+        )
+        has_failed = rival.event == "failed" and rival.reason in _LAST_WORDS and not is_earlier_try
+        return has_failed or rival.completion_tokens > completion.completion_tokens
+
+    return completion.is_tentative and (
+        any(map(contradicts, _rivals(completion, records))) or bool(_went_on_without(completion, records))
     )
+
+
+def without_abandoned(records: list[Record], connection_number: int) -> list[Record]:
+    """Leaves out the endings of replies that a client has left, if its latest event is of that connection."""
+    if any(record.verdict for record in records):
+        return records
+    so_far = [record for record in records if record.connection_number <= connection_number]
+    return [record for record in records if not _went_on_without(record, so_far)]
 
 
 def with_open_rivals(completion: Record, records: list[Record]) -> set[str]:
