@@ -384,7 +384,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A final record had the usage of a reply that no client received](bug-new-two-completions-of-one-reply.md) (**partly fixed**)
 - [A final record said `completed` though its client was told of an error](bug-new-a-completion-outranked-a-later-error.md) (**partly fixed**)
 - [A resume was held to a reply that its client had left](bug-new-a-resume-was-held-to-a-reply-it-had-left.md) (**partly fixed**)
-- [A scheduler that had lost its disk vouched that it took no resume](bug-new-an-empty-disk-vouched-for-a-bill.md)
+- [A scheduler that had lost its disk vouched that it took no resume](bug-new-an-empty-disk-vouched-for-a-bill.md) (**partly fixed**)
 - [A reply's text could differ from the engine's own](bug-new-text-differed-from-the-engines.md)
 - [`up --engine` took a tokenizer whose added tokens were not the engine's](bug-new-a-copy-with-other-added-tokens.md)
 - [A scheduler that had stalled left an attempt running that nobody could resume](bug-new-a-stalled-scheduler-left-an-attempt-running.md)

@@ -312,8 +312,8 @@ async def test_a_request_whose_completion_is_disputed_ends_as_failed(rig, monkey
     assert await outcome(east, first) == ("failed", True, 12)
 
 
-@pytest.mark.parametrize("then_stops", [False, True])
-async def test_a_scheduler_that_lost_its_disk_does_not_vouch_for_the_usage(rig, tmp_path, then_stops):
+async def wiped(rig, tmp_path):
+    """A resume completes with 60 tokens at a scheduler that is cut off, and then loses its disk."""
     east, west, first, resumed, _ = await diverged(rig)
     await finish(west, resumed, 60)
     await finish(east, first, 40)
@@ -321,9 +321,21 @@ async def test_a_scheduler_that_lost_its_disk_does_not_vouch_for_the_usage(rig, 
     rig.kill(west)
     shutil.rmtree(tmp_path / "b")
     (west,) = await registered(rig, "b")
+    return east, west, first
+
+
+@pytest.mark.parametrize("then_stops", [False, True])
+async def test_a_scheduler_that_lost_its_disk_does_not_vouch_for_the_usage(rig, tmp_path, then_stops):
+    east, west, first = await wiped(rig, tmp_path)
     if then_stops:
         await stop(rig, west)
         east.core.on_members({"a": east.core.me})
     answer = (await east.look_up(first.id)).json()
     assert (answer["status"], answer["final"], answer.get("usage_in_doubt")) == ("completed", True, True)
     assert (await east.look_up(first.id)).json() == answer
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+async def test_the_usage_of_a_resume_survives_its_schedulers_disk(rig, tmp_path):
+    east, _, first = await wiped(rig, tmp_path)
+    assert await outcome(east, first) == ("completed", True, 60)
