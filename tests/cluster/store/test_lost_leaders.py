@@ -17,7 +17,8 @@ from lanternfall.runtime.store import Table
 from lanternfall_lab.emulation.events import Partition
 from tests.cluster.live import eventually, small_fleet
 from tests.cluster.store.test_empty_logs import leader_of_log
-from tests.cluster.store.test_last_copies import Store
+from tests.cluster.store.test_last_copies import MARKS, Store
+from tests.cluster.store.test_rejoin import stored_at
 from tests.cluster.store.test_replicas import TABLE, write
 from tests.cluster.store.test_store import patiently
 from tests.cluster.store.test_unconfirmed_tails import write_blindly
@@ -107,3 +108,46 @@ def test_hanging_up_after_a_long_answer_raises_nothing():
 
     with asyncio.Runner(loop_factory=asyncio.SelectorEventLoop) as runner:
         runner.run(answer_at_length())
+
+
+BY_TERM = pytest.mark.xfail(strict=False, raises=AssertionError, reason="Only a later term gives them away.")
+
+
+@pytest.mark.live
+@pytest.mark.parametrize(
+    ("unconfirmed", "restarts", "within_s"),
+    [
+        pytest.param(0, 0, 120, id="a short tail"),
+        pytest.param(30, 0, 120, id="a long tail"),
+        pytest.param(0, 2, 35, id="terms that are used again", marks=BY_TERM),
+    ],
+)
+async def test_a_half_learned_disk_gives_back_what_restored_peers_have_written_over(
+    start_cluster, tmp_path, unconfirmed, restarts, within_s
+):
+    store = Store(start_cluster(small_fleet(regions=1)))
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    learner = await leader_of_log(store)
+    teachers = sorted({0, 1, 2} - {learner})
+    for node in teachers:
+        await store.freeze(node)
+        shutil.copytree(store.disks[node], tmp_path / f"backup-{node}")
+        store.signal(signal.SIGCONT, node)
+    for _ in range(restarts):  # Each begins a new term in every group.
+        store.restart(0, 1, 2)
+        store.until_all_hold(range(1))
+    await store.append(range(1, 4))
+    store.until_all_hold(range(4))
+    async with store.at(learner) as connection:
+        await patiently(connection.ask, "log.0", b"")
+        await store.freeze(*teachers)
+        await write_blindly(connection, unconfirmed)
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        (store.disks[learner] / "sealed").write_bytes(b"learning")
+        for node in teachers:
+            store.erase(node)
+            shutil.copytree(tmp_path / f"backup-{node}", store.disks[node], dirs_exist_ok=True)
+    eventually(lambda: all(MARKS[3] in stored_at(store.disks[node], "log") for node in teachers), within_s)
+    store.until_all_hold(range(4))
+    assert not await store.denied(range(4))

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import subprocess
 import sys
+from contextlib import suppress
 from dataclasses import replace
 
 import pytest
@@ -108,3 +109,35 @@ async def test_a_stranger_is_refused_and_the_true_replacement_is_let_in(tmp_path
         for process in started:
             process.kill()
             process.wait()
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("name", ["A", "E"], ids=["under that one's name", "under its own"])
+async def test_a_node_that_got_in_while_a_peer_was_silent_ends_only_if_that_one_has_its_name(tmp_path, name):
+    """The peer is played by a socket, and the node is vouched for, so that it gets in without four others."""
+
+    async def greet(_, writer):
+        writer.write(b'INFO {"server_name":"A"}\r\n' * is_awake)
+        writer.close()
+
+    is_awake, own = False, f"127.0.0.1:{free_port_pair(2000)}"
+    (tmp_path / "secret").write_bytes(SECRET)
+    async with await asyncio.start_server(greet, "127.0.0.1", free_port_pair(2000)) as peer:
+        command = [sys.executable, "-m", "lanternfall", "store", f"--secret-file={tmp_path / 'secret'}"]
+        command += [f"--store={own},127.0.0.1:{peer.sockets[0].getsockname()[1]},127.0.0.1:1"]
+        with subprocess.Popen([*command, f"--name={name}", f"--state={tmp_path / 'disk'}"]) as node:
+            try:
+                async with asyncio.timeout(40):
+                    while not ((status := await ask_status(own)) and status.absent):
+                        await asyncio.sleep(0.1)
+                    (tmp_path / "disk/vouched").touch()
+                    while not ((status := await ask_status(own)) and status.server_name):
+                        await asyncio.sleep(0.1)
+                await asyncio.sleep(1.5)
+                assert node.poll() is None
+                is_awake = True
+                with suppress(subprocess.TimeoutExpired):
+                    await asyncio.to_thread(node.wait, 20 if name == "A" else 4)
+                assert (node.poll() is not None) == (name == "A")
+            finally:
+                node.kill()

@@ -12,6 +12,7 @@ import logging
 import os
 import signal
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
@@ -63,6 +64,15 @@ async def ask(site: StoreSite, address: str, name: str, *, with_logs: bool = Fal
 
 async def superseded_tails(site: StoreSite) -> dict[str, int]:
     """By Raft group, where a long run of entries begins that a later leader has replaced. Open peers say so."""
+    tails = disk.long_tails(site.disk)
+    starts = await superseded(site, tails)
+    return {
+        group: index for group, index in starts.items() if tails[group].last_index - index >= disk.LONG_TAIL
+    }
+
+
+async def superseded(site: StoreSite, tails: dict[str, disk.LogPosition]) -> dict[str, int]:
+    """Of those logs, the ones that have any entry which a later leader has replaced, and the first such entry."""
 
     async def report_of(address: str) -> Report:
         with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
@@ -71,13 +81,12 @@ async def superseded_tails(site: StoreSite) -> dict[str, int]:
                     return await ask(site, address, peer.server_name, with_logs=True)
         return Report()
 
-    tails = disk.long_tails(site.disk)
     reports = await asyncio.gather(*map(report_of, site.peers if tails else ()))
     return {
         group: index
         for group, tail in tails.items()
         if (index := superseded_from(tail, [report.term_starts.get(group, {}) for report in reports]))
-        and tail.last_index - index >= disk.LONG_TAIL
+        and index <= tail.last_index
     }
 
 
@@ -85,16 +94,17 @@ def _subject(name: str) -> str:
     return f"replicas.{key_digest(name.encode())}"
 
 
-def start(site: StoreSite, reader: Reader, *, may_be_behind: bool) -> None:
+def start(site: StoreSite, reader: Reader, *, may_be_behind: bool, unheard: Sequence[str]) -> None:
     """Call just before this process becomes the server. It forks, so that nothing need be read again."""
-    keeper = Keeper(site, reader, os.getpid())
+    keeper = Keeper(site, reader, os.getpid(), unheard)
     if os.fork() == 0:
         keeper.become(may_be_behind)
 
 
 class Keeper:
-    def __init__(self, site: StoreSite, reader: Reader, server_pid: int) -> None:
+    def __init__(self, site: StoreSite, reader: Reader, server_pid: int, unheard: Sequence[str] = ()) -> None:
         self._site, self._reader, self._server_pid = site, reader, server_pid
+        self._unheard = unheard  # The peers that were silent when this node was let in.
         self._connection = site.local_connection(site.own_address)
         self._at_start = self._good = reader.read()  # The latest in which nothing was wrong.
         self._spoiled_at_start: set[Path] = set()
@@ -147,6 +157,7 @@ class Keeper:
         async with self._connection.kept(), asyncio.TaskGroup() as group:
             chores = (
                 self._keep_exchanging,
+                self._end_if_a_twin,
                 self._make_way_if_behind,
                 self._restart_if_superseded,
                 self._keep_every_stream_on_every_node,
@@ -160,6 +171,17 @@ class Keeper:
             await self._keep_looking()
             for job in jobs:
                 job.cancel()
+
+    async def _end_if_a_twin(self) -> None:
+        """NATS takes two servers of one name for one voter. This is the later, and `rejoin` will refuse it."""
+        site, unheard = self._site, list(self._unheard)
+        while unheard and site.is_by_hand:
+            answers = dict(zip(unheard, await asyncio.gather(*map(ask_status, unheard)), strict=True))
+            for address, peer in answers.items():
+                if peer and site.name in (peer.name, peer.server_name):
+                    self._end_server(f"the node at {address} is named {site.name} too")
+            unheard = [address for address, peer in answers.items() if not peer]
+            await rest(_LOOK_S)
 
     async def _make_way_if_behind(self) -> None:
         """NATS takes two seconds to undo each unconfirmed write of a deposed leader, which meanwhile confirms none.

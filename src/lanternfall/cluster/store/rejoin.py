@@ -97,7 +97,9 @@ def become_store(site: StoreSite) -> NoReturn:
     disk.seal(site.disk)
     site = behind_our_monitor(site)
     if site.peers:
-        keeper.start(site, admission.reader, may_be_behind=admission.may_be_behind)
+        keeper.start(
+            site, admission.reader, may_be_behind=admission.may_be_behind, unheard=admission.me.absent
+        )
     become_server(site, may_be_behind=admission.may_be_behind)
 
 
@@ -423,9 +425,13 @@ class Admission:
 
         log.info("catching up")
         me.is_learning = True
-        await self._drop_superseded()  # A disk that has lost only its list of streams counts as blank.
+        overwritten = {}
+        if disk.is_half_learned(site.disk):  # The others may have elected a leader without what only it has.
+            overwritten = await keeper.superseded(site, disk.read_positions(site.disk, {}))
+        else:  # A disk that has lost only its list of streams counts as blank.
+            await self._drop_superseded()
         peers = list((await self._ask_peers()).values())
-        if len(peers) == len(site.peers) and must_start_again(me, peers):
+        if overwritten or (len(peers) == len(site.peers) and must_start_again(me, peers)):
             log.error(
                 "the disks that this one was copying have gone back; it starts again, and keeps what it had"
             )
