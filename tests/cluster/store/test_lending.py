@@ -11,7 +11,13 @@ import pytest
 
 from lanternfall.cluster.store import disk, rejoin
 from lanternfall.cluster.store.disk import META_GROUP, LogPosition
-from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, choose_loan
+from lanternfall.cluster.store.peers import (
+    DiskStatus,
+    PeerStatus,
+    choose_loan,
+    groups_to_join,
+    may_need_a_lender,
+)
 from lanternfall.cluster.store.server import StoreSite
 
 EARLIER, LATER = LogPosition(True, 1, 3), LogPosition(True, 1, 4)
@@ -108,3 +114,19 @@ def test_a_deaf_servers_terms_are_put_back_though_it_is_cancelled(tmp_path):
         term.write_bytes(b"9")
         raise asyncio.CancelledError
     assert term.read_bytes() == b"1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A vote is lent only once most nodes are open.")
+def test_one_of_five_can_go_on_though_two_vote_in_different_groups_and_a_stream_is_stranded():
+    def waiting(rank: int, ahead_in: str) -> PeerStatus:
+        positions = {META_GROUP: EARLIER, "other": EARLIER, ahead_in: LATER}
+        return PeerStatus(DiskStatus.OLD, rank, positions, has_compared=True, joined={ahead_in})
+
+    def can_go_on(me: PeerStatus) -> bool:
+        peers = [*holders, *(each for each in rest if each is not me)]
+        joins = me.disk_status == DiskStatus.OLD and bool(groups_to_join(me, peers) - me.joined)
+        return joins or may_need_a_lender(me, peers)
+
+    holders = [PeerStatus(DiskStatus.RUNNING, server_name=name) for name in ("holder", "second")]
+    rest = [PeerStatus(DiskStatus.BLANK, 1), waiting(3, "other"), waiting(4, META_GROUP)]
+    assert any(map(can_go_on, rest))
