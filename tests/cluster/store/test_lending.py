@@ -116,6 +116,20 @@ def test_a_deaf_servers_terms_are_put_back_though_it_is_cancelled(tmp_path):
     assert term.read_bytes() == b"1"
 
 
+async def test_a_slow_node_joins_a_group_that_its_peers_named_before_they_opened(tmp_path, monkeypatch):
+    behind = PeerStatus(DiskStatus.OLD, 3, {META_GROUP: EARLIER}, has_compared=True)
+    rest = [PeerStatus(DiskStatus.BLANK, 1), behind]
+    waiting = [PeerStatus(DiskStatus.OLD, rank, LOGS["holder"], has_compared=True) for rank in (0, 2)]
+    opened = [PeerStatus(DiskStatus.RUNNING, server_name=name) for name in ("holder", "second")]
+    monkeypatch.setattr(rejoin, "commit_to_all", for_ever)
+    monkeypatch.setattr(StoreSite, "connection_to", lambda *_: Mock(kept=nullcontext))
+    node = rejoin.Admission(StoreSite("me", 4, list("abcde"), [], "", 0, 0, tmp_path, b""))
+    node.me = PeerStatus(DiskStatus.OLD, 4, {META_GROUP: LATER})
+    node._hear_all = AsyncMock(side_effect=[waiting + rest, opened + rest])
+    assert await asyncio.wait_for(node._rejoin(), 30)
+    assert node.me.joined == LOGS["holder"].keys()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A vote is lent only once most nodes are open.")
 def test_one_of_five_can_go_on_though_two_vote_in_different_groups_and_a_stream_is_stranded():
     def waiting(rank: int, ahead_in: str) -> PeerStatus:

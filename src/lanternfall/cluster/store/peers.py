@@ -5,7 +5,7 @@ A waiting node sends its `PeerStatus` on its client port, where a running one se
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import closing, suppress
 from enum import StrEnum
 from typing import NamedTuple
@@ -107,8 +107,11 @@ def known_groups(*statuses: PeerStatus) -> set[str]:
     return {group for status in statuses for group in status.positions}
 
 
-def groups_to_join(me: PeerStatus, peers: Sequence[PeerStatus]) -> set[str]:
-    """The groups in which the others cannot commit without this node, and it leaves no later log outside."""
+def groups_to_join(me: PeerStatus, peers: Sequence[PeerStatus], heard_of: Collection[str] = ()) -> set[str]:
+    """The groups in which the others cannot commit without this node, and it leaves no later log outside.
+
+    An open peer names no groups, so `heard_of` has those that peers named while they waited.
+    """
 
     def is_out_and_behind(peer: PeerStatus, group: str) -> bool:
         if peer.disk_status == DiskStatus.OLD:
@@ -121,7 +124,7 @@ def groups_to_join(me: PeerStatus, peers: Sequence[PeerStatus]) -> set[str]:
         return set()
     return {
         group
-        for group in known_groups(me, *peers)
+        for group in known_groups(me, *peers).union(heard_of)
         if 2 * sum(is_out_and_behind(peer, group) for peer in peers) >= len(peers)
     }
 

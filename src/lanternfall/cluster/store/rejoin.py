@@ -225,18 +225,19 @@ class Admission:
     async def _rejoin(self) -> bool:
         """Returns once the node may vote in every group, or with False if it turns out to have lost messages."""
         site, me, replicas = self.site, self.me, self._up_to_snapshots()
-        groups, makes_way = known_groups(me), False
+        groups, heard_of, makes_way = known_groups(me), set[str](), False
 
         async def until_more_to_join() -> None:
             nonlocal makes_way
             ask_at_s = time.monotonic() + _STRANDED_S
             while True:
                 peers = await self._hear_all()
+                heard_of.update(known_groups(*peers))
                 if not me.has_compared:
                     me.has_compared = await self._compare(dict(zip(site.peers, peers, strict=True)))
                     await rest(0 if me.has_compared else _POLL_S)
                     continue
-                more = groups_to_join(me, peers)
+                more = groups_to_join(me, peers, heard_of)
                 if (
                     time.monotonic() > ask_at_s
                     and all(peer.server_name for peer in peers)
@@ -250,7 +251,7 @@ class Admission:
                     if self._has_lost and not me.joined and await self._is_superfluous(peers):
                         makes_way = True
                         return
-                    groups.update(known_groups(*peers))
+                    groups.update(heard_of)
                     me.joined |= more
                     log.info("joining these Raft groups first", extra={"groups": sorted(me.joined)})
                     return
