@@ -384,6 +384,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)
 - [A final record had the usage of a reply that no client received](bug-new-two-completions-of-one-reply.md) (**partly fixed**)
+- [A client could void its bill with one resume](bug-new-a-failed-resume-voided-a-bill.md)
+- [A client was held to a reply that its first connection had moved to](bug-new-a-first-connection-moves-in-a-partition.md) (**open**)
+- [After a crash, a resume with a call key waited until its deadline](bug-new-a-call-key-made-resumes-wait.md) (**partly fixed**)
 - [A final record said `completed` though its client was told of an error](bug-new-a-completion-outranked-a-later-error.md) (**partly fixed**)
 - [A resume was held to a reply that its client had left](bug-new-a-resume-was-held-to-a-reply-it-had-left.md) (**partly fixed**)
 - [A scheduler that had lost its disk vouched that it took no resume](bug-new-an-empty-disk-vouched-for-a-bill.md) (**partly fixed**)

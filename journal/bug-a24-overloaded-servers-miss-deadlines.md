@@ -47,5 +47,7 @@ chance, and exited with 0: none of 1,639 timed out. Two live checks of the promi
 **Cost.** Running streams with time to spare slow to a third or a half of their speed while their server recovers others, and it refuses new
 requests meanwhile. A hedged recovery holds memory on two pods, and counts as a failover.
 
-**Known issue.** A stream that is struck by two failures in a row on an overloaded fleet can still miss a deadline of under a minute (about 1 in
-20,000 simulated requests, at 40 s), and a client that does not send its text back when it resumes may need time for its whole reply again.
+In a later live run with four tenants, ten of twelve servers were killed, and a partition followed. Three streams of one tenant stood still for over 30 s
+with no plan in the region that was cut off. Why is not known, and the test that is expected to fail shows only two failures in a row.
+
+**Known issue.** When most of an overloaded fleet is lost, a stream can still miss a deadline of under a minute (at 40 s, 4 of 1,263 in one live run with four tenants, and about 1 in 20,000 simulated), and a client that does not send its text back when it resumes may need time for its whole reply again.

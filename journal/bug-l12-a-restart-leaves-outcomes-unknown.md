@@ -40,6 +40,6 @@ to fail. `restart_leaves_outcomes_unknown` exits with 0.
 with `503`. One that cannot tell how it ended holds them for up to 10 s. Watermarks and copies have new fields.
 
 **Known issue.** Requests that hung up or failed stay `unknown`, with their usage only under `last_known`, if they were open at a scheduler
-when it was killed, or if during their lifetime a scheduler was killed beside another restart, twice while the store was
+when it was killed, or if, before they were final (about 7 s after the deadline, and later while the store is away), a scheduler was killed beside another restart, twice while the store was
 away, just as it took a resume, or with no `up` to restart it, or was stopped for over 9 s together with its `up`. A
 scheduler that starts without the store may count as down until it reaches it, for up to 10 s.

@@ -339,3 +339,60 @@ async def test_a_scheduler_that_lost_its_disk_does_not_vouch_for_the_usage(rig, 
 async def test_the_usage_of_a_resume_survives_its_schedulers_disk(rig, tmp_path):
     east, _, first = await wiped(rig, tmp_path)
     assert await outcome(east, first) == ("completed", True, 60)
+
+
+async def test_a_client_cannot_undo_its_bill_with_a_resume_that_fails(rig, monkeypatch):
+    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)  # As for a passthrough of over 64 KiB.
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    await finish(east, first, 40)
+    resumed = await resume(west, event_id)
+    assert west.core.last.resume.has_ended
+    west.core.end(west.core.last, Ending.MISMATCH)
+    await resumed.until()
+    await let_deadlines_pass(monkeypatch, east, west)
+    assert (await outcome(east, first))[1:] == (True, 40)
+
+
+async def test_a_resume_that_failed_does_not_dispute_a_second_try_that_completed_elsewhere(rig):
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    heal = partition(rig, west)
+    resumed = await resume(west, event_id)
+    west.core.end(west.core.last, Ending.MISMATCH)
+    await resumed.until()
+    heal()
+    await finish(east, await resume(east, event_id), 40)
+    assert await outcome(east, first) == ("completed", True, 40)
+
+
+async def first_moved(rig):
+    """The resume takes over the old attempt, and the first connection goes on with another reply."""
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    heal = partition(rig, west)
+    resumed = await resume(west, event_id)
+    west.core.emit(7)
+    await resumed.until(lambda heard: len(heard.tokens) == 7)
+    east.api_server.streams.request_log.witness = lambda: lambda: True
+    east.core.api_server.placed(east.core.last, PLACEMENT)
+    (job,) = east.core.jobs.values()
+    job.left[0] = job.reply[5] = job.reply[4] if job.reply[4] != job.reply[5] else job.reply[3]
+    await finish(east, first, 40)
+    heal()
+    await hang_up(west, resumed)
+    return east, first, resumed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a later move counts.")
+async def test_a_client_that_kept_its_pod_is_not_held_to_the_reply_that_its_first_connection_moved_to(rig):
+    east, _, resumed = await first_moved(rig)
+    await resume(east, resumed.marks[-1][0])
+    assert east.core.last.resume.furthest[0] == 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a later move counts.")
+async def test_a_completion_that_moved_away_from_its_clients_reply_is_not_final(rig):
+    east, first, _ = await first_moved(rig)
+    assert await outcome(east, first) != ("completed", True, 40)

@@ -464,6 +464,7 @@ class ApiServer:
         started_s, cpu_s = time.monotonic(), time.thread_time()
         if event_id:
             http.headers[b"last-event-id"] = event_id
+            http.headers[b"x-is-latest"] = b"1"  # It has had no event at all.
             connection.treat_as_resume(self._last_call_for(account, http))
         try:
             self._read(account, connection, http, chat)

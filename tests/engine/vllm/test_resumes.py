@@ -483,3 +483,22 @@ async def test_a_resume_that_hangs_up_leaves_no_attempt_that_is_still_catching_u
     await eventually(lambda: not rig.sites[1].core.open_streams)
     await asyncio.sleep(0.05)
     assert not other.jobs_now
+
+
+async def test_a_call_that_is_sent_again_is_sure_that_it_has_had_no_event(rig):
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site, body = await rig.start(), completion(200)
+    await (await site.open(body, x_call_key="key")).until(lambda heard: len(heard.tokens) > 5)
+    await site.open(body, x_call_key="key", x_sent_before="1")
+    resumes = [stream.parsed.request.resume for stream in site.api_server.streams.open.values()]
+    assert [resume.is_sure for resume in resumes if resume] == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It must hear from every scheduler.")
+async def test_a_resume_with_a_call_key_and_no_other_header_outlives_its_scheduler(rig):
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site = await rig.start()
+    heard = await site.open(BODY, x_deadline_ms="10000", x_call_key="key")
+    await heard.until(lambda heard: len(heard.tokens) > 5)
+    lose_scheduler(rig, site)
+    assert (await rig.sites[1].run(BODY, last_event_id=heard.marks[-1][0])).ending == "length"

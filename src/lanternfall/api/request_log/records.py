@@ -128,13 +128,11 @@ def is_disputed(completion: Record, records: list[Record]) -> bool:
     def contradicts(rival: Record) -> bool:
         if rival.event == "completed":
             return rival.completion_tokens != completion.completion_tokens
-        is_earlier_try = (
-            rival.connection_number == completion.connection_number
-            and rival.scheduler == completion.scheduler
-            and rival.at_ms <= completion.at_ms
-        )
-        has_failed = rival.event == "failed" and rival.reason in _LAST_WORDS and not is_earlier_try
-        return has_failed or rival.completion_tokens > completion.completion_tokens
+        # One of the same number may be a try that the client gave up. One that was held to this reply may come
+        # from a client that has all of it, and would void its bill.
+        is_news = rival.connection_number > completion.connection_number and rival.sent != completion.sent
+        has_failed = rival.event == "failed" and rival.reason in _LAST_WORDS
+        return (has_failed and is_news) or rival.completion_tokens > completion.completion_tokens
 
     return completion.is_tentative and (
         any(map(contradicts, _rivals(completion, records))) or bool(_went_on_without(completion, records))
