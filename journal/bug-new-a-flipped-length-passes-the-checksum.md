@@ -17,5 +17,5 @@ header, since the checksum then skips four bytes after the subject, and so fails
 **Cost.** A store node reads its streams' files once more as it starts. A write that had no header takes 32 bytes more. Under a running node, the wrong
 value can be read until the keeper notices: in about two seconds, or at its file's turn if no date has changed.
 
-**Known issue.** A flipped bit in the length of the subject of a message that 0.2.0 stored can hide that message at one store node, or add a key with a garbled name to its table. A flipped length of headers can be served until the node's keeper next reads that file.
+**Known issue.** A flipped bit in the length of the subject of a message that 0.2.0 stored can hide that message at one store node, or add a key with a garbled name to its table. A flipped length of headers can be served until the node's keeper next reads that file, and if the value is empty, that node cannot read the key until it is written again.
 `test_a_message_with_a_flipped_length_of_its_subject_is_not_taken_for_intact` is expected to fail for a message with no headers.

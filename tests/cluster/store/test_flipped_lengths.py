@@ -2,10 +2,11 @@
 
 import os
 import signal
+import struct
 
 import pytest
 
-from lanternfall.cluster.store.disk import blocks_in, leftovers, records_in
+from lanternfall.cluster.store.disk import blocks_in, leftovers, mend_header_lengths, records_in
 from lanternfall.runtime.store import Table
 from tests.cluster.live import eventually
 from tests.cluster.store import test_last_copies
@@ -32,3 +33,18 @@ async def test_a_flipped_length_changes_no_value_and_makes_up_no_key(store, part
     for disk in store.disks:
         records = records_in(memoryview(stored_at(disk, "vault")))
         assert {(r.subject, bytes(r.body)) for r in records if r.is_message} == {(subject, b"<kept>")}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Clipped headers look right.")
+def test_a_flipped_length_of_headers_is_mended_though_the_value_is_empty(tmp_path):
+    subject, headers = b"control.warden", b"NATS/1.0\r\nLanternfall: 1\r\n\r\n"
+
+    def record(length):
+        rest = subject + struct.pack("<I", length) + headers + bytes(8)
+        return struct.pack("<IQqH", (22 + len(rest)) | 1 << 31, 1, 1, len(subject)) + rest
+
+    block = tmp_path / "jetstream/$G/streams/control/msgs/1.blk"
+    block.parent.mkdir(parents=True)
+    block.write_bytes(record(len(headers) ^ 1 << 14))
+    mend_header_lengths(tmp_path)
+    assert block.read_bytes() == record(len(headers))

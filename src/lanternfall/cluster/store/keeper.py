@@ -116,6 +116,7 @@ class Keeper:
             die_with(self._server_pid)
             logging.disable()  # The threads that write the log were not forked.
             signal.signal(signal.SIGINT, signal.SIG_IGN)
+            signal.signal(signal.SIGHUP, signal.SIG_IGN)
             asyncio.run(self._keep(may_be_behind))
         except Exception as error:
             self._end_server(f"its keeper failed: {error!r}")
@@ -178,9 +179,9 @@ class Keeper:
         while unheard and site.is_by_hand:
             answers = dict(zip(unheard, await asyncio.gather(*map(ask_status, unheard)), strict=True))
             for address, peer in answers.items():
-                if peer and site.name in (peer.name, peer.server_name):
+                if peer and peer.server_name == site.name:  # One that only waits refuses itself.
                     self._end_server(f"the node at {address} is named {site.name} too")
-            unheard = [address for address, peer in answers.items() if not peer]
+            unheard = [address for address, peer in answers.items() if not (peer and peer.server_name)]
             await rest(_LOOK_S)
 
     async def _make_way_if_behind(self) -> None:

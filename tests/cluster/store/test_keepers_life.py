@@ -1,0 +1,67 @@
+"""When a node's keeper ends the node, and what becomes of a node whose keeper ends."""
+
+import asyncio
+import signal
+import sys
+from unittest.mock import AsyncMock, Mock
+
+import psutil
+import pytest
+
+from lanternfall.cluster.store import keeper
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, ask_status
+from tests.cluster.bare import free_port_pair
+
+
+@pytest.mark.parametrize("opens_as", ["A", "E"])
+async def test_an_open_node_ends_for_a_namesake_only_once_that_is_open_too(monkeypatch, opens_as):
+    """One that waits is the later, and refuses itself."""
+    answers = [PeerStatus(DiskStatus.BLANK, name="A"), PeerStatus(DiskStatus.RUNNING, server_name=opens_as)]
+    monkeypatch.setattr(keeper, "ask_status", asked := AsyncMock(side_effect=answers))
+    monkeypatch.setattr(keeper, "_LOOK_S", 0)
+    me = Mock(_unheard=["e:4222"])
+    me._site.name = "A"
+    await asyncio.wait_for(keeper.Keeper._end_if_a_twin(me), 30)
+    assert (asked.call_count, me._end_server.called) == (2, opens_as == "A")
+
+
+def is_alive(process: psutil.Process) -> bool:
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+@pytest.mark.live
+@pytest.mark.parametrize(
+    "number",
+    [
+        signal.SIGHUP,
+        pytest.param(
+            signal.SIGKILL, marks=pytest.mark.xfail(raises=AssertionError, reason="Nothing notices.")
+        ),
+    ],
+    ids=["HUP", "KILL"],
+)
+async def test_no_node_runs_on_without_its_keeper(tmp_path, number):
+    """It is started by hand, since `up`'s nodes ignore SIGHUP, and vouched for, so that it needs no peers."""
+    own = f"127.0.0.1:{free_port_pair(2000)}"
+    (secret := tmp_path / "secret").write_text("0123456789abcdef" * 4)
+    command = [sys.executable, "-m", "lanternfall", "store", "--name=s", f"--secret-file={secret}"]
+    command += [f"--store={own},127.0.0.1:1,127.0.0.1:2", f"--state={tmp_path / 'disk'}"]
+    with psutil.Popen(command) as node:
+        try:
+            async with asyncio.timeout(40):
+                while not ((status := await ask_status(own)) and status.absent):
+                    await asyncio.sleep(0.1)
+                (tmp_path / "disk/vouched").touch()
+                while not ((status := await ask_status(own)) and status.server_name):
+                    await asyncio.sleep(0.1)
+            await asyncio.sleep(2)
+            its_keeper = max(node.children(), key=psutil.Process.create_time)
+            assert is_alive(its_keeper)
+            its_keeper.send_signal(number)
+            await asyncio.sleep(2)
+            assert is_alive(its_keeper) or not is_alive(node)
+        finally:
+            node.kill()
