@@ -3,6 +3,9 @@
 import asyncio
 import signal
 import sys
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import psutil
@@ -32,6 +35,27 @@ def is_alive(process: psutil.Process) -> bool:
         return False
 
 
+@asynccontextmanager
+async def open_node(folder: Path, own: str, peer: str) -> AsyncIterator[psutil.Process]:
+    """It is started by hand, since `up`'s nodes ignore SIGHUP, and vouched for, so that it needs no peers."""
+    folder.mkdir(exist_ok=True)
+    (secret := folder / "secret").write_text("0123456789abcdef" * 4)
+    command = [sys.executable, "-m", "lanternfall", "store", "--name=s", f"--secret-file={secret}"]
+    command += [f"--store={own},{peer},127.0.0.1:2", f"--state={folder / 'disk'}"]
+    with psutil.Popen(command) as node:
+        try:
+            async with asyncio.timeout(40):
+                while not ((status := await ask_status(own)) and status.absent):
+                    await asyncio.sleep(0.1)
+                (folder / "disk/vouched").touch()
+                while not ((status := await ask_status(own)) and status.server_name):
+                    await asyncio.sleep(0.1)
+            await asyncio.sleep(2)
+            yield node
+        finally:
+            node.kill()
+
+
 @pytest.mark.live
 @pytest.mark.parametrize(
     "number",
@@ -44,24 +68,23 @@ def is_alive(process: psutil.Process) -> bool:
     ids=["HUP", "KILL"],
 )
 async def test_no_node_runs_on_without_its_keeper(tmp_path, number):
-    """It is started by hand, since `up`'s nodes ignore SIGHUP, and vouched for, so that it needs no peers."""
     own = f"127.0.0.1:{free_port_pair(2000)}"
-    (secret := tmp_path / "secret").write_text("0123456789abcdef" * 4)
-    command = [sys.executable, "-m", "lanternfall", "store", "--name=s", f"--secret-file={secret}"]
-    command += [f"--store={own},127.0.0.1:1,127.0.0.1:2", f"--state={tmp_path / 'disk'}"]
-    with psutil.Popen(command) as node:
-        try:
-            async with asyncio.timeout(40):
-                while not ((status := await ask_status(own)) and status.absent):
-                    await asyncio.sleep(0.1)
-                (tmp_path / "disk/vouched").touch()
-                while not ((status := await ask_status(own)) and status.server_name):
-                    await asyncio.sleep(0.1)
-            await asyncio.sleep(2)
-            its_keeper = max(node.children(), key=psutil.Process.create_time)
-            assert is_alive(its_keeper)
-            its_keeper.send_signal(number)
-            await asyncio.sleep(2)
-            assert is_alive(its_keeper) or not is_alive(node)
-        finally:
-            node.kill()
+    async with open_node(tmp_path, own, "127.0.0.1:1") as node:
+        its_keeper = max(node.children(), key=psutil.Process.create_time)
+        assert is_alive(its_keeper)
+        its_keeper.send_signal(number)
+        await asyncio.sleep(2)
+        assert is_alive(its_keeper) or not is_alive(node)
+
+
+@pytest.mark.live
+@pytest.mark.xfail(reason="Each takes itself for the later.")
+async def test_a_node_that_was_frozen_while_its_namesake_got_in_is_not_the_one_that_ends(tmp_path):
+    first, second = (f"127.0.0.1:{free_port_pair(2000)}" for _ in range(2))
+    async with open_node(tmp_path / "first", first, second) as rightful:
+        rightful.suspend()
+        async with open_node(tmp_path / "second", second, first) as namesake:
+            max(namesake.children(), key=psutil.Process.create_time).suspend()  # Its keeper is the slower.
+            rightful.resume()
+            await asyncio.sleep(6)
+            assert is_alive(rightful)
