@@ -217,7 +217,9 @@ async def test_a_node_whose_disk_lacks_a_revocation_waits_after_a_restart_until_
         (tmp_path / "settings/.node.draft").mkdir()
     async with node.following():
         await until(lambda: not node.takes("leaked"))
-        await until(lambda: node.settings.status().is_saved or any(tmp_path.glob("settings/.node.had-*-3")))
+        await until(lambda: any(tmp_path.glob("settings/.node.had-*-3")))
+        # The copy is written after the mark, by a thread that would otherwise undo the damage.
+        await until(lambda: trouble == "full" or node.settings.status().is_saved)
     (tmp_path / "settings/node").write_bytes(b"\xc1 damaged")
     restarted = Follower(tmp_path, table := FakeTable(settings(2, "first", "leaked"), 4))
     await restarted.settings.load_copy()
