@@ -285,7 +285,9 @@ HARMS = {
     "cut short": lambda path: os.truncate(path, 2 * RECORD_BYTES),
     "zeroed": lambda path: overwrite(path, 0, bytes(4096)),
     "a byte flipped": lambda path: overwrite(path, 1500, b"!"),
-    "a checksum flipped": lambda path: overwrite(path, RECORD_BYTES - 1, b"!"),
+    "a checksum flipped": lambda path: overwrite(
+        path, RECORD_BYTES - 1, bytes([path.read_bytes()[RECORD_BYTES - 1] ^ 1])
+    ),
 }
 
 
