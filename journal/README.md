@@ -387,7 +387,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A client could void its bill with one resume](bug-new-a-failed-resume-voided-a-bill.md)
 - [A client was held to a reply that its first connection had moved to](bug-new-a-first-connection-moves-in-a-partition.md) (**open**)
 - [After a crash, a resume with a call key waited until its deadline](bug-new-a-call-key-made-resumes-wait.md) (**partly fixed**)
-- [A store node ran on without its keeper](bug-new-a-store-node-outlives-its-keeper.md) (**partly fixed**)
+- [A store node ran on without its keeper](bug-new-a-store-node-outlives-its-keeper.md)
 - [A misnamed replacement ended the rightful store node of that name](bug-new-a-misnamed-store-node-ended-the-rightful-one.md) (**partly fixed**)
 - [A final record said `completed` though its client was told of an error](bug-new-a-completion-outranked-a-later-error.md) (**partly fixed**)
 - [A resume was held to a reply that its client had left](bug-new-a-resume-was-held-to-a-reply-it-had-left.md) (**partly fixed**)

@@ -1,17 +1,16 @@
 # New: A store node ran on without its keeper
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the fixes to the store
 
 **How it showed.** After SIGHUP to all of a node's processes, one bit was flipped in its file. As leader, 40 s later, it gave a changed value.
 
-**Cause.** The signal ended only the keeper, and nothing notices that.
+**Cause.** The signal ended only the keeper, and nothing noticed that.
 
-**Fix.** The keeper ignores SIGHUP. To end the node with its keeper, by the pipes that its monitor has, has not been tried.
+**Fix.** The keeper holds pipes like the monitor's, so on Linux the kernel ends the server as soon as the keeper dies. It ignores SIGHUP and SIGTERM, or a
+signal to all of a node's processes would turn an orderly stop into a kill.
 
-**Test.** `tests/cluster/store/test_keepers_life.py::test_no_node_runs_on_without_its_keeper`, whose case of SIGKILL is expected to fail.
+**Test.** `tests/cluster/store/test_keepers_life.py::test_no_node_runs_on_without_its_keeper`, and the test after it.
 
-**Cost.** None.
-
-**Known issue.** If a store node's keeper process is killed, the node no longer notices damage to its disk and can serve a damaged value, so restart a node that has a defunct child.
+**Cost.** A keeper that is killed, for want of memory say, costs a restart of its node.

@@ -4,7 +4,7 @@ import asyncio
 import signal
 import sys
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -53,20 +53,12 @@ async def open_node(folder: Path, own: str, peer: str) -> AsyncIterator[psutil.P
             await asyncio.sleep(2)
             yield node
         finally:
-            node.kill()
+            with suppress(psutil.NoSuchProcess):
+                node.kill()
 
 
 @pytest.mark.live
-@pytest.mark.parametrize(
-    "number",
-    [
-        signal.SIGHUP,
-        pytest.param(
-            signal.SIGKILL, marks=pytest.mark.xfail(raises=AssertionError, reason="Nothing notices.")
-        ),
-    ],
-    ids=["HUP", "KILL"],
-)
+@pytest.mark.parametrize("number", [signal.SIGHUP, signal.SIGKILL], ids=["HUP", "KILL"])
 async def test_no_node_runs_on_without_its_keeper(tmp_path, number):
     own = f"127.0.0.1:{free_port_pair(2000)}"
     async with open_node(tmp_path, own, "127.0.0.1:1") as node:
@@ -75,6 +67,18 @@ async def test_no_node_runs_on_without_its_keeper(tmp_path, number):
         its_keeper.send_signal(number)
         await asyncio.sleep(2)
         assert is_alive(its_keeper) or not is_alive(node)
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP], ids=["TERM", "HUP"])
+async def test_a_signal_to_all_of_a_nodes_processes_does_not_end_it_through_its_keeper(tmp_path, number):
+    async with open_node(tmp_path, f"127.0.0.1:{free_port_pair(2000)}", "127.0.0.1:1") as node:
+        for child in node.children():
+            child.send_signal(number)
+        await asyncio.sleep(1)
+        assert is_alive(node) and all(map(is_alive, node.children()))
+        node.terminate()
+        assert await asyncio.to_thread(node.wait, 30) == 0
 
 
 @pytest.mark.live

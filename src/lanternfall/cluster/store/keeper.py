@@ -28,7 +28,7 @@ from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out, s
 from lanternfall.cluster.store.queries import add_copies, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
 from lanternfall.cluster.store.roster import Roster, read_roster
-from lanternfall.cluster.store.server import StoreSite, allow_direct_reads
+from lanternfall.cluster.store.server import StoreSite, allow_direct_reads, lifelines
 from lanternfall.cluster.supervisor import die_with
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway
@@ -97,8 +97,9 @@ def _subject(name: str) -> str:
 def start(site: StoreSite, reader: Reader, *, may_be_behind: bool, unheard: Sequence[str]) -> None:
     """Call just before this process becomes the server. It forks, so that nothing need be read again."""
     keeper = Keeper(site, reader, os.getpid(), unheard)
-    if os.fork() == 0:
-        keeper.become(may_be_behind)
+    with lifelines():  # Or the node would run on, and serve whatever became of its files.
+        if os.fork() == 0:
+            keeper.become(may_be_behind)
 
 
 class Keeper:
@@ -112,11 +113,11 @@ class Keeper:
 
     def become(self, may_be_behind: bool) -> NoReturn:
         try:
+            for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # Its end would kill the server.
+                signal.signal(number, signal.SIG_IGN)
             gc.freeze()
             die_with(self._server_pid)
             logging.disable()  # The threads that write the log were not forked.
-            signal.signal(signal.SIGINT, signal.SIG_IGN)
-            signal.signal(signal.SIGHUP, signal.SIG_IGN)
             asyncio.run(self._keep(may_be_behind))
         except Exception as error:
             self._end_server(f"its keeper failed: {error!r}")

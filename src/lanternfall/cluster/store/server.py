@@ -108,7 +108,7 @@ def behind_our_monitor(site: StoreSite) -> StoreSite:
     with socket.create_server((site.bind_host, site.monitor_port)) as listener:
         nats_port = FreePorts(LOOPBACK).take()
         command = [sys.executable, "-I", "-S", monitor.__file__, str(nats_port)]
-        with _lifelines() as ends:  # Or the node would run on, and never again be seen to be healthy.
+        with lifelines() as ends:  # Or the node would run on, and never again be seen to be healthy.
             subprocess.Popen(
                 command, stdin=listener.fileno(), pass_fds=ends, preexec_fn=partial(die_with, os.getpid())
             )
@@ -116,7 +116,7 @@ def behind_our_monitor(site: StoreSite) -> StoreSite:
 
 
 @contextmanager
-def _lifelines() -> Iterator[list[int]]:
+def lifelines() -> Iterator[list[int]]:
     """Pipes for a child to hold. When it dies, the kernel ends this process, even after an `exec`."""
     ends = []
     if sys.platform == "linux":
