@@ -396,4 +396,5 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`up --engine` took a tokenizer whose added tokens were not the engine's](bug-new-a-copy-with-other-added-tokens.md)
 - [A scheduler that had stalled left an attempt running that nobody could resume](bug-new-a-stalled-scheduler-left-an-attempt-running.md)
 - [The shipped Envoy gave up any resume that took over 0.4 s](bug-new-envoy-gave-up-a-slow-resume.md)
+- [A request hung after a power cut that no health check saw](bug-new-a-power-cut-that-no-health-check-saw.md)
 - [The client dropped the path of a scheduler's URL](bug-new-client-dropped-a-urls-path.md)

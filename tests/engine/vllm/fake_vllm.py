@@ -145,6 +145,7 @@ class FakeVllm:
         self.compiled: asyncio.Event | None = None  # If there is one, a new grammar takes until it is set.
         self.compiling, self._grammars = 0, set[str]()
         self.boots = 0  # When this rises, what it was doing stops without a word, as at a power cut.
+        self.cut_at = ""  # A power cut comes while it is next asked for this page. It catches no other page.
         self.started_s = 1e9  # As its metrics show it. With several API servers they show none.
         self.first_scoring_s = 0.0  # vLLM compiles some code the first time that it is asked for logprobs.
         self.bad_gateways = 0  # A proxy in front of it answers so many replies with a 502.
@@ -191,7 +192,12 @@ class FakeVllm:
         return self.quirk if self.repeats_itself else next(_QUIRKS)
 
     async def _get(self, http: web.Request) -> web.Response:
-        await self._take_time(0)
+        if http.path == self.cut_at:
+            self.boots, self.cut_at = self.boots + 1, ""
+            await asyncio.Future()
+        await asyncio.sleep(0)
+        while self.is_paused:
+            await asyncio.sleep(0.01)
         if self.hangs_up and http.transport:
             http.transport.close()
         if self.is_dead:

@@ -34,6 +34,36 @@ async def test_a_request_on_a_connection_that_its_engine_has_forgotten_is_made_a
     assert outcome(await running) == reply_to(BODY)
 
 
+async def test_so_is_one_whose_engine_went_away_while_its_pod_was_reading_its_start_time(rig):
+    async def confirm_at_a_power_cut(adapter):
+        engine.cut_at = "" if engine.boots else "/metrics/"
+        await confirm(adapter)
+
+    del rig.engines[1]
+    site, (engine,), (pod,) = await rig.start(profile=SERVER), rig.engines, rig.pods
+    confirm, pod.engine._client.on_answer = pod.engine._client.on_answer, confirm_at_a_power_cut
+    engine.token_s = 0.05
+    running = asyncio.create_task(site.run(BODY, x_deadline_ms="25000"))
+    await eventually(lambda: engine.boots)
+    engine.token_s = 0.0
+    assert outcome(await running) == reply_to(BODY)
+
+
+@pytest.mark.parametrize("sign", ["a health check is lost", "its start time is new"])
+async def test_a_request_is_made_again_even_if_no_health_check_is_refused(rig, sign):
+    del rig.engines[1]
+    site, (engine,) = await rig.start(profile=SERVER), rig.engines
+    engine.token_s = 0.05
+    heard = await (await site.open(BODY, x_deadline_ms="25000")).until(lambda heard: heard.tokens)
+    if sign == "a health check is lost":
+        engine.cut_at = "/health"
+    else:
+        engine.boots, engine.started_s = 1, 2e9
+    await eventually(lambda: engine.boots)
+    engine.token_s = 0.0
+    assert outcome(await heard.until()) == reply_to(BODY)
+
+
 async def test_tokens_that_waited_while_its_engine_was_in_doubt_do_not_show_that_a_request_is_alive(rig):
     async def confirm_late(adapter):
         await is_back.wait()

@@ -165,6 +165,8 @@ class EngineHealth:
             stamp = self._stamp
         except EngineError as error:
             self._is_known, self._doubt = False, self._doubt or error
+            if isinstance(error, EngineAway):  # A health check that waited behind this look may well pass.
+                self._note_away(time.monotonic())
         while self._doubt:
             if isinstance(self._doubt, OtherModel):
                 raise OtherModel(str(self._doubt))
@@ -207,12 +209,16 @@ class EngineHealth:
             elif started != self._started:
                 if self._started:
                     self._on_restart()
+                    self._note_away(began_s)
                 self._started = started
                 self._forget_lease()
             stamp = started, sorted(_LOADS.findall(page)), client.model_source, client.adapters
             if stamp != self._stamp:
                 self._is_known, self._doubt = False, self._doubt or EngineError("it may have another model")
             self._stamp, self._looked_s, self._shows_start = stamp, began_s, bool(started)
+
+    def _note_away(self, since_s: float) -> None:
+        self._away_since_s = min(self._away_since_s or inf, since_s)
 
     def note_failure(self, error: EngineError) -> None:
         """A request failed, and not by its own fault. The next check must prove the engine again."""
@@ -231,7 +237,7 @@ class EngineHealth:
                 self._is_known, self._doubt = False, error
                 self.is_starting &= isinstance(error, _NoToken)
                 if isinstance(error, EngineAway):
-                    self._away_since_s = self._away_since_s or began_s
+                    self._note_away(began_s)
                     if not self._started:
                         self._forget_lease()
                 self._on_restart()  # It has probably restarted by the time that it answers again.
