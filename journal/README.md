@@ -360,7 +360,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A compare-and-swap that had lost was given back over the one that had won](bug-new-a-lost-swap-was-given-back.md)
 - [A deposed leader that had lost its list of streams stayed out for minutes](bug-new-a-deposed-leader-without-its-list-of-streams.md)
 - [Five store nodes stayed stuck after a wipe and a restart of all](bug-new-five-nodes-and-no-lender.md) (**partly fixed**)
-- [Restored peers wrote over the last copy, on a half-learned disk](bug-new-a-half-learned-disk-was-written-over.md) (**partly fixed**)
+- [Restored peers wrote over the last copy, on a half-learned disk](bug-new-a-half-learned-disk-was-written-over.md)
 - [A waiting store node logged an exception after a long answer](bug-new-an-exception-after-a-long-answer.md)
 - [Nothing restarted a store node's monitor](bug-new-a-dead-monitor-stayed-dead.md)
 - [A store node's monitor turned an orderly stop into a kill](bug-new-a-monitor-turned-a-stop-into-a-kill.md)

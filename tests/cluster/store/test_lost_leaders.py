@@ -18,7 +18,7 @@ from lanternfall_lab.emulation.events import Partition
 from tests.cluster.live import eventually, small_fleet
 from tests.cluster.store.test_empty_logs import leader_of_log
 from tests.cluster.store.test_last_copies import MARKS, Store
-from tests.cluster.store.test_rejoin import stored_at
+from tests.cluster.store.test_rejoin import greeting, stored_at
 from tests.cluster.store.test_replicas import TABLE, write
 from tests.cluster.store.test_store import patiently
 from tests.cluster.store.test_unconfirmed_tails import write_blindly
@@ -110,16 +110,13 @@ def test_hanging_up_after_a_long_answer_raises_nothing():
         runner.run(answer_at_length())
 
 
-BY_TERM = pytest.mark.xfail(strict=False, raises=AssertionError, reason="Only a later term gives them away.")
-
-
 @pytest.mark.live
 @pytest.mark.parametrize(
     ("unconfirmed", "restarts", "within_s"),
     [
         pytest.param(0, 0, 120, id="a short tail"),
         pytest.param(30, 0, 120, id="a long tail"),
-        pytest.param(0, 2, 35, id="terms that are used again", marks=BY_TERM),
+        pytest.param(0, 2, 35, id="terms that are used again"),
     ],
 )
 async def test_a_half_learned_disk_gives_back_what_restored_peers_have_written_over(
@@ -151,3 +148,42 @@ async def test_a_half_learned_disk_gives_back_what_restored_peers_have_written_o
     eventually(lambda: all(MARKS[3] in stored_at(store.disks[node], "log") for node in teachers), within_s)
     store.until_all_hold(range(4))
     assert not await store.denied(range(4))
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("is_heard", [True, False], ids=["it is heard", "they are vouched for"])
+async def test_it_gives_them_back_though_the_restored_peers_have_gone_on_without_it(
+    start_cluster, tmp_path, is_heard
+):
+    """Their logs are then longer than its own, and would have had the same terms."""
+    store = Store(start_cluster(small_fleet(regions=1)))
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    await store.freeze(1, 2)
+    for node in (1, 2):
+        shutil.copytree(store.disks[node], tmp_path / f"backup-{node}")
+    store.signal(signal.SIGCONT, 1, 2)
+    store.restart(0, 1, 2)
+    await store.append(range(1, 4))
+    store.until_all_hold(range(4))
+    terms = {group: each.term for group, each in disk.read_positions(store.disks[0], {}).items()}
+    await store.freeze(0)
+    with store.stopped(signal.SIGKILL, 1, 2):
+        (store.disks[0] / "sealed").write_bytes(b"learning")
+        for node in (1, 2):
+            store.erase(node)
+            shutil.copytree(tmp_path / f"backup-{node}", store.disks[node], dirs_exist_ok=True)
+    if is_heard:
+        store.restart(0)
+    else:
+        eventually(lambda: greeting(store.cluster, 1) == greeting(store.cluster, 2) == b"old")
+        for node in (1, 2):
+            (store.disks[node] / "vouched").touch()
+    eventually(lambda: greeting(store.cluster, 1) == greeting(store.cluster, 2) == b"INFO", within_s=120)
+    await store.freeze(0)
+    await store.append([4] * 20, node=1)
+    (group,) = disk.groups_of(store.disks[1], {"log"})
+    assert disk.terms_heard_of(store.disks[1])[group] > terms[group]
+    store.restart(0)
+    store.until_all_hold(range(5))
+    assert not await store.denied(range(5))

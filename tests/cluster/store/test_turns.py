@@ -134,7 +134,25 @@ LEARNERS = {
 
 @pytest.mark.parametrize(("me", "peers", "expected"), LEARNERS.values(), ids=LEARNERS)
 def test_a_learner_starts_again_only_if_it_is_past_every_teacher(me, peers, expected):
-    assert must_start_again(me, peers) == expected
+    assert must_start_again(me, peers, [{META_GROUP: {1: 3}}] * (OPEN in peers)) == expected
+
+
+# Where each term ends in the logs of its open peers, and whether a learner at index 5 of term 2 starts again.
+TERM_ENDS = {
+    "one has its last entry": ([{1: 1, 2: 4}, {1: 1, 2: 5}], False),
+    "there has been an election since": ([{2: 9, 3: 20}], False),
+    "a later term has replaced that entry": ([{2: 4, 3: 20}], True),
+    "an earlier term has": ([{1: 7, 3: 20}], True),
+    "they have compacted, so nobody can tell": ([{3: 20}], True),
+    "only a deposed leader has it": ([{2: 9}, {2: 4, 3: 20}], True),
+    "they have no such stream": ([{}], True),
+}
+
+
+@pytest.mark.parametrize(("ends", "expected"), TERM_ENDS.values(), ids=TERM_ENDS)
+def test_a_learner_goes_on_only_if_a_teacher_shows_its_last_entry(ends, expected):
+    me = PeerStatus(DiskStatus.BLANK, positions={"a": LogPosition(True, 2, 5), "empty": LogPosition()})
+    assert must_start_again(me, [OPEN, OPEN], [{"a": each} for each in ends]) == expected
 
 
 LEFTOVERS = {

@@ -131,6 +131,24 @@ def term_starts(disk: Path) -> dict[str, dict[int, int]]:
     return starts
 
 
+def term_ends(disk: Path) -> dict[str, dict[int, int]]:
+    """By Raft group and term: the last index that is known to be of that term."""
+    ends = {}
+    for folder in groups_in(disk):
+        logged = {_LOG_ENTRY.unpack_from(e)[0]: seq for seq, e in sorted(_log_entries(folder).items())}
+        term, index, _ = _read_snapshot(folder)  # Afterwards, since a running server may compact.
+        ends[folder.name] = logged | {term: max(index, logged.get(term, 0))}
+    return ends
+
+
+def pass_terms(disk: Path, terms: Mapping[str, int]) -> None:
+    """While no server runs. In a group that has not reached its term, it is as if it had heard of the next."""
+    for group, term in terms_heard_of(disk).items():
+        if term < terms.get(group, 0):
+            content = (terms[group] + 1).to_bytes(8, "little")
+            write_atomically(disk / _DATA / _GROUPS / group / _TERM, content, durably=True)
+
+
 def long_tails(disk: Path) -> dict[str, LogPosition]:
     """The logs that end in many entries which were not known to be committed."""
     tails = {}

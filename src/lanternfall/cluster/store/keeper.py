@@ -46,6 +46,7 @@ class Report(Struct):
     roster: Roster = Roster()  # Only to one who asks this keeper alone.
     logs: dict[str, disk.LogPosition] = {}  # If asked: by Raft group.
     term_starts: dict[str, dict[int, int]] = {}  # The same.
+    term_ends: dict[str, dict[int, int]] = {}
 
 
 async def ask(site: StoreSite, address: str, name: str, *, with_logs: bool = False) -> Report:
@@ -62,17 +63,8 @@ async def ask(site: StoreSite, address: str, name: str, *, with_logs: bool = Fal
     return Report()
 
 
-async def superseded_tails(site: StoreSite) -> dict[str, int]:
-    """By Raft group, where a long run of entries begins that a later leader has replaced. Open peers say so."""
-    tails = disk.long_tails(site.disk)
-    starts = await superseded(site, tails)
-    return {
-        group: index for group, index in starts.items() if tails[group].last_index - index >= disk.LONG_TAIL
-    }
-
-
-async def superseded(site: StoreSite, tails: dict[str, disk.LogPosition]) -> dict[str, int]:
-    """Of those logs, the ones that have any entry which a later leader has replaced, and the first such entry."""
+async def reports_with_logs(site: StoreSite) -> list[Report]:
+    """Of the peers that are open, and answer."""
 
     async def report_of(address: str) -> Report:
         with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
@@ -81,12 +73,18 @@ async def superseded(site: StoreSite, tails: dict[str, disk.LogPosition]) -> dic
                     return await ask(site, address, peer.server_name, with_logs=True)
         return Report()
 
-    reports = await asyncio.gather(*map(report_of, site.peers if tails else ()))
+    return [report for report in await asyncio.gather(*map(report_of, site.peers)) if report.name]
+
+
+async def superseded_tails(site: StoreSite) -> dict[str, int]:
+    """By Raft group, where a long run of entries begins that a later leader has replaced. Open peers say so."""
+    tails = disk.long_tails(site.disk)
+    reports = await reports_with_logs(site) if tails else []
     return {
         group: index
         for group, tail in tails.items()
         if (index := superseded_from(tail, [report.term_starts.get(group, {}) for report in reports]))
-        and index <= tail.last_index
+        and tail.last_index - index >= disk.LONG_TAIL
     }
 
 
@@ -263,6 +261,7 @@ class Keeper:
                 last_seqs = {name: replica.last_seq for name, replica in report.replicas.items()}
                 positions = disk.read_positions(self._site.disk, last_seqs)
                 report.term_starts = disk.term_starts(self._site.disk)
+                report.term_ends = disk.term_ends(self._site.disk)
                 in_use = disk.groups_of(self._site.disk, set(last_seqs))
                 report.logs = {
                     group: each for group, each in positions.items() if each.last_index or group in in_use

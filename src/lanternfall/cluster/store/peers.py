@@ -249,13 +249,31 @@ def any_waits_with_data(peers: Sequence[PeerStatus]) -> bool:
     return any(peer.disk_status in (DiskStatus.OLD, DiskStatus.DAMAGED) for peer in peers)
 
 
-def must_start_again(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
-    """Whether this half-learned node is past every teacher that is left. It could neither lead nor vote for one."""
-    teachers = [peer for peer in peers if peer.disk_status != DiskStatus.BLANK]
-    return not any(peer.server_name for peer in teachers) and any(
-        all(position.is_past(peer.positions.get(group, LogPosition())) for peer in teachers)
-        for group, position in me.positions.items()
-    )
+def must_start_again(
+    me: PeerStatus, peers: Sequence[PeerStatus], open_ends: Sequence[dict[str, dict[int, int]]]
+) -> bool:
+    """Whether this half-learned node may have an entry that its teachers lack. `open_ends` are `disk.term_ends`.
+
+    A log that has an entry of the same term, at the same index or a later one, has all of this one.
+    """
+    waiting = [
+        {group: {each.term: each.last_index} for group, each in peer.logs.items()}
+        for peer in peers
+        if peer.disk_status != DiskStatus.BLANK
+    ]
+
+    def is_held(group: str, mine: LogPosition) -> bool:
+        logs = [each.get(group, {}) for each in (*waiting, *open_ends)]
+        latest_term = max((term for ends in logs for term in ends), default=0)
+        return any(latest_term in ends and ends.get(mine.term, 0) >= mine.last_index for ends in logs)
+
+    return not all(is_held(group, mine) for group, mine in me.logs.items())
+
+
+def terms_of_learners(peers: Sequence[PeerStatus], groups: Collection[str]) -> dict[str, int]:
+    """The latest in each group. Disks that were restored must not use them again, or logs could not be compared."""
+    logs = [peer.positions for peer in peers if peer.disk_status == DiskStatus.BLANK]
+    return {group: max((each.get(group, LogPosition()).term for each in logs), default=0) for group in groups}
 
 
 def awaits_leftovers(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:

@@ -20,6 +20,7 @@ import asyncio
 import hmac
 import logging
 import os
+import secrets
 import signal
 import sys
 import time
@@ -54,6 +55,7 @@ from lanternfall.cluster.store.peers import (
     must_start_again,
     need_a_damaged_vote,
     restarts_before,
+    terms_of_learners,
 )
 from lanternfall.cluster.store.queries import commit_to_all, list_streams, others_have_any, until_level
 from lanternfall.cluster.store.replicas import Reader, Replicas, sole_copies, streams_lacking
@@ -82,6 +84,7 @@ MAX_CALLERS = 64
 _COMPARING_S = 15.0  # To fetch a peer's replicas across a slow link.
 _STRANDED_S, _LENDING_S, _DECIDING_S, _ELECTING_S = 3.0, 30.0, 2.0, 6.0
 _TURN_S, _REDIAL_S = 5.0, 1.5  # NATS dials a peer that has restarted within about a second.
+_LEAP_TERMS = 2**30
 _IS_DAMAGED = "this disk is damaged; it will be replaced by a copy of the others"
 _ROUTES_ABOVE = 2000  # As NATS's usual 6222 is above its 4222.
 
@@ -128,7 +131,10 @@ class Admission:
         async with await asyncio.start_server(self._greet, site.bind_host, site.port, reuse_address=True):
             await self.examine()
             log.warning("waiting for the other store nodes, since this disk may be %s", self.me.disk_status)
-            await _first_of(self._rejoin_or_copy(), self._until_vouched_for())
+            if await _first_of(self._rejoin_or_copy(), self._until_vouched_for()):
+                # The operator may be wrong, and a peer that is away may have used the terms that come next.
+                terms, leap = disk.terms_heard_of(site.disk), _LEAP_TERMS + secrets.randbelow(_LEAP_TERMS)
+                disk.pass_terms(site.disk, {group: term + leap for group, term in terms.items()})
             self.reader.accept(await asyncio.to_thread(self.reader.read))
             disk.seal(site.disk)
         log.info("admitted")
@@ -226,6 +232,7 @@ class Admission:
         """Returns once the node may vote in every group, or with False if it turns out to have lost messages."""
         site, me, replicas = self.site, self.me, self._up_to_snapshots()
         groups, heard_of, makes_way = known_groups(me), set[str](), False
+        used_terms: dict[str, int] = {}
 
         async def until_more_to_join() -> None:
             nonlocal makes_way
@@ -252,6 +259,7 @@ class Admission:
                         makes_way = True
                         return
                     groups.update(heard_of)
+                    used_terms.update(terms_of_learners(peers, more))
                     me.joined |= more
                     log.info("joining these Raft groups first", extra={"groups": sorted(me.joined)})
                     return
@@ -302,6 +310,7 @@ class Admission:
                 groups.update(known_groups(me))  # It has not joined those of which it learned as it lent.
                 continue
             deaf_to = groups - me.joined
+            disk.pass_terms(site.disk, used_terms)
             async with restricted_server(site, can_be_dialled=True, deaf_to=deaf_to) as server:
                 waits = [commit_and_compare(server), until_asked_to_lend(), until_more_to_join()]
                 if META_GROUP in deaf_to:
@@ -313,6 +322,7 @@ class Admission:
                 await server.hand_over()
             if is_done:
                 break
+        disk.pass_terms(site.disk, used_terms)
         return not self._has_lost
 
     async def _until_its_turn(self) -> None:
@@ -426,17 +436,19 @@ class Admission:
 
         log.info("catching up")
         me.is_learning = True
-        overwritten = {}
-        if disk.is_half_learned(site.disk):  # The others may have elected a leader without what only it has.
-            overwritten = await keeper.superseded(site, disk.read_positions(site.disk, {}))
-        else:  # A disk that has lost only its list of streams counts as blank.
+        if not disk.is_half_learned(site.disk):  # One that has lost only its list of streams counts as blank.
             await self._drop_superseded()
         peers = list((await self._ask_peers()).values())
-        if overwritten or (len(peers) == len(site.peers) and must_start_again(me, peers)):
-            log.error(
-                "the disks that this one was copying have gone back; it starts again, and keeps what it had"
-            )
-            self._set_aside("half-learned")
+        if me.logs:  # The others may have elected a leader without what only it has.
+            ends = [report.term_ends for report in await keeper.reports_with_logs(site)]
+            if must_start_again(me, peers, ends):
+                if not ends and (len(peers) < len(site.peers) or any(peer.server_name for peer in peers)):
+                    me.is_learning = False  # Its teacher may just be opening.
+                    return False
+                log.error(
+                    "the disks that this one was copying may have gone back; it starts again, and keeps what it had"
+                )
+                self._set_aside("half-learned")
         if not (founds := all_are_blank(peers)):
             disk.note_learning(site.disk)
         me.positions = {}
@@ -504,6 +516,8 @@ class Admission:
                     now = self._read_positions(self.reader.read())
                     unchanged = me.positions.keys() - {META_GROUP, *loan.stranded}
                     me.positions |= {group: now[group] for group in now.keys() - unchanged}
+                else:
+                    self._note_what_is_left()
                 me.is_learning = False
 
     async def _find_stranded(self) -> Loan:
