@@ -9,13 +9,15 @@
 
 **Cause.** NATS's checksum covers subject, headers and body end to end, and not their lengths. So do the sums that replicas compare.
 
-**Fix.** Headers end with an empty line, which gives their true length. A keeper checks that, and a node mends it as it starts. Every write now has a
-header, since the checksum then skips four bytes after the subject, and so fails if the subject's end moves.
+**Fix.** Headers end with an empty line, which gives their true length. A keeper checks that, and a node mends it as it starts, even if the value is empty.
+Every write now has a header, since the checksum then skips four bytes after the subject, and so fails if the subject's end moves. In a table that header gives the value's
+length, and a reader that finds another waits, so nothing wrong is read before the keeper notices. What 0.2.0 wrote without headers is in zlib or MessagePack, which
+shows where it begins, so those subjects are mended too.
 
 **Test.** `tests/cluster/store/test_flipped_lengths.py`, and in `tests/cluster/store/test_replicas.py` `test_a_flipped_length_of_headers_is_noticed_and_mended`.
 
-**Cost.** A store node reads its streams' files once more as it starts. A write that had no header takes 32 bytes more. Under a running node, the wrong
-value can be read until the keeper notices: in about two seconds, or at its file's turn if no date has changed.
+**Cost.** A store node reads its streams' files once more as it starts. A write to a table takes 20 to 40 bytes more.
 
-**Known issue.** A flipped bit in the length of the subject of a message that 0.2.0 stored can hide that message at one store node, or add a key with a garbled name to its table. A flipped length of headers can be served until the node's keeper next reads that file, and if the value is empty, that node cannot read the key until it is written again.
-`test_a_message_with_a_flipped_length_of_its_subject_is_not_taken_for_intact` is expected to fail for a message with no headers.
+**Known issue.** A flipped bit in the length of the subject of an empty value that 0.2.0 stored, and that has not been written since, can add a key with a garbled name to the store; nothing reads those keys (`warden` and `health/NAME`).
+One disk cannot tell: the key `warden` with no value, and `warde` with the value `n`, are the same bytes with the same checksum.
+`test_a_message_with_a_flipped_length_of_its_subject_is_not_taken_for_intact` is expected to fail for a message with no headers, whose value does not show where it begins.

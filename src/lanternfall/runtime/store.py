@@ -8,6 +8,7 @@ import asyncio
 import base64
 import logging
 import math
+import re
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
@@ -30,8 +31,8 @@ from lanternfall.runtime.tls import Tls, key_for
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-# NATS's checksum shows a damaged length of a message's subject only if the message has headers.
-ANY_HEADER = {"Lanternfall": "1"}
+_LENGTH = "Lanternfall-Bytes"
+_REST_OF_HEADERS = re.compile(rb"[ -~\r\n]{0,200}\r\n\r\n")
 TIMEOUT_S = PROBE_S = 2.0
 _PROBED_TABLE = "control"
 _RETRY_S = 0.2
@@ -45,6 +46,18 @@ _LEADS_FOR_S = 1.0  # After it has committed. Its followers wait four seconds be
 
 class StoreAway(Exception):
     """No answer came, so a write may or may not have happened."""
+
+
+def length_header(value: bytes) -> dict[str, str]:
+    """NATS's checksum does not cover where a value begins. Nor, with no headers, where its subject ends."""
+    return {_LENGTH: str(len(value))}
+
+
+def _unless_moved(value: bytes, length: str | None) -> bytes:
+    """0.2.0 gave no length. Nor does a message whose headers have been cut short, and end in its value."""
+    if _REST_OF_HEADERS.match(value) if length is None else length != str(len(value)):
+        raise StoreAway
+    return value
 
 
 class _Client(Client):
@@ -315,7 +328,10 @@ class Table:
 
     def _entry_in(self, reply: dict[str, Any]) -> StoreEntry:
         if message := reply.get("message"):
-            return StoreEntry(base64.b64decode(message.get("data", "")), message["seq"])
+            headers, value = (base64.b64decode(message.get(part, "")) for part in ("hdrs", "data"))
+            if headers and not 0 < headers.find(b"\r\n\r\n") == len(headers) - 4:
+                raise StoreAway
+            return StoreEntry(value if headers else _unless_moved(value, None), message["seq"])
         if reply["error"].get("err_code") in (NO_MESSAGE, _NO_STREAM):
             return StoreEntry(b"", 0)
         raise StoreAway
@@ -331,7 +347,7 @@ class Table:
             stop_if_cancelled()
         headers = reply.headers or {}
         if "Status" not in headers:
-            return StoreEntry(reply.data, int(headers["Nats-Sequence"]))
+            return StoreEntry(_unless_moved(reply.data, headers.get(_LENGTH)), int(headers["Nats-Sequence"]))
         if headers["Status"] != "404":
             raise StoreAway
         return None
@@ -349,10 +365,10 @@ class Table:
 
     async def put(self, key: str, value: bytes, *, revision: int | None = None, keep_s: int = 0) -> int:
         """The new revision, once a majority has the value on disk; or 0 if the key was not at `revision`."""
-        headers = {"Nats-TTL": f"{keep_s}s"} if keep_s else {}
+        headers = length_header(value) | ({"Nats-TTL": f"{keep_s}s"} if keep_s else {})
         if revision is not None:
             headers["Nats-Expected-Last-Subject-Sequence"] = str(revision)
-        reply = await self.connection.ask(self._subject(key), value, headers or ANY_HEADER)
+        reply = await self.connection.ask(self._subject(key), value, headers)
         error = reply.get("error")
         if error is None:
             return int(reply["seq"])

@@ -377,7 +377,7 @@ def _decompressed(body: bytes) -> bytes | None:
 
 
 def _sent_at_s(message: dict[str, Any]) -> float:
-    if stamp := re.search(rf"{_SENT_AT}: (\d+)".encode(), base64.b64decode(message.get("hdrs", ""))):
+    if stamp := re.search(rf"{_SENT_AT}: (\d+)\r".encode(), base64.b64decode(message.get("hdrs", ""))):
         return int(stamp[1]) / 1000
     return datetime.fromisoformat(message["time"]).timestamp()  # 0.2.0 wrote it.
 

@@ -19,12 +19,15 @@ import re
 import shutil
 import struct
 import time
+import zlib
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import accumulate, takewhile
 from pathlib import Path
 from typing import NamedTuple
+
+import msgspec
 
 from lanternfall.cluster.store import s2
 from lanternfall.config.fleet import InputError
@@ -46,6 +49,11 @@ _HAS_HEADERS, _NOT_A_MESSAGE = 1 << 31, 3 << 62
 _CHECKSUM_BYTES = 8
 # Where a record could begin: the top bytes of its length, its sequence number, its date and its subject's length.
 _LIKE_A_RECORD = re.compile(rb"...[\0\1\x80\x81].{7}[\0\x40\x80].{7}[^\0].\0", re.DOTALL)
+# A subject, before a compressed page of the request log or before a value in MessagePack.
+_OLD_SUBJECT = re.compile(
+    rb"(?P<page>outcomes-\d+\.[\da-f]+)(?=x\x01)|(?:control|members)\.[\w%~-]+(?=[\x81-\x9f\xdc-\xdf])"
+)
+_MAX_SUBJECT_BYTES = 256
 _LOG_ENTRY = struct.Struct("<8xQ24xH")  # Its term, and how many operations follow.
 _COMMITTED = struct.Struct("<16xQ")  # In an entry: the last index that was committed when it was made.
 _WRITE = struct.Struct("<2xQq")  # The sequence number before its own, and its date.
@@ -79,6 +87,7 @@ class Record(NamedTuple):
     is_message: bool = True  # Otherwise it marks that sequence number as deleted.
     size_bytes: int = 0
     checksum: int = 0  # As it is in the file.
+    excess_bytes: int = 0  # By which the length of its headers passes its end.
 
 
 def streams_in(disk: Path, data: str = _DATA) -> list[Path]:
@@ -249,7 +258,7 @@ def _is_intact(key: bytes, record: Record) -> bool:
     """The checksum covers a deletion's flag, but not where the headers end."""
     if record.headers and record.headers.find(b"\r\n\r\n") != len(record.headers) - 4:
         return False
-    if true_headers_bytes(record) != len(record.headers):
+    if has_a_false_length(record):
         return False
     forms = (
         [record] if record.is_message else [record._replace(seq=record.seq | 1 << bit) for bit in (62, 63)]
@@ -257,7 +266,26 @@ def _is_intact(key: bytes, record: Record) -> bool:
     return any(checksum_of(form, key) == record.checksum for form in forms)
 
 
-def true_headers_bytes(record: Record) -> int:
+def has_a_false_length(record: Record) -> bool:
+    stated = len(record.subject), len(record.headers) + record.excess_bytes
+    return (_true_subject_bytes(record), _true_headers_bytes(record)) != stated
+
+
+def _true_subject_bytes(record: Record) -> int:
+    """With headers, the checksum covers it. 0.2.0 wrote none, but its values show where they begin."""
+    stated = len(record.subject)
+    if record.headers or not record.is_message:
+        return stated
+    found = _OLD_SUBJECT.match(record.subject + record.body[:_MAX_SUBJECT_BYTES])
+    if found and (found.end() ^ stated).bit_count() == 1:
+        value = (record.subject + record.body)[found.end() :]
+        with suppress(zlib.error, ValueError, msgspec.DecodeError):
+            if zlib.decompress(value) if found["page"] else msgspec.msgpack.decode(value):
+                return found.end()
+    return stated
+
+
+def _true_headers_bytes(record: Record) -> int:
     """The headers' own end gives their length, which the checksum leaves out."""
     parts_bytes = len(record.subject) + len(record.headers) + len(record.body)
     has_length = record.size_bytes > _RECORD.size + parts_bytes + _CHECKSUM_BYTES
@@ -272,11 +300,15 @@ def mend_header_lengths(disk: Path) -> None:
     for path in (path for stream in streams_in(disk) for path in blocks_in(stream)):
         at = 0
         for record in records_in(memoryview(read_if_present(path) or b"")):
-            if (size_bytes := true_headers_bytes(record)) != len(record.headers):
+            if has_a_false_length(record):
                 log.error("a message's length was damaged, and is mended", extra={"file": str(path)})
                 with path.open("r+b") as file:
-                    file.seek(at + _RECORD.size + len(record.subject))
-                    file.write(struct.pack("<I", size_bytes))
+                    if (size_bytes := _true_subject_bytes(record)) != len(record.subject):
+                        file.seek(at + _RECORD.size - 2)
+                        file.write(struct.pack("<H", size_bytes))
+                    else:
+                        file.seek(at + _RECORD.size + len(record.subject))
+                        file.write(struct.pack("<I", _true_headers_bytes(record)))
             at += record.size_bytes
 
 
@@ -296,12 +328,13 @@ def records_in(content: memoryview) -> Iterator[Record]:
         if not body_at + _CHECKSUM_BYTES + 4 * bool(length & _HAS_HEADERS) <= end <= len(content):
             return
         subject, body = bytes(content[at + _RECORD.size : body_at]), content[body_at : end - _CHECKSUM_BYTES]
-        headers, body = _take(body, "<I") if length & _HAS_HEADERS else (body[:0], body)
+        headers, stated_bytes = body[:0], 0
+        if length & _HAS_HEADERS:
+            stated_bytes, (headers, body) = int.from_bytes(body[:4], "little"), _take(body, "<I")
         is_message = not seq & _NOT_A_MESSAGE
         checksum = int.from_bytes(content[end - _CHECKSUM_BYTES : end], "little")
-        yield Record(
-            seq & ~_NOT_A_MESSAGE, at_ns, subject, bytes(headers), body, is_message, end - at, checksum
-        )
+        parts = seq & ~_NOT_A_MESSAGE, at_ns, subject, bytes(headers), body
+        yield Record(*parts, is_message, end - at, checksum, stated_bytes - len(headers))
         at = end
 
 

@@ -223,7 +223,7 @@ class _Block:
             if record.is_message:
                 self._add(record, path.parents[1].name if is_table else None)
                 self.has_bad_checksum |= verifies and record.checksum != disk.checksum_of(record, key)
-                self.has_bad_checksum |= verifies and disk.true_headers_bytes(record) != len(record.headers)
+                self.has_bad_checksum |= verifies and disk.has_a_false_length(record)
         self.crc = zlib.crc32(content[start : self.size_bytes], self.crc)
 
     def _add(self, record: disk.Record, table: str | None) -> None:

@@ -26,7 +26,7 @@ from lanternfall.cluster.store.disk import Record
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES, Replica, Replicas, keep_s_of, read_limits
 from lanternfall.runtime.node import MEMBERS_TABLE
 from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import ANY_HEADER, NO_MESSAGE, StoreAway, StoreConnection
+from lanternfall.runtime.store import NO_MESSAGE, StoreAway, StoreConnection, length_header
 
 log = logging.getLogger(__name__)
 
@@ -110,7 +110,8 @@ def _missing(old: Path, logged: dict[int, Record], new: Path | None, replica: Re
 
 async def _append_all(connection: StoreConnection, records: Iterator[Record]) -> int:
     async def append(record: Record) -> None:
-        while "error" in await _ask(connection, record.subject.decode(), bytes(record.body), ANY_HEADER):
+        body = bytes(record.body)
+        while "error" in await _ask(connection, record.subject.decode(), body, length_header(body)):
             await rest(_RETRY_S)
 
     count = 0
@@ -137,7 +138,8 @@ async def _restore_keys(
             if stored or reply["error"].get("err_code") == NO_MESSAGE:
                 headers = {"Nats-Expected-Last-Subject-Sequence": str(stored["seq"] if stored else 0)}
                 headers |= {"Nats-TTL": f"{keep_s}s"} if keep_s else {}
-                if "error" not in await _ask(connection, subject, bytes(record.body), headers):
+                body = bytes(record.body)
+                if "error" not in await _ask(connection, subject, body, length_header(body) | headers):
                     return True
             await rest(_RETRY_S)
         return False
