@@ -160,6 +160,8 @@ class FakeVllm:
         self.event_tokens, self.spelling = 1, "t"  # A busy vLLM puts several tokens in one event.
         self.capacity_blocks, self.used = 4096, 0.0
         self.caches_prefixes, self.adapter_slots = True, 2
+        self.unloads, self.other_adapters = 0, list[str]()
+        self.can_fetch = True
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
         self._cached: set[tuple[int, ...]] = set()
 
@@ -222,12 +224,16 @@ class FakeVllm:
                 counter.append(
                     f'http_requests_total{{handler="/collective_rpc",method="POST"}} {self.weight_loads}'
                 )
+            if self.unloads:
+                labels = 'handler="/v1/unload_lora_adapter",method="POST",status="2xx"'
+                counter.append(f"http_requests_total{{{labels}}} {self.unloads}.0")
             return web.Response(text="\n".join([*lines, *counter]))
         adapter = {"id": "adapter", "root": self.adapter_source, "parent": "base", "max_model_len": None}
         return web.json_response(
             {
                 "data": [
                     adapter,
+                    *[adapter | {"id": name} for name in self.other_adapters],
                     {"id": "base", "root": self.model_source, "parent": None, "max_model_len": WINDOW_TOKENS},
                 ]
             }
@@ -310,6 +316,11 @@ class FakeVllm:
             self._grammars.add(grammar)
         if is_probe and body.get("stream"):
             return web.Response()
+        if not self.can_fetch and "prompt_tokens" in body.get("kv_transfer_params", {}):
+            failure = _error("Internal server error", code=500)
+            if body.get("stream"):
+                return web.Response(text=f"data: {json.dumps(failure)}\n\n")
+            return web.json_response(failure, status=500)
         await self._fetch(body)
         ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
         cached_tokens = max((end for end in ends if tuple(prompt[:end]) in self._cached), default=0)

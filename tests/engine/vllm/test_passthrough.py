@@ -288,6 +288,33 @@ async def test_a_cpu_engine_with_no_spare_slot_is_not_asked_for_an_adapter(rig):
     assert (await site.run(completion())).ending == "length"
 
 
+async def test_an_adapter_that_was_unloaded_still_has_its_slot(rig):
+    rig.set_all(reloads_adapters=True)
+    site = await rig.start(adapters=("adapter",))
+    assert (await site.run(completion(model="adapter"))).ending == "length"
+    calls = rig.calls
+    rig.set_all(unloads=1)  # And loaded again.
+    response = (await site.open(completion(model="adapter", stream=False))).response
+    assert (response.status_code, "--max-loras" in response.text, rig.calls) == (502, True, calls)
+    assert (await site.run(completion())).ending == "length"
+
+
+@pytest.mark.parametrize("ends_at_once", [False, True])
+async def test_no_reply_completes_that_ran_beside_an_adapter_while_the_last_slot_was_filled(
+    rig, ends_at_once
+):
+    del rig.engines[1]
+    rig.set_all(reloads_adapters=True, token_s=0.03)
+    site = await rig.start(adapters=("adapter",))
+    streams = [await site.open(completion(300, **fields)) for fields in ({}, {"model": "adapter"})]
+    for each in streams:
+        await each.until(lambda heard: heard.tokens)
+    rig.set_all(other_adapters=["next"], token_s=0.0 if ends_at_once else 0.03)
+    assert [(await each.until()).ending for each in streams] == ["engine_error"] * 2
+    assert (await site.run(completion())).ending == "length"
+    assert rig.calls[-1]["cache_salt"] != rig.calls[0]["cache_salt"]
+
+
 async def test_what_cannot_be_relayed_is_an_error(rig, monkeypatch):
     site = await rig.start()
     for fields, param in (

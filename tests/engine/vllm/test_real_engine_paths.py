@@ -273,6 +273,16 @@ async def hand_everything_off(site: Site, monkeypatch) -> None:
     )
 
 
+@pytest.mark.parametrize("more", [{}, {"logprobs": 1, "stream": False}], ids=["streamed", "whole"])
+async def test_an_engine_that_cannot_fetch_a_hand_off_computes_the_prompt(rig, monkeypatch, more):
+    rig.set_all(has_connector=True, can_fetch=False)
+    site, body = await rig.start(prefill_pods=1), completion(prompt=list(range(250)), **SAMPLED)
+    await hand_everything_off(site, monkeypatch)
+    heard = await (site.open if more else site.run)(body | more)
+    assert heard.response.status_code == 200
+    assert (heard.response.json()["choices"][0]["token_ids"] if more else heard.tokens) == reply_to(body)
+
+
 async def test_a_sampled_reply_is_made_again_through_a_hand_off_of_its_prompt_alone(rig, monkeypatch):
     rig.set_all(has_connector=True)
     site, body = await rig.start(prefill_pods=1), completion(prompt=list(range(250)), **SAMPLED)

@@ -25,11 +25,12 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import device_in, step_tokens_in
 from lanternfall.engine.vllm.errors import (
+    SLOT_METRICS,
     EngineAway,
     EngineError,
     EngineUnreached,
+    NoSpareSlot,
     PrefillGuard,
-    adapter_slots,
     check_spare_slot,
     error_from,
     looks_like_cpu,
@@ -179,7 +180,9 @@ class VllmClient:
         self.adapters: dict[str, str] = {}  # Where each was loaded from, by its name.
         # Awaited, with the adapter's name, before the answer to a call that is not a probe is used.
         self.on_answer: Callable[[str], Awaitable[None]] | None = None
-        self._adapter_slots = self._max_reply_tokens = 0  # Both are looked up when first needed.
+        self._max_reply_tokens = 0  # It is looked up when first needed.
+        self.has_spare_slot = False  # When it was last asked.
+        self._adapter_calls, self._adapter_ran_s = 0, float("-inf")
         self.leases = Leases()
         self._aborting: set[asyncio.Task[None]] = set()
         self._named_device, self._step_tokens = device_in(url), step_tokens_in(url)
@@ -238,7 +241,7 @@ class VllmClient:
 
     def learn_device(self, metrics: str) -> None:
         """Finds out whether the engine runs on a CPU. Needed once for each start of the engine."""
-        self._adapter_slots = self._max_reply_tokens = 0
+        self._max_reply_tokens = 0
         if self._named_device:
             is_cpu = self._named_device == "cpu"
         else:  # A scrape that failed shows nothing new.
@@ -444,9 +447,21 @@ class VllmClient:
         return True
 
     async def check_adapters_are_safe(self) -> None:
-        if self._guard:
-            self._adapter_slots = self._adapter_slots or adapter_slots(await self.metrics())
-            check_spare_slot(self._adapter_slots, len(self.adapters))
+        if not self._guard:
+            return
+        await self.check()  # First, so that one which is unloaded meanwhile is not missed by both.
+        listed_adapters = len(self.adapters)
+        try:
+            check_spare_slot(await self.some_metrics(*SLOT_METRICS), listed_adapters)
+        except NoSpareSlot:
+            if self.has_spare_slot:  # The last may have been filled while an adapter was running.
+                self.leases.start_era()
+            self.has_spare_slot = False
+            raise
+        self.has_spare_slot = True
+
+    def has_run_adapter_since(self, since_s: float) -> bool:
+        return self._adapter_calls > 0 or self._adapter_ran_s > since_s
 
     async def _model_for(self, adapter: str, offloads: bool) -> dict[str, Any]:
         """The options that all the requests for one sequence share."""
@@ -515,12 +530,15 @@ class VllmClient:
 
         if handoff:
             self.leases.begin(fetch, handoff)
+        self._adapter_calls += "model" in options
         try:
             async with self._call("POST", path, data=data, headers=headers) as response:
                 if self.on_answer and salt != PROBE_SALT:
                     await self.on_answer(options.get("model", ""))
                 yield response, vouch
         finally:
+            if "model" in options:
+                self._adapter_calls, self._adapter_ran_s = self._adapter_calls - 1, time.monotonic()
             if self.leases.is_unfinished(fetch) and not self._session.closed:
                 self._aborting.add(task := asyncio.create_task(self._see_aborted(fetch, era)))
                 task.add_done_callback(self._aborting.discard)

@@ -29,7 +29,9 @@ from lanternfall.engine.vllm.errors import (
     OTHER_ADAPTER,
     EngineAway,
     EngineError,
+    EngineFailed,
     EngineUnreached,
+    NoSpareSlot,
 )
 from lanternfall.engine.vllm.health import CacheMetrics, EngineHealth
 from lanternfall.engine.vllm.identity import OtherModel
@@ -304,18 +306,27 @@ class VllmEngine(Engine[VllmSequence]):
         export, sequence.inbound = sequence.inbound, None
         if export and (handoff := sequence.handoff_of(export)).is_worth_fetching:
             tokens = sequence.tokens[: export.end_tokens * TOKEN_BYTES]
-            answer = await self._client.prefill(
-                tokens,
-                sequence.offer.root,
-                fetch=handoff,
-                adapter=sequence.offer.adapter,
-                offloads=sequence.offloads,
-            )
+            try:
+                answer = await self._client.prefill(
+                    tokens,
+                    sequence.offer.root,
+                    fetch=handoff,
+                    adapter=sequence.offer.adapter,
+                    offloads=sequence.offloads,
+                )
+            except EngineFailed as error:
+                return await self._go_without_fetch(error)
             sent, found = export.hit_tokens, answer.cached_tokens
             sequence.note_request(
                 export.end_tokens, None if sent is None or found is None else min(sent, found)
             )
             self._remember(sequence, tokens)
+
+    async def _go_without_fetch(self, error: EngineFailed) -> None:
+        """Engines that both serve may be unable to reach each other, and another attempt would fetch again."""
+        if await self._client.has_died():
+            raise error
+        log.warning("the engine could not fetch a hand-off, so it computes the prompt: %s", error)
 
     # Prefill.
 
@@ -358,6 +369,7 @@ class VllmEngine(Engine[VllmSequence]):
             tokens, offer.root, export=chunk.is_last, adapter=offer.adapter, offloads=sequence.offloads
         )
         self._check_adapter(offer)
+        await self._check_slots(sequence, has_ended=True)
         sequence.note_request(chunk.end_tokens, answer.cached_tokens)
         self._remember(sequence, tokens)
         if chunk.is_last:
@@ -434,6 +446,16 @@ class VllmEngine(Engine[VllmSequence]):
         return None
 
     async def _generate(self, sequence: VllmSequence) -> None:
+        try:
+            await self._ask_for_reply(sequence)
+        except EngineFailed as error:
+            if sequence.outputs or not sequence.inbound:
+                raise
+            await self._go_without_fetch(error)
+            sequence.inbound = None
+            await self._ask_for_reply(sequence)
+
+    async def _ask_for_reply(self, sequence: VllmSequence) -> None:
         offer, reply, export = sequence.offer, sequence.offer.reply, sequence.inbound
         assert reply is not None
         sequence.prompt, sequence.sent = sequence.tokens, reply.so_far
@@ -483,11 +505,19 @@ class VllmEngine(Engine[VllmSequence]):
             if health.has_loaded_other_weights or (has_ended and (offer.adapter or health.reloads_weights)):
                 await health.confirm_model(offer.adapter)
             self._check_adapter(offer)
+            await self._check_slots(sequence, has_ended=has_ended)
         except EngineError as error:
-            is_other = isinstance(error, OtherModel) or error.failure == OTHER_ADAPTER
+            is_other = isinstance(error, OtherModel | NoSpareSlot) or error.failure == OTHER_ADAPTER
             if is_other and sequence.outputs and not sequence.is_whole:
                 raise EngineError(str(error), LOADED_MIDWAY) from None
             raise
+
+    async def _check_slots(self, sequence: VllmSequence, *, has_ended: bool) -> None:
+        """A load that fills a CPU engine's last slot spoils whatever shares a step with any adapter."""
+        client = self._client
+        is_exposed = self._health.reloads_adapters and client.has_run_adapter_since(sequence.opened_s)
+        if is_exposed and (has_ended or not client.has_spare_slot):
+            await client.check_adapters_are_safe()
 
     async def _compile(self, sequence: VllmSequence, passthrough: Passthrough) -> None:
         """An engine serves others while it compiles a grammar, so a slow one must hold no lane and no turn."""

@@ -46,6 +46,14 @@ class EngineUnreached(EngineAway):
     """There was no connection, so the engine never had the request."""
 
 
+class EngineFailed(EngineError):
+    """It answered 500, as it does when it cannot fetch a hand-off."""
+
+
+class NoSpareSlot(EngineError):
+    """Its adapters have taken every slot: see `check_spare_slot`."""
+
+
 class _Complaint(Struct):
     message: str = ""
     param: str | None = None
@@ -67,7 +75,7 @@ def error_from(path: str, status: int | None, body: bytes) -> EngineError:
     code, message = status or complaint.code, complaint.message[:_MAX_MESSAGE_CHARACTERS]
     detail = f"{path} answered {code}: {message}"
     if code not in _REQUEST_AT_FAULT:
-        return EngineError(detail, status=status)
+        return (EngineFailed if code == 500 else EngineError)(detail, status=status)
     return EngineError(detail, EngineFailure(400, "engine_rejected", message, complaint.param))
 
 
@@ -122,23 +130,30 @@ class PrefillGuard:
 _NO_SPARE_SLOT = EngineFailure(
     502,
     "engine_error",
-    "The engines cannot use adapters safely. On a CPU, vLLM needs `--max-loras` above its number of adapters.",
+    "The engines cannot use adapters safely. On a CPU, vLLM needs `--max-loras` above the number it has loaded.",
     "model",
 )
 
 
-def adapter_slots(metrics: str) -> int:
-    """The engine's `--max-loras`, or 0 if its metrics do not show that, as before its first step."""
-    found = re.search(r'^vllm:lora_requests_info.*[{,]max_lora="(\d+)"', metrics, re.M)
-    return int(found[1]) if found else 0
+SLOT_METRICS = "vllm:lora_requests_info", "http_requests_total"
+_SLOTS = re.compile(r'^vllm:lora_requests_info.*[{,]max_lora="(\d+)"', re.M)
+_UNLOADS = re.compile(
+    r'^http_requests_total\{.*handler="[^"]*(?:/unload_lora_adapter|/adapters/[^"/]*)".*status="2.* (\S+)$',
+    re.M,
+)
 
 
-def check_spare_slot(slots: int, adapters: int) -> None:
+def check_spare_slot(metrics: str, listed_adapters: int) -> None:
     """Keeps vLLM's CPU build from applying one request's LoRA adapter to the base model's requests beside it.
 
     In a batch with any adapter, vLLM 0.32 gives the base model's rows the slot -1, and its CPU kernels take that
     for the last slot. Those replies then come out wrong with no error, and so does the KV cache that they leave.
     Slots fill from the first, so the last stays empty, and does no harm, if there are more slots than adapters.
+    One that is unloaded is no longer listed, but keeps its slot.
     """
-    if slots <= adapters:
-        raise EngineError(f"it has {adapters} adapters in {slots} slots: raise `--max-loras`", _NO_SPARE_SLOT)
+    if not (slots := _SLOTS.search(metrics)):  # As before its first step.
+        raise EngineError("its metrics do not show its `--max-loras`", _NO_SPARE_SLOT)
+    adapters = listed_adapters + sum([int(float(count)) for count in _UNLOADS.findall(metrics)])
+    if int(slots[1]) <= adapters:
+        problem = f"it has had {adapters} adapters in {slots[1]} slots: restart it, or raise `--max-loras`"
+        raise NoSpareSlot(problem, _NO_SPARE_SLOT)

@@ -1,0 +1,22 @@
+# New: After an adapter was replaced, a CPU engine applied it to the base model's replies
+
+**Status:** fixed
+
+**Found by:** an independent tester of the clients and connectors
+
+**How it showed.** With `--max-loras=2`, one adapter was unloaded and its next version loaded. Beside a request for that,
+four of four replies of the base model completed with every token wrong.
+
+**Cause.** vLLM's CPU build applies its last slot to the base model's rows, so the pod wants that slot empty. It counted
+the adapters that were listed, but one that is unloaded keeps its slot. Nor did it look again while a reply ran.
+
+**Fix.** The engine's count of unloads is added, and both are read afresh for each call with an adapter. On an engine that
+loads adapters, whatever has run beside one is checked again at its end, and fails if the last slot has been filled.
+The cache salts then change too.
+
+**Test.** `tests/engine/vllm/test_passthrough.py::test_an_adapter_that_was_unloaded_still_has_its_slot`, and the one after it.
+On vLLM the tester's case now gives `502` for the adapter, and exact replies of the base model.
+
+**Cost.** Three more short calls to a CPU engine for each call with an adapter, and for those endings. Such an engine
+must be restarted once it has loaded as many adapters as it has slots. As in [W3](bug-w3-another-model-was-spliced-in.md), a
+stream may be sent wrong tokens before it fails.
