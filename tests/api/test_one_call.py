@@ -254,6 +254,22 @@ async def test_the_timeout_of_the_sdk_ends_a_wait(rig, call, wait):
 
 
 @both_clients
+async def test_the_sdk_is_not_left_to_sleep_through_the_deadline_before_a_retry(rig, call, monkeypatch):
+    """What is watched is how long it would sleep, since a busy machine can make anything late."""
+
+    def longest_backoff_s(client, remaining_retries, *_):
+        due_s.append(time.monotonic() + min(0.5 * 2 ** (20 - remaining_retries), 8))
+        return 0.0
+
+    monkeypatch.setattr(openai._base_client.BaseClient, "_calculate_retry_timeout", longest_backoff_s)
+    site, due_s, began_s = await rig.start(stepping=True), [], []
+    monkeypatch.setattr(site.api_server, "_is_wanted", lambda *_: began_s.append(time.monotonic()) or True)
+    with pytest.raises(openai.APIError):
+        await call([site.url], ASK | {"extra_headers": {"X-Deadline-Ms": "7000"}}, timeout=1, max_retries=20)
+    assert due_s and max(due_s) < began_s[0] + 7.5
+
+
+@both_clients
 async def test_a_stream_that_flows_outlasts_the_timeout_of_the_sdk(rig, call):
     site = await rig.start(stepping=True)
     calling = asyncio.create_task(call([site.url], ASK | {"stream": True}, timeout=2, max_retries=0))

@@ -15,8 +15,8 @@ import re
 import secrets
 import threading
 from collections import deque
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from time import monotonic
@@ -43,7 +43,7 @@ from lanternfall.client.failover import (
     with_delivered_text,
 )
 
-_MAX_SDK_BACKOFF_S = 8.0
+_FIRST_SDK_BACKOFF_S, _MAX_SDK_BACKOFF_S = 0.5, 8.0
 _MAX_EVENTS_KEPT = 1024  # Then only their text is.
 _RAISING_S, _RAISING_SHARE = 0.05, 0.025  # The end of a deadline is kept for raising in.
 _NEARLY_DUE_S = 3.0
@@ -173,6 +173,24 @@ class Journey:
         if now_s + (_MIN_TRY_S if self._failures else 0.0) >= self._patient_until_s:
             raise httpx2.ReadTimeout("the SDK's timeout has passed")
         return True
+
+    @contextmanager
+    def forbidding_a_late_retry(self) -> Iterator[None]:
+        """The SDK sleeps before it retries, perhaps through the deadline. An error of its own it never retries."""
+        try:
+            yield
+        except httpx2.TransportError as error:
+            backoff_s = min(_FIRST_SDK_BACKOFF_S * 2 ** min(self._call.retries, 10), _MAX_SDK_BACKOFF_S)
+            if self.left_s > backoff_s or "x-stainless-retry-count" not in self._request.headers:
+                raise
+            import openai  # It is slow to import, but has made this request.
+
+            kind = (
+                openai.APITimeoutError
+                if isinstance(error, httpx2.TimeoutException)
+                else openai.APIConnectionError
+            )
+            raise kind(request=self._request) from error
 
     def may_send(self, has_turn: bool) -> bool:
         """A resume whose turn has not come in time gives up. To send them all at once would make them all late."""

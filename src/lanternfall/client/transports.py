@@ -62,14 +62,15 @@ class ResumingTransport(httpx2.BaseTransport):
         for endpoint in self._endpoints.due_for_probe(monotonic()):
             self._probe(endpoint)
         journey = Journey(request, self._endpoints, self._timeouts, self._state)
-        response = self.reach(journey)
-        if not journey.begun:
-            return response
-        events = _Events(self, journey, response)
-        if journey.streamed:
-            return journey.stream_of(events)
-        with closing(events):
-            return journey.whole_of(b"".join(events))
+        with journey.forbidding_a_late_retry():
+            response = self.reach(journey)
+            if not journey.begun:
+                return response
+            events = _Events(self, journey, response)
+            if journey.streamed:
+                return journey.stream_of(events)
+            with closing(events):
+                return journey.whole_of(b"".join(events))
 
     def reach(self, journey: Journey) -> httpx2.Response:
         while journey.may_try():
@@ -153,14 +154,15 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
         for endpoint in self._endpoints.due_for_probe(monotonic()):
             self._probe(endpoint)
         journey = Journey(request, self._endpoints, self._timeouts, self._state)
-        response = await self.reach(journey)
-        if not journey.begun:
-            return response
-        events = _AsyncEvents(self, journey, response)
-        if journey.streamed:
-            return journey.stream_of(events)
-        async with aclosing(events):
-            return journey.whole_of(b"".join([data async for data in events]))
+        with journey.forbidding_a_late_retry():
+            response = await self.reach(journey)
+            if not journey.begun:
+                return response
+            events = _AsyncEvents(self, journey, response)
+            if journey.streamed:
+                return journey.stream_of(events)
+            async with aclosing(events):
+                return journey.whole_of(b"".join([data async for data in events]))
 
     async def reach(self, journey: Journey) -> httpx2.Response:
         while journey.may_try():
