@@ -22,13 +22,22 @@ static_resources:
                 delayed_close_timeout: 0s
                 http_filters:
                   # Only the body says whether a reply is streamed, and only a streamed one can be hedged.
-                  - name: envoy.filters.http.json_to_metadata
+                  # No key has been checked yet, and parsing a large body would stall every stream. So only its end
+                  # is searched, for a field after which just one more brace closes than opens.
+                  - name: envoy.filters.http.lua
                     typed_config:
-                      "@type": type.googleapis.com/envoy.extensions.filters.http.json_to_metadata.v3.JsonToMetadata
-                      request_rules:
-                        rules:
-                          - selectors: [{key: stream}]
-                            on_present: {metadata_namespace: lanternfall, key: stream, type: PROTOBUF_VALUE}
+                      "@type": type.googleapis.com/envoy.extensions.filters.http.lua.v3.Lua
+                      default_source_code:
+                        inline_string: |
+                          function envoy_on_request(handle)
+                            local body, is_streamed = handle:body(), false
+                            if body then
+                              local size = math.min(body:length(), 32768)
+                              local rest = body:getBytes(body:length() - size, size):match('"stream"%s*:%s*true(.*)')
+                              is_streamed = rest ~= nil and ("{" .. rest):match("^%b{}%s*$") ~= nil
+                            end
+                            handle:headers():replace("x-is-streamed", tostring(is_streamed))
+                          end
                   - name: envoy.filters.http.router
                     typed_config:
                       "@type": type.googleapis.com/envoy.extensions.filters.http.router.v3.Router
@@ -74,8 +83,7 @@ static_resources:
                         # says `102 Processing`, which ends Envoy's retries and is not passed on.
                         - match:
                             prefix: /v1/
-                            dynamic_metadata:
-                              - {filter: lanternfall, path: [{key: stream}], value: {bool_match: true}}
+                            headers: [{name: x-is-streamed, string_match: {exact: "true"}}]
                           request_headers_to_add: *heartbeats
                           route:
                             cluster: schedulers

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import httpx2
 import openai
+import psutil
 import pytest
 import yaml
 from aiohttp import web
@@ -147,6 +148,49 @@ async def test_a_reply_that_was_under_way_is_not_begun_again_when_its_scheduler_
             site.core.stepping = False
         rig.kill(next(site for site in sites if site.core.jobs))
         assert (await asking).status_code == 503
+
+
+BODIES = {
+    b'{"prompt": "a", "stream": true}': True,
+    b'{"prompt": "%b", "stream" :true, "stream_options": {"include_usage": true}}\n' % (b"a" * 10**6): True,
+    b'{"prompt": "a", "stream": false}': False,
+    b'{"prompt": "a", "metadata": {"stream": true}, "logit_bias": {}}': False,
+    rb'{"prompt": "\"stream\": true"}': False,
+}
+
+
+@pytest.mark.parametrize(("body", "is_streamed"), BODIES.items(), ids=range(len(BODIES)))
+async def test_only_a_stream_is_tried_again_at_a_silent_scheduler(rig, tmp_path, body, is_streamed):
+    async def answer(http):
+        if http.method == "POST":
+            tries.append(await http.content.read())
+            await asyncio.sleep(2)
+        return web.Response(headers={"X-Lanternfall-Region": "us-east"})
+
+    tries = []
+    async with RawTestServer(answer) as scheduler:
+        with front(tmp_path, *[[str(scheduler.make_url("/"))]] * 2) as url:
+            await until_served_in("us-east", url, rig.http)
+            headers = {"Content-Type": "application/json", "X-Is-Streamed": "true"}
+            await rig.http.post(f"{url}/v1/completions", content=body, headers=headers)
+    assert (set(tries), len(tries) > 1) == ({body}, is_streamed)
+
+
+async def test_json_costs_envoy_no_more_than_other_bytes_do(rig, tmp_path):
+    """A caller with no key could otherwise stall every stream."""
+
+    async def cpu_s_for(body, kind):
+        before_s = sum(envoy.cpu_times()[:2])
+        for _ in range(5):
+            await rig.http.post(f"{url}/v1/completions", content=body, headers={"Content-Type": kind})
+        return sum(envoy.cpu_times()[:2]) - before_s
+
+    site = await rig.start()
+    with front(tmp_path, [site.url], [site.url]) as url:
+        await until_served_in("us-east", url, rig.http)
+        (envoy,) = [each for each in psutil.Process().children() if str(tmp_path) in " ".join(each.cmdline())]
+        plain_s = await cpu_s_for(b"a" * 4_000_000, "text/plain")
+        assert await cpu_s_for(b'{"a":[%b1]}' % (b"1," * 2_000_000), "application/json") < 0.3 + 3 * plain_s
 
 
 async def test_a_slow_reader_that_asked_for_its_connection_to_be_closed_gets_its_whole_reply(rig, tmp_path):

@@ -144,6 +144,16 @@ async def test_behind_it_no_deadline_starts_again_at_a_second_scheduler(
     assert {answer.status_code for answer in answers} == statuses
 
 
+@pytest.mark.skipif(not NGINX, reason="nginx is not installed")
+@pytest.mark.parametrize("more", ["", "X-Deadline-Ms: 60000\r\n"])
+async def test_it_serves_no_reply_in_http_1_0_since_it_could_not_show_a_break(rig, tmp_path, send, more):
+    site = await rig.start()
+    async with front(tmp_path, [site, site]) as nginx:
+        assert await status(await send(nginx, post(completion(), b"1.0", more))) == 426
+        assert await status(await send(nginx, b"GET /health HTTP/1.0\r\n\r\n")) == 200
+    assert not site.core.last
+
+
 SILENCE_SAYS_NOTHING = pytest.mark.xfail(
     strict=True, raises=openai.APIStatusError, reason="A proxy that holds the answer back is as silent."
 )
