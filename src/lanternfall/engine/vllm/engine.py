@@ -315,7 +315,8 @@ class VllmEngine(Engine[VllmSequence]):
                     offloads=sequence.offloads,
                 )
             except EngineFailed as error:
-                return await self._go_without_fetch(error)
+                await self._go_without_fetch(error)
+                return
             sent, found = export.hit_tokens, answer.cached_tokens
             sequence.note_request(
                 export.end_tokens, None if sent is None or found is None else min(sent, found)
