@@ -16,5 +16,5 @@ or [no pod is out of sight](bug-new-slow-streams-were-let-go-for-nothing.md).
 **Test.** `tests/scheduler/test_isolation.py::test_a_region_that_is_cut_off_with_a_pod_that_has_all_but_stopped_lets_its_streams_go`,
 and the test after it. Both seeds pass.
 
-**Cost.** `/health` is `503` while every pod in reach is that slow. A pod that is less slow keeps its streams, as it did,
-[even those that it cannot finish](bug-new-a-slow-pod-keeps-a-cut-off-regions-streams.md).
+**Cost.** `/health` is `503` while every pod in reach is that slow. A pod that is less slow keeps its streams,
+[but for those that it cannot finish](bug-new-a-slow-pod-keeps-a-cut-off-regions-streams.md).

@@ -1,6 +1,6 @@
 # New: A cut-off region keeps streams that its slow pods cannot finish in time
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the fault campaign, with seed 9002465
 
@@ -11,15 +11,14 @@
 if [a step takes over a second](bug-new-a-crawling-pod-keeps-a-cut-off-regions-streams.md), whatever their deadlines. Here one took about half a second.
 The seed fails in the same way before that rule was added.
 
-**Fix.** None. Two lower thresholds were tried. With only the one of ten times `tpot_ms`, the seed still fails. Counting no pod that is too slow for `tpot_ms`
-passes it, but breaks streams that would have ended in time (`test_streams_stay_if_every_pod_crawls_or_theirs_is_only_slow` fails), and a fleet whose
-pods are all a little too slow would fail `/health` everywhere. A rule that goes by each stream's deadline was not tried. Clients come back to a region that is
-healthy, so it too would have to fail `/health`, and one tenant's request could then take the last region that serves out of a load balancer.
+**Fix.** A scheduler looks at each stream's deadline if half of the other regions are out of sight, and every decode pod that it sees takes over twice `tpot_ms` for a
+step. It lets go of those that may miss theirs at that pace, and fails `/health` until 10 s after the last, so that their clients do not come straight back. What is left of a reply
+of unknown length is taken to be 300 tokens. The attempt runs on for a resume that finds nothing better, and such streams are held longer each time, up to 8 s.
 
-**Test.** `tests/scheduler/test_isolation.py::test_a_region_that_is_cut_off_lets_go_of_a_stream_that_its_slow_pod_cannot_finish`, and the seed in
-`tests/lab/fuzz/test_campaign.py`. Both are expected to fail.
+A lower threshold alone was tried first. It broke streams that would have ended in time, and a fleet whose pods were all a little too slow would have failed `/health` everywhere.
 
-**Cost.** None, since nothing was changed.
+**Test.** `tests/scheduler/test_isolation.py::test_a_region_that_is_cut_off_lets_go_of_a_stream_that_its_slow_pod_cannot_finish` and the three after it, and the seed in
+`tests/lab/fuzz/test_campaign.py`.
 
-**Known issue.** If a region is cut off from the others while all its decode pods are slow, but still take under a second for a step (or ten times `tpot_ms`), its streams stay there
-and can end with `deadline_exceeded` though another region could finish them, so stop those pods: clients that can resume then go elsewhere.
+**Cost.** A scheduler cannot tell regions that are cut off from regions that are dead. So if half of the others are dead and all its pods are that slow, one stream that is short of
+time makes it fail `/health`, though it still takes requests, and that stream's client has to resume every few seconds. A client that cannot resume stays, as before.

@@ -41,7 +41,6 @@ def test_a_region_that_is_cut_off_with_a_pod_that_has_all_but_stopped_lets_its_s
     assert (client.outcome, pod_of(client)) == ("length", "r1-pod-0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a pod that crawls loses its streams")
 @pytest.mark.parametrize("factor", [15, 40])
 def test_a_region_that_is_cut_off_lets_go_of_a_stream_that_its_slow_pod_cannot_finish(factor):
     rig = Rig(decode=1, regions=2, schedulers=2)
@@ -51,6 +50,44 @@ def test_a_region_that_is_cut_off_lets_go_of_a_stream_that_its_slow_pod_cannot_f
     rig.faults.strike(pod_of(client), Slow(factor=factor, for_s=inf))
     rig.finish()
     assert (client.outcome, pod_of(client)) == ("length", "r1-pod-0")
+
+
+def test_it_keeps_one_that_it_can_finish_and_is_healthy_again_once_the_other_has_gone():
+    rig = Rig(decode=1, regions=2)
+    stranded, patient = rig.ask(100, 200, deadline_s=50), rig.ask(100, 200, deadline_s=200)
+    rig.run_for(0.3)
+    rig.faults.apply(Partition(regions=("r0",), for_s=inf))
+    rig.faults.strike("r0-pod-0", Slow(factor=15, for_s=inf))
+    rig.finish()
+    assert [(each.outcome, pod_of(each)) for each in (stranded, patient)] == [
+        ("length", "r1-pod-0"),
+        ("length", "r0-pod-0"),
+    ]
+    assert rig.schedulers()[0].has_pods()
+
+
+def test_slow_pods_fail_no_health_check_while_most_regions_are_in_sight():
+    rig = Rig(decode=1, regions=4)
+    rig.faults.apply(Partition(regions=("r3",), for_s=inf))
+    for region in ("r0", "r1", "r2"):
+        rig.ask(100, 200, deadline_s=30, region=region)
+        rig.run_for(0.3)
+    for host, _ in rig.world.pods():
+        rig.faults.strike(host.me.name, Slow(factor=15, for_s=inf))
+    for _ in range(20):
+        rig.run_for(1)
+        assert all(each.has_pods() for each in rig.schedulers()[:3])
+
+
+def test_a_stream_that_is_let_go_for_nothing_still_ends_in_time_on_its_slow_pod():
+    rig = Rig(decode=1, regions=2)
+    client = rig.ask(100, 200, deadline_s=70)
+    rig.run_for(0.3)
+    for name in ("r1-scheduler-0", "r1-pod-0"):
+        rig.cluster.kill(name)
+    rig.faults.strike(pod_of(client), Slow(factor=15, for_s=inf))
+    rig.finish()
+    assert client.outcome == "length" and rig.clients.seen["resumes"]
 
 
 @pytest.mark.parametrize(("factor", "is_cut"), [(1000, False), (10, True)], ids=["everywhere", "only slow"])

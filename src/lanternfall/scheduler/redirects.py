@@ -12,8 +12,8 @@ from math import inf
 
 from lanternfall.protocol.control_messages import AskHealth, Ping, Pong, TellHealth
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.request import ANY_OTHER
-from lanternfall.scheduler.cluster_state import ClusterState, RegionState
+from lanternfall.protocol.request import ANY_OTHER, TOKEN_BYTES
+from lanternfall.scheduler.cluster_state import ClusterState, PodState, RegionState
 from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.sequencer import TokenSequencer
 from lanternfall.scheduler.stream import SchedulerCounters, Stream
@@ -140,6 +140,10 @@ _MIN_HOLD_S, _MAX_HOLD_S = (
     0.75,
     8.0,
 )  # The first is long enough to have heard from a scheduler across the world.
+_SLOW_TPOTS = 2  # A pod whose steps are quicker than this many is not worth leaving a region for.
+_PACE_MARGIN, _MOVING_S = 1.25, 2.0
+_GUESSED_TOKENS = 300  # What is taken to be left of a reply whose length is not known.
+_AVOIDED_S = 10.0  # For a load balancer to notice, and for a client to try the region's other schedulers.
 
 
 class Isolation:
@@ -150,6 +154,9 @@ class Isolation:
     it has no pod, so clients may find nothing better, and come back. The longer that this goes on, the longer they
     are held before they are sent to look again. A pod that crawls still makes progress. So its streams stay if no
     pod is out of sight, and unless a better one is known, their attempts run on for the resumes to claim.
+
+    Pods that are only slow keep the streams that they can finish. The others are let go if this scheduler is cut
+    off from half of the other regions. It then fails `/health` for a while, or their clients would come back.
     """
 
     def __init__(self, node: Node, sequencer: TokenSequencer, dispatcher: Dispatcher) -> None:
@@ -157,6 +164,11 @@ class Isolation:
         self._no_better_s: dict[str, float] = {}  # When each other scheduler last said that it had no pod.
         self._better_s = -inf  # When any last said that it had one.
         self._held_until_s: dict[Stream, float] = {}
+        self._stranded_since_s = self._avoided_until_s = -inf
+
+    @property
+    def is_avoided(self) -> bool:
+        return self._node.io.now_s() < self._avoided_until_s
 
     def on_pong(self, sender: str, pong: Pong) -> None:
         if pong.has_pods:
@@ -168,25 +180,69 @@ class Isolation:
 
     def tick(self) -> None:
         io, sequencer = self._node.io, self._sequencer
+        if self._dispatcher.can_serve() and (pods := self._slow_pods_if_cut_off()):
+            self._let_go_of_the_stranded(pods)
+            return
+        self._avoided_until_s = -inf
         if self._dispatcher.can_serve() or not sequencer.by_request:
             self._held_until_s, self._no_better_s = {}, {}
             return
         now_s, others = io.now_s(), [name for name in self._node.names_of("scheduler") if name != io.me.name]
         io.broadcast(others, Ping())
-        until_s = now_s + min(max((now_s - self._dispatcher.had_pods_s) / 4, _MIN_HOLD_S), _MAX_HOLD_S)
         streams = [stream for stream in sequencer.by_request.values() if stream.accepted]
-        self._held_until_s = {stream: self._held_until_s.get(stream, until_s) for stream in streams}
+        self._hold(streams, self._dispatcher.had_pods_s)
         # A scheduler that is cut off may not even know the others by name.
         expected = max(len(others), sum(region.schedulers for region in self._node.config.fleet.regions) - 1)
         if sum(now_s - at_s < 2 * _MIN_HOLD_S for at_s in self._no_better_s.values()) < expected:
             is_guess = self._dispatcher.has_pods() and now_s - self._better_s > 2 * _MIN_HOLD_S
             if is_guess and self._sees_every_pod():
                 return
-            for stream in streams:
-                if self._held_until_s[stream] <= now_s and sequencer.holds(stream):
-                    stream.may_come_back = is_guess
-                    sequencer.api_server.let_go(stream.request)
-                    stream.may_come_back = False  # It may be one that cannot be let go.
+            self._let_go_of_the_held(is_guess=is_guess)
+
+    def _hold(self, streams: list[Stream], since_s: float) -> None:
+        now_s = self._node.io.now_s()
+        until_s = now_s + min(max((now_s - since_s) / 4, _MIN_HOLD_S), _MAX_HOLD_S)
+        self._held_until_s = {stream: self._held_until_s.get(stream, until_s) for stream in streams}
+
+    def _let_go_of_the_held(self, *, is_guess: bool) -> None:
+        for stream, until_s in self._held_until_s.items():
+            if until_s <= self._node.io.now_s() and self._sequencer.holds(stream):
+                stream.may_come_back = is_guess
+                self._sequencer.api_server.let_go(stream.request)
+                stream.may_come_back = False  # It may be one that cannot be let go.
+
+    def _slow_pods_if_cut_off(self) -> list[PodState]:
+        """All the decode pods in sight, if all are slow and half of the other regions are out of sight."""
+        cluster_state = self._dispatcher.planner.cluster_state
+        regions = cluster_state.regions.values()
+        is_seen = [bool(each.pods) for each in regions if each.spec.pods and each is not cluster_state.local]
+        if all(is_seen) or 2 * sum(is_seen) > len(is_seen):
+            return []
+        pods = [pod for region in regions for pod in region.decoders if pod.up]
+        slow_s = _SLOW_TPOTS * cluster_state.fleet.objectives.tpot_s
+        return pods if all(pod.is_too_slow and _step_s(pod) > slow_s for pod in pods) else []
+
+    def _let_go_of_the_stranded(self, pods: list[PodState]) -> None:
+        now_s, pod = self._node.io.now_s(), min(pods, key=_step_s)
+        streams = [each for each in self._sequencer.by_request.values() if self._is_stranded(each, pod)]
+        if not self.is_avoided:
+            self._stranded_since_s = now_s
+        if streams:
+            self._avoided_until_s = now_s + _AVOIDED_S
+        self._hold(streams, self._stranded_since_s)
+        self._let_go_of_the_held(is_guess=True)
+
+    def _is_stranded(self, stream: Stream, pod: PodState) -> bool:
+        """Whether it may miss its deadline at that pod's pace, and could go elsewhere."""
+        request, made = stream.request, self._sequencer.position(stream)
+        if not stream.accepted or (request.sampling and not request.may_resume):
+            return False
+        left_tokens = min(max(request.known_tokens - made, _GUESSED_TOKENS), request.max_tokens - made)
+        needed_s = left_tokens * _step_s(pod)
+        if not stream.live or made <= stream.context_made:
+            needed_s += pod.load.slowdown * pod.profile.prefill_s(len(request.tokens) // TOKEN_BYTES + made)
+        left_s = request.give_up_s - self._node.io.now_s()
+        return _MOVING_S < left_s < _PACE_MARGIN * needed_s + _MOVING_S
 
     def _sees_every_pod(self) -> bool:
         """Then a scheduler that is silent can have none better. One that is cut off may not know them by name."""
@@ -195,6 +251,11 @@ class Isolation:
         listed = self._node.names_of("prefill") + self._node.names_of("decode")
         regions = [region for region in cluster_state.regions.values() if region.spec.pods]
         return all(name in seen for name in listed) and all(region in seen.values() for region in regions)
+
+
+def _step_s(pod: PodState) -> float:
+    load, lanes = pod.load, pod.profile.lanes
+    return load.slowdown * pod.profile.step_s(load.streams / lanes, load.context_tokens / lanes)
 
 
 _PARTITION_TICK_S = 0.05
@@ -261,10 +322,10 @@ class PartitionDetector:
         self._unreachable: list[RegionState] = []
         self._ticked_s, self._hinted_s = self._io.now_s(), -inf
         self._pings = 0
-        self._isolation = Isolation(node, sequencer, dispatcher)
+        self.isolation = Isolation(node, sequencer, dispatcher)
 
     def start(self) -> None:
-        self._node.every(_ISOLATION_TICK_S, self._isolation.tick)
+        self._node.every(_ISOLATION_TICK_S, self.isolation.tick)
         if self._contacts:
             self._io.call_at(self._io.now_s() + _PARTITION_TICK_S, self._tick)
 
@@ -298,7 +359,7 @@ class PartitionDetector:
         self._io.send(sender, Pong(self._dispatcher.can_serve()))
 
     def on_pong(self, sender: str, pong: Pong) -> None:
-        self._isolation.on_pong(sender, pong)
+        self.isolation.on_pong(sender, pong)
         if (member := self._node.members.get(sender)) and (contact := self._contacts.get(member.region)):
             contact.hear(self._io.now_s())
 

@@ -172,7 +172,7 @@ class Scheduler(Node):
         self.pod_health.set_objectives(fleet.objectives)
 
     def has_pods(self) -> bool:
-        return self.dispatcher.can_serve()
+        return self.dispatcher.can_serve() and not self.partitions.isolation.is_avoided
 
     def probe_other_regions(self) -> None:
         self.dispatcher.reachability.probe_other_regions()

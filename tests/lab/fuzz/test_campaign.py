@@ -49,7 +49,6 @@ def test_a_pod_takes_a_role_with_less_memory_only_once_what_it_is_sending_fits()
     assert run_seed(7015680).breaches == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a pod that crawls loses its streams")
 def test_the_streams_of_a_cut_off_region_with_a_slow_pod_end_in_time():
     assert run_seed(9002465).breaches == []
 
