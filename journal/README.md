@@ -403,3 +403,4 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Asked in HTTP/1.0, the shipped nginx ended a broken stream cleanly](bug-new-our-nginx-answered-http-1-0.md)
 - [With the SDK's `timeout` set, a call raised seconds after its deadline](bug-new-the-sdk-slept-through-a-deadline.md)
 - [The client dropped the path of a scheduler's URL](bug-new-client-dropped-a-urls-path.md)
+- [A repeated order to change role could leave a pod closed](bug-new-a-repeated-drain-closed-a-pod-again.md)

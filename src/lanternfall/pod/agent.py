@@ -346,9 +346,11 @@ class Pod(PodNode):
         self._next_role, self._leaving = drain.then_role, drain.then_role is None
         self.empty_by_s = self.io.now_s() + drain.within_s
         works_for_s = prefills_for_s(drain.within_s) if drain.term == 0 else 0.0
-        self.io.call_at(self.io.now_s() + works_for_s, self._close)
         if works_for_s:
+            self.io.call_at(self.io.now_s() + works_for_s, self._close)
             self.io.call_at(self.empty_by_s - NOTICE_DRAIN_S, self._wind_down)
+        else:  # Not on a timer, which could fire just after a change of role had opened the pod again.
+            self._close()
         if drain.term == 0:
             starts_s = max(self.empty_by_s - NOTICE_DRAIN_S, self.io.now_s())
             self.io.call_at(starts_s, self._cache_handover.start)
