@@ -365,7 +365,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Nothing restarted a store node's monitor](bug-new-a-dead-monitor-stayed-dead.md)
 - [A store node's monitor turned an orderly stop into a kill](bug-new-a-monitor-turned-a-stop-into-a-kill.md)
 - [After a restore of the store, a controller that led again forgot another's starts](bug-new-a-controller-forgot-another-leaders-starts.md)
-- [A running node whose clock was ahead evicts its replacement](bug-new-a-fast-clock-evicts-a-replacement.md) (**open**)
+- [A running node whose clock was ahead evicts its replacement](bug-new-a-fast-clock-evicts-a-replacement.md) (**partly fixed**)
 - [A restored store listed nodes at their old addresses for good](bug-new-a-restored-store-lists-earlier-starts.md)
 - [After a restore of the store, a pod was started twice](bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)
 - [A store let in a node with another name, count or address](bug-new-a-store-let-in-a-stranger.md)

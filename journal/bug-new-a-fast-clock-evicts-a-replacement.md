@@ -1,6 +1,6 @@
 # New: A running node whose clock was ahead evicts its replacement
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** an independent tester of the store, by reading
 
@@ -9,11 +9,14 @@ node has taken its name.
 
 **Cause.** Which is the newer goes by incarnation, which on another disk is the clock at the start. Handshakes have the same rule.
 
-**Fix.** None. The first cannot simply give way to whoever joins later: that may be an older node, back from a partition, and peers would
-still tell the second to exit. A node would have to take its incarnation from the store, but it must be able to start without the store.
+**Fix.** Before it starts, `lanternfall node` reads the store's record of its name, and takes a higher incarnation than that. Whoever is listed then started earlier, whatever its clock said.
 
-**Test.** `tests/runtime/test_membership.py::test_a_running_node_whose_clock_was_ahead_does_not_evict_its_replacement`, expected to fail.
+A node must also be able to start without the store, and it then has only its clock and its disk to choose by. It cannot choose again later: two nodes that each
+rose above the other on meeting would evict whichever was seen first, which may be the replacement.
 
-**Cost.** None.
+**Test.** `tests/cluster/test_without_up.py::test_a_replacement_evicts_a_running_node_of_its_name_whose_clock_was_ahead`. For a replacement that has not read the record,
+`tests/runtime/test_membership.py::test_a_running_node_whose_clock_was_ahead_does_not_evict_its_replacement` is expected to fail.
 
-**Known issue.** If a node is started while another of its name still runs, and that one's clock was ahead by more than the time between their starts, the new one exits instead of the old, so stop a node before you start its replacement.
+**Cost.** One more connection to the store, and one read, at each start. It is waited for beside the fleet's description, for up to 5 s.
+
+**Known issue.** If a node is started while another of its name still runs and the store is away or does not list that one, and that one's clock was ahead by more than the time between their starts, the new one exits instead of the old, so stop a node before you start its replacement.

@@ -1,11 +1,14 @@
 """An operator's day on a cluster of `store`, `publish` and `node`, while clients stream and check every token."""
 
+import time
 from contextlib import closing
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Objectives
+from lanternfall.protocol.node import Member
 from lanternfall.runtime.tls import key_for
 from tests.api.rig import tenant
 from tests.cluster.bare import SECRET, BareCluster, streaming
@@ -110,6 +113,24 @@ def test_a_scheduler_and_its_pod_that_both_restart_without_the_store_find_each_o
     bare.until_healthy("us-east-pod-0")
     eventually(lambda: bare.get(FIRST, "/live").is_success, within_s=90)
     eventually(lambda: bare.get(FIRST, "/health").is_success, within_s=15)
+
+
+def test_a_replacement_evicts_a_running_node_of_its_name_whose_clock_was_ahead(bare):
+    name, url = "us-east-pod-0", f"http://127.0.0.1:{bare.ports.take()}"
+    saved = bare.folder / "disks" / name / "members.json"
+    eventually(saved.exists)
+    bare.stop(name)
+    an_hour_ahead = Member(name, "decode", "us-east", time.time_ns() // 1000 + 3600 * 10**6)
+    saved.write_bytes(msgspec.json.encode([an_hour_ahead]))
+    bare.node("decode", name, "us-east")
+    eventually(lambda: bare.get(name, "/health").json()["store"], within_s=90)
+
+    old, bare.urls["twin"] = bare.processes[name], url
+    place = f"--name={name}", "--region=us-east", f"--http-port={url.rpartition(':')[2]}"
+    bare.start("twin", "node", "decode", *place, f"--state={bare.folder / 'another machine'}")
+    eventually(lambda: old.poll() is not None or bare.processes["twin"].poll() is not None, within_s=90)
+    assert old.poll() is not None
+    eventually(lambda: bare.get("twin", "/health").json()["store"])
 
 
 def test_a_region_is_added_and_the_first_is_drained_without_losing_a_stream(bare):

@@ -15,6 +15,7 @@ import signal
 import socket
 import sys
 from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, aclosing, suppress
 from functools import partial
 from pathlib import Path
@@ -45,7 +46,15 @@ from lanternfall.cluster.layout import (
     lock_for_up,
     own_secret,
 )
-from lanternfall.cluster.manifest import MANIFEST_FILE, BootstrapConfig, ClusterManifest, NodeEntry, fetch
+from lanternfall.cluster.manifest import (
+    MANIFEST_FILE,
+    BootstrapConfig,
+    ClusterManifest,
+    NodeEntry,
+    StoreAccess,
+    fetch,
+    next_incarnation,
+)
 from lanternfall.cluster.roles import check_up_can_run, find_emulation, run_core, run_node, vllm_pod
 from lanternfall.cluster.store.disk import require_capacity, vouch_if_all_new
 from lanternfall.cluster.store.server import store_admin, stores_served_by
@@ -507,7 +516,9 @@ def node(
     lock(state / f"{name}.lock", f"a node named {name} is running in {state}; choose another --name")
     (state / "logs").mkdir(exist_ok=True)
     log_to(state / "logs" / f"{name}.log", name, and_stdout=log_to_stdout)
-    bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation")
+    with ThreadPoolExecutor(1) as thread:  # So that a store which is away is waited for only once.
+        incarnation = thread.submit(next_incarnation, StoreAccess(stores, secret, tls), name)
+        bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation")
     layout = replace(bootstrap.layout, hosts=(*bootstrap.layout.hosts, host))
     is_dynamic = _is_dynamic(layout, name, role, region, rented)
     own_text_digest = _checked_text_digest(bootstrap) if role == "scheduler" else bootstrap.text_digest
@@ -525,7 +536,12 @@ def node(
     spec = Spec(name, role, region, machine, port, http_port or free.take())
     alphabet = np.frombuffer(bootstrap.alphabet, np.uint32)
     setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_dynamic)
-    setup = dataclasses.replace(setup, settings_serial=bootstrap.serial, text_digest=own_text_digest)
+    setup = dataclasses.replace(
+        setup,
+        settings_serial=bootstrap.serial,
+        text_digest=own_text_digest,
+        min_incarnation=incarnation.result(),
+    )
     _warn_of_missing_native_modules()
     on_starting(setup.url_of(spec))
     try:

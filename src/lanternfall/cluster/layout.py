@@ -277,6 +277,7 @@ class Setup:
     settings_serial: int = 0  # As in `BootstrapConfig`.
     text_digest: str = ""
     is_founding: bool = False  # As in `ClusterConfig`.
+    min_incarnation: int = 0  # As in `Site`.
 
     @cached_property
     def config(self) -> ClusterConfig:
@@ -325,6 +326,7 @@ class Setup:
             self.tls,
             self.is_dynamic,
             self.url_of(spec),
+            self.min_incarnation,
         )
 
 

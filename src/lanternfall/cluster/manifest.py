@@ -21,7 +21,7 @@ from lanternfall.cluster.layout import Layout
 from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.config.loader import model_digest, models_agree, startup_digest
 from lanternfall.protocol.node import POD_ROLES, Role, Store, StoreEntry, starting_nodes
-from lanternfall.runtime.membership import MemberRecord, read_members
+from lanternfall.runtime.membership import MemberRecord, read_incarnation, read_members
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_atomically, write_if_room
 from lanternfall.runtime.store import PROBE_S, StoreAway, StoreConnection, Table
@@ -335,3 +335,12 @@ async def store_greets(url: str, within_s: float) -> bool:
                 writer.close()
     except (OSError, asyncio.IncompleteReadError):
         return False
+
+
+def next_incarnation(access: StoreAccess, name: str) -> int:
+    """The least that makes a node which starts now the newest of its name. 0 if the store does not say."""
+
+    async def read(table: Table) -> int:
+        return await read_incarnation(Table(table.connection, MEMBERS_TABLE), name) + 1
+
+    return asyncio.run(retry_in_store(access.connection(), read, _AWAIT_STORE_S)) or 0

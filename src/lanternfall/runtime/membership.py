@@ -156,6 +156,13 @@ async def read_members(table: Table) -> list[MemberRecord] | None:
     return list(records.values()) if is_there else None
 
 
+async def read_incarnation(table: Table, name: str) -> int:
+    """That of the last node that the store has listed under the name, or 0."""
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        return _decode_record((await table.get(name)).value).member.incarnation
+    return 0
+
+
 def _question(table: Table, sequence: int, **options: int) -> tuple[str, dict[str, Any]]:
     """Any filter but `>`, even one that matches as much, makes NATS walk all of the subjects for each batch."""
     return f"$JS.API.DIRECT.GET.{table.name}", {"seq": sequence, "next_by_subj": ">", **options}

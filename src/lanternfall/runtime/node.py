@@ -49,6 +49,7 @@ class Site:
     tls: Tls | None = None
     is_dynamic: bool = False  # The fleet file does not name this node, so it must lease its link quota.
     url: str = ""  # Of its HTTP port, as operators dial it.
+    min_incarnation: int = 0  # Above that of an earlier node of its name, whose clock may have been ahead.
 
 
 def _saved_members(disk: Path) -> list[Member]:
@@ -75,7 +76,11 @@ class NodeRuntime:
         known = self._last_known()
         # The incarnation must rise. The clock ensures that on an empty disk, and the disk if the clock went back.
         incarnation = max(
-            [time.time_ns() // 1000, *(m.incarnation + 1 for m in known if m.name == site.name)]
+            [
+                time.time_ns() // 1000,
+                site.min_incarnation,
+                *(m.incarnation + 1 for m in known if m.name == site.name),
+            ]
         )
         me = Member(
             site.name,
