@@ -14,9 +14,11 @@ controller takes an ordered pod that is already a member as booting.
 
 That leaves a machine which has yet to join, when the process that started it does not lead. Nothing that the leader can ask knows of it:
 the store has forgotten, and the commands have no way to list machines. Such a name, or one that was started and stopped since the backup, can be used again.
+The leader sees the same store, members and reports whether or not that `start` ran, and must run it if it did not. So only the command can tell, and the shipped
+`deploy/commands/start.sh` now does nothing for a name that has a machine.
 
-**Test.** The tests of a restored store in `tests/providers/test_commands.py`. One case of the last is expected to fail.
+**Test.** The tests of a restored store in `tests/providers/test_commands.py`. One case of the last is expected to fail. For the shipped command, `tests/deploy/test_start_and_stop.py`.
 
 **Cost.** None.
 
-**Known issue.** If the store is restored from a backup while a rented pod has been started but has not yet joined, and another controller process then leads, `start` can run again for that name, so make `start` do nothing for a name that has a machine.
+**Known issue.** If the store is restored from a backup while a rented pod has been started but has not yet joined, and another controller process then leads, `start` can run again for that name, so make `start` do nothing for a name that has a machine, as the shipped one does.
