@@ -53,5 +53,8 @@ What is left cannot be fixed on one pod. A reply that needs over half of it, and
 keep the promise would let one request shut the others out, and to make none would refuse it on an idle fleet, where it nearly always ends in
 time. One case of `test_among_several_tenants_later_prefills_do_not_make_a_very_tight_deadline_be_missed` is expected to fail, and shows the miss.
 
-**Known issue.** In a fleet of several tenants, a reply whose deadline needs much quicker tokens than `tpot_ms` can be accepted and still miss
-it if other tenants' work has no other pod to go to, is cached on that one, or comes in its first half second, so allow `tpot_ms` for each token.
+Nor can a pod keep a promise if its engine then slows below the pace that the reply needs even alone. It cannot know that when it accepts, and planning for half of every
+engine's speed would refuse replies that nearly always end in time. Such a reply is moved only once its pod is too slow for `tpot_ms`. On a real engine a move makes it
+again from its start, for which a tight deadline has no time. One case of `test_a_tight_deadline_is_kept_if_its_engine_then_slows` is expected to fail.
+
+**Known issue.** A reply whose deadline needs much quicker tokens than `tpot_ms` can be accepted and still miss it if its engine then slows, or if other tenants' work has no other pod to go to, is cached on that one, or comes in its first half second, so allow `tpot_ms` for each token.

@@ -15,9 +15,9 @@ its name, or when any peer that hears the newer one says so in a handshake. One 
 start, whose last words are still arriving, and whose clock was ahead. A frozen pod's engine keeps to the declared
 memory since A10, as all that a reply may grow to is reserved unless the engine keeps the limit itself.
 
-What remains is a node that has had no word of the other, from the store or from a peer. It cannot tell that from an
-ordinary partition, through which it must go on sending, so no fix is possible short of making every node's quota a
-lease, and serving would then stop with the store.
+What remains is a node that has had no word of the other, from the store or from a peer. All that it sees is what it would see if the other did not
+exist, and then it must go on sending its whole quota. So it does here too, and the two add up to more than the share. Only a quota that lapses unless
+the store renews it would prevent that, and traffic between regions would then stop whenever the store did.
 
 **Test.** `tests/link/test_changing_counts.py`, where the case of nodes that have not met is expected to fail;
 `tests/runtime/test_membership.py::test_of_two_running_nodes_of_one_name_the_older_stops`; and the last four tests of

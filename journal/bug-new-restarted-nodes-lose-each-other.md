@@ -11,7 +11,8 @@
 **Fix.** A node takes the port that it last had, which is in its saved membership, if that is free.
 
 **Test.** `tests/cluster/test_without_up.py::test_a_scheduler_and_its_pod_that_both_restart_without_the_store_find_each_other`,
-whose case of two new addresses is expected to fail. Two nodes alone cannot mend that. A third that both have met could introduce them, which was not tried.
+whose case of two new addresses is expected to fail. Each then holds only an address at which nobody listens, and no other node is running, so no message of either can reach the other.
+Where a third node has kept its address and both have dialled it, that could introduce them. It does not: nodes pass on no addresses.
 
 **Cost.** None.
 

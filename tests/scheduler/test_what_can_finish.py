@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.scheduler.admission import QuotaStatus
-from tests.scheduler.rig import Rig, memory_of, text
+from lanternfall_lab.emulation.events import Slow
+from tests.scheduler.rig import Rig, memory_of, pod_of, text
 
 SERVER = {"engine": "server", "lanes": 1}
 UNKNOWN_LENGTH = {"ignore_eos": False}
@@ -120,6 +121,19 @@ def test_among_several_tenants_later_prefills_do_not_make_a_very_tight_deadline_
     hurried = rig.ask(50, 500, deadline_s=8.5)
     rig.run_for(0.3)
     burst(rig, 40, 4000, 2, gap_s=0.2, tenant=tenant)
+    assert hurried.outcome == "length"
+
+
+SLOWED = pytest.mark.xfail(strict=True, reason="Admission plans with the speed that the engine has had")
+
+
+@pytest.mark.parametrize("factor", [1.1, pytest.param(1.8, marks=SLOWED)])
+def test_a_tight_deadline_is_kept_if_its_engine_then_slows(factor):
+    rig = Rig(decode=1, **SERVER)
+    hurried = rig.ask(50, 500, deadline_s=15)
+    rig.run_for(0.5)
+    rig.faults.strike(pod_of(hurried), Slow(factor=factor, for_s=60))
+    rig.finish()
     assert hurried.outcome == "length"
 
 
