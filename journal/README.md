@@ -359,7 +359,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
 - [A compare-and-swap that had lost was given back over the one that had won](bug-new-a-lost-swap-was-given-back.md)
 - [A deposed leader that had lost its list of streams stayed out for minutes](bug-new-a-deposed-leader-without-its-list-of-streams.md)
-- [Five store nodes stayed stuck after a wipe and a restart of all](bug-new-five-nodes-and-no-lender.md) (**partly fixed**)
+- [Five store nodes stayed stuck after a wipe and a restart of all](bug-new-five-nodes-and-no-lender.md)
 - [Restored peers wrote over the last copy, on a half-learned disk](bug-new-a-half-learned-disk-was-written-over.md)
 - [A waiting store node logged an exception after a long answer](bug-new-an-exception-after-a-long-answer.md)
 - [Nothing restarted a store node's monitor](bug-new-a-dead-monitor-stayed-dead.md)
@@ -388,7 +388,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A client was held to a reply that its first connection had moved to](bug-new-a-first-connection-moves-in-a-partition.md) (**open**)
 - [After a crash, a resume with a call key waited until its deadline](bug-new-a-call-key-made-resumes-wait.md) (**partly fixed**)
 - [A store node ran on without its keeper](bug-new-a-store-node-outlives-its-keeper.md)
-- [A misnamed replacement ended the rightful store node of that name](bug-new-a-misnamed-store-node-ended-the-rightful-one.md) (**partly fixed**)
+- [A misnamed replacement ended the rightful store node of that name](bug-new-a-misnamed-store-node-ended-the-rightful-one.md)
+- [After the fleet grew, a store node with a smaller disk never came back](bug-new-a-small-disk-never-came-back.md)
+- [Data that was set aside on every disk was not given back under `up`](bug-new-set-aside-data-was-not-given-back.md)
 - [A final record said `completed` though its client was told of an error](bug-new-a-completion-outranked-a-later-error.md) (**partly fixed**)
 - [A resume was held to a reply that its client had left](bug-new-a-resume-was-held-to-a-reply-it-had-left.md) (**partly fixed**)
 - [A scheduler that had lost its disk vouched that it took no resume](bug-new-an-empty-disk-vouched-for-a-bill.md) (**partly fixed**)

@@ -1,6 +1,6 @@
 # New: Five store nodes stayed stuck after a wipe and a restart of all
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a developer, in one run of `test_a_stream_that_two_of_five_never_saw_survives_a_wipe_and_a_restart_of_all`
 
@@ -10,11 +10,9 @@
 group of the new stream, whose holders had opened before they could name it. That group needed a lent vote, which is given only once three nodes are open.
 
 **Fix.** A waiting node remembers the groups that its peers named before they opened. So a slow one joins the same groups as a quick one would, by the
-same rule. One that starts again after they have opened has still never heard of the stream.
+same rule. One that started after they had opened asks their keepers, for as long as too few are open for a lender. It then joins that group if it is
+its turn, opens without waiting for a commit there, and so makes the third.
 
-**Test.** `tests/cluster/store/test_lending.py::test_a_slow_node_joins_a_group_that_its_peers_named_before_they_opened`. What is left is in
-`test_one_of_five_can_go_on_though_two_vote_in_different_groups_and_a_stream_is_stranded`, which is expected to fail.
+**Test.** `tests/cluster/store/test_lending.py::test_a_slow_node_joins_a_group_that_its_peers_named_before_they_opened`, and the test after it. Their peers are stand-ins.
 
-**Cost.** None.
-
-**Known issue.** If two of five store nodes were away when a stream was made, all five then restart with one of the others' disks empty, and one of the two restarts again before the store is back, the store can wait for good, with nothing lost, so let every node catch up before you replace a disk.
+**Cost.** While a minority is open, a node that waits asks those for their logs every 3 s.

@@ -34,6 +34,7 @@ T = TypeVar("T")
 _LENGTH = "Lanternfall-Bytes"
 _REST_OF_HEADERS = re.compile(rb"[ -~\r\n]{0,200}\r\n\r\n")
 TIMEOUT_S = PROBE_S = 2.0
+DISK_SIZES, _HEARING_S = "replicas.disks", 1.0
 _PROBED_TABLE = "control"
 _RETRY_S = 0.2
 _RETRY_NEAREST_S = 30.0
@@ -180,6 +181,24 @@ class StoreConnection:
         server = await self._ask_about_server()
         size = server.get("metadata", {}).get("stores")
         return int(size) if size else None if server.get("cluster") else 1
+
+    async def ask_admitted_at(self) -> tuple[int, ...]:
+        """Of the node that this is connected to. Empty if it does not say."""
+        return tuple(
+            map(int, (await self._ask_about_server()).get("metadata", {}).get("admitted_at", "").split())
+        )
+
+    async def ask_least_disk_bytes(self, nodes: int) -> int | None:
+        """Of the nodes whose keepers answer."""
+        sizes: list[int] = []
+        try:
+            async with self.ask_for_batch(DISK_SIZES, {"batch": nodes}, _HEARING_S) as next_reply:
+                with suppress(TimeoutError):
+                    while len(sizes) < nodes and (size := (await next_reply()).data):
+                        sizes.append(int(size))
+        except (OSError, NatsError):
+            raise StoreAway from None
+        return min(sizes, default=None)
 
     async def ask_copies(self) -> int:
         """How many a stream must have: one on every node."""

@@ -230,3 +230,9 @@ def test_all_that_the_server_wrote_counts_as_intact(stopped_disks, tmp_path):
             read_config(stream).replace(b'"num_replicas":3', b'"num_replicas":1')
         )
         assert read_config(stream) is None
+
+
+def test_a_disk_whose_data_has_been_set_aside_is_not_new(tmp_path):
+    (tmp_path / "damaged-1").mkdir()
+    vouch_if_all_new([tmp_path])
+    assert not is_vouched_for(tmp_path)

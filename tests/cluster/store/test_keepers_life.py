@@ -22,10 +22,21 @@ async def test_an_open_node_ends_for_a_namesake_only_once_that_is_open_too(monke
     answers = [PeerStatus(DiskStatus.BLANK, name="A"), PeerStatus(DiskStatus.RUNNING, server_name=opens_as)]
     monkeypatch.setattr(keeper, "ask_status", asked := AsyncMock(side_effect=answers))
     monkeypatch.setattr(keeper, "_LOOK_S", 0)
-    me = Mock(_unheard=["e:4222"])
+    me = Mock(_unheard=["e:4222"], _was_first=AsyncMock(return_value=False))
     me._site.name = "A"
     await asyncio.wait_for(keeper.Keeper._end_if_a_twin(me), 30)
     assert (asked.call_count, me._end_server.called) == (2, opens_as == "A")
+
+
+async def test_the_earlier_of_two_ends_after_all_if_the_later_stays(monkeypatch):
+    namesake, other = (PeerStatus(DiskStatus.RUNNING, server_name=name) for name in "AE")
+    monkeypatch.setattr(keeper, "_LOOK_S", 0)
+    for answers, ends in (([namesake] * 29 + [None, other], False), ([namesake] * 31, True)):
+        monkeypatch.setattr(keeper, "ask_status", AsyncMock(side_effect=answers))
+        me = Mock(_unheard=["e:4222"], _was_first=AsyncMock(return_value=True))
+        me._site.name = "A"
+        await asyncio.wait_for(keeper.Keeper._end_if_a_twin(me), 30)
+        assert me._end_server.called == ends
 
 
 def is_alive(process: psutil.Process) -> bool:
@@ -82,13 +93,15 @@ async def test_a_signal_to_all_of_a_nodes_processes_does_not_end_it_through_its_
 
 
 @pytest.mark.live
-@pytest.mark.xfail(reason="Each takes itself for the later.")
 async def test_a_node_that_was_frozen_while_its_namesake_got_in_is_not_the_one_that_ends(tmp_path):
     first, second = (f"127.0.0.1:{free_port_pair(2000)}" for _ in range(2))
     async with open_node(tmp_path / "first", first, second) as rightful:
         rightful.suspend()
         async with open_node(tmp_path / "second", second, first) as namesake:
-            max(namesake.children(), key=psutil.Process.create_time).suspend()  # Its keeper is the slower.
+            (slower := max(namesake.children(), key=psutil.Process.create_time)).suspend()  # Its keeper.
             rightful.resume()
             await asyncio.sleep(6)
+            assert is_alive(rightful)
+            slower.resume()
+            await asyncio.to_thread(namesake.wait, 30)
             assert is_alive(rightful)

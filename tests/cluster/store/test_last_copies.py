@@ -481,3 +481,14 @@ async def test_a_node_that_leads_a_table_but_is_deaf_to_the_list_of_streams_does
 def test_a_round_of_the_audit_finds_nothing(plan, tmp_path):
     counts = audit(1, 3, tmp_path, plan, 2)
     assert counts["confirmed"] and counts["reads"] and not has_failed(counts), counts
+
+
+async def test_a_node_that_is_vouched_for_still_gives_back_what_was_set_aside(store):
+    await store.append(range(3))
+    store.until_all_hold(range(3))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        for disk in store.disks:
+            (disk / "jetstream").rename(disk / "damaged-1")
+            (disk / "vouched").touch()
+    store.until_all_hold(range(3))
+    eventually(lambda: not any((disk / "damaged-1").exists() for disk in store.disks))

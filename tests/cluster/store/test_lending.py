@@ -15,8 +15,6 @@ from lanternfall.cluster.store.peers import (
     DiskStatus,
     PeerStatus,
     choose_loan,
-    groups_to_join,
-    may_need_a_lender,
 )
 from lanternfall.cluster.store.server import StoreSite
 
@@ -130,17 +128,36 @@ async def test_a_slow_node_joins_a_group_that_its_peers_named_before_they_opened
     assert node.me.joined == LOGS["holder"].keys()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A vote is lent only once most nodes are open.")
-def test_one_of_five_can_go_on_though_two_vote_in_different_groups_and_a_stream_is_stranded():
+async def test_one_of_five_can_go_on_though_two_vote_in_different_groups_and_a_stream_is_stranded(
+    tmp_path, monkeypatch
+):
+    """Both started after the holders had opened, so neither has heard of that stream."""
+
     def waiting(rank: int, ahead_in: str) -> PeerStatus:
         positions = {META_GROUP: EARLIER, "other": EARLIER, ahead_in: LATER}
         return PeerStatus(DiskStatus.OLD, rank, positions, has_compared=True, joined={ahead_in})
 
-    def can_go_on(me: PeerStatus) -> bool:
-        peers = [*holders, *(each for each in rest if each is not me)]
-        joins = me.disk_status == DiskStatus.OLD and bool(groups_to_join(me, peers) - me.joined)
-        return joins or may_need_a_lender(me, peers)
+    async def commit_to_all(_connection, _on_waiting, spared, _so_far) -> set[str]:
+        """Without a lender, the stranded stream commits nothing."""
+        return set() if "log" in spared else await for_ever()
 
-    holders = [PeerStatus(DiskStatus.RUNNING, server_name=name) for name in ("holder", "second")]
-    rest = [PeerStatus(DiskStatus.BLANK, 1), waiting(3, "other"), waiting(4, META_GROUP)]
-    assert any(map(can_go_on, rest))
+    @asynccontextmanager
+    async def restricted_server(*_: object, **__: object) -> AsyncIterator[Mock]:
+        waits = {"raise_on_exit": for_ever, "until_it_obstructs": for_ever, "hand_over": AsyncMock()}
+        yield Mock(connection=connect, system_connection=connect, **waits)
+
+    def connect() -> Mock:
+        return Mock(kept=nullcontext)
+
+    stand_ins = {"restricted_server": restricted_server, "commit_to_all": commit_to_all}
+    for name, value in (stand_ins | {"_STRANDED_S": 0, "_ELECTING_S": 0.1, "_TURN_S": 0}).items():
+        monkeypatch.setattr(rejoin, name, value)
+    monkeypatch.setattr(disk, "groups_in", lambda _: {tmp_path / "stranded": "log"})
+    peers = {name: PeerStatus(DiskStatus.RUNNING, server_name=name) for name in ("holder", "second")}
+    logs = dict.fromkeys(peers, LOGS["holder"])
+    peers |= {"blank": PeerStatus(DiskStatus.BLANK, 1), "waiting": waiting(3, "other")}
+    node = rejoin.Admission(StoreSite("me", 4, [*peers, "me"], [], "", 0, 0, tmp_path, b""))
+    node.me, node._peers = waiting(4, META_GROUP), list(peers.values())
+    node._ask_peers, node._logs_of_open_peers = AsyncMock(return_value=peers), AsyncMock(return_value=logs)
+    assert await asyncio.wait_for(node._rejoin(), 10)
+    assert node.me.joined == {META_GROUP, "stranded"}

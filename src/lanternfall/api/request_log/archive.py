@@ -313,6 +313,8 @@ class Archive:
         # Numbering from the clock keeps sequence numbers rising even if every disk is lost.
         reply = await self._api("INFO", shard, {})
         if reply.get("error", {}).get("err_code") == _NO_STREAM:
+            if not await self._has_room(shard, copies):
+                raise StoreAway
             reply = await self._api("CREATE", shard, config | {"first_seq": time.time_ns() // 1000})
             if "error" not in reply:
                 return True
@@ -325,11 +327,23 @@ class Archive:
         if config["max_age"]:  # As 0.2.0 made it.
             config = self._config_in(await self._api("UPDATE", shard, config | {"max_age": 0}))
         if config["max_bytes"] < size_bytes:  # It never shrinks, which would drop records.
+            if not await self._has_room(shard, copies):
+                return False
             reply = await self._api("UPDATE", shard, config | {"max_bytes": size_bytes})
             if _NO_ROOM in (refusal := reply.get("error", {}).get("description", "")):
                 self._explain(refusal)
                 return False
             self._config_in(reply)
+        return True
+
+    async def _has_room(self, shard: int, copies: int) -> bool:
+        """On every node, for that stream's set and the one before it. A store of one refuses by itself."""
+        needed_bytes = (
+            self._shard_bytes + self._reserved_shard_bytes * (shard >= self._shards)
+        ) * self._shards
+        if copies > 1 and (await self.connection.ask_least_disk_bytes(copies) or inf) < needed_bytes:
+            self._explain(_NO_ROOM)
+            return False
         return True
 
     def _config_in(self, reply: dict[str, Any]) -> dict[str, Any]:

@@ -413,7 +413,7 @@ def drop_old_voucher(disk: Path) -> None:
 
 def vouch_if_all_new(disks: list[Path]) -> None:
     """Whoever sees every disk of a new store can spare its nodes the seconds that it takes them to agree."""
-    if not any(has_data(disk) for disk in disks):
+    if not any(has_data(disk) or leftovers(disk) for disk in disks):
         for disk in disks:
             (disk / _VOUCHER).touch()
 

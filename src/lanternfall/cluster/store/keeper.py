@@ -10,6 +10,7 @@ import asyncio
 import gc
 import logging
 import os
+import shutil
 import signal
 import time
 from collections.abc import Sequence
@@ -23,7 +24,7 @@ from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
-from lanternfall.cluster.store import disk
+from lanternfall.cluster.store import disk, salvage
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out, superseded_from
 from lanternfall.cluster.store.queries import add_copies, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
@@ -31,12 +32,13 @@ from lanternfall.cluster.store.roster import Roster, read_roster
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads, lifelines
 from lanternfall.cluster.supervisor import die_with
 from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import StoreAway
+from lanternfall.runtime.store import DISK_SIZES, StoreAway
 
 _LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
 _CPU_SHARE = 0.1
 _EXCHANGE_S, _EXCHANGE_BYTES_PER_S = 2.0, 10_000
 _STARTING_S, _ANSWER_S, _BEHIND_S = 2.0, 15.0, 3.0
+_ASKING_S, _TWIN_LOOKS = 5.0, 30
 _EVERY_KEEPER, _WITH_LOGS = "replicas.all", b"logs"
 
 
@@ -168,20 +170,41 @@ class Keeper:
             self._spoiled_at_start = self._reader.spoiled_files()
             if may_be_behind:
                 allow_direct_reads(self._site, self._server_pid)
+            jobs.append(group.create_task(self._give_back()))
             await self._keep_looking()
             for job in jobs:
                 job.cancel()
 
+    async def _give_back(self) -> None:
+        """Only a node that was vouched for gets this far with data that it has set aside."""
+        if disk.leftovers(self._site.disk):
+            await salvage.give_back(self._connection, self._site.disk, self._reader.read())
+
     async def _end_if_a_twin(self) -> None:
-        """NATS takes two servers of one name for one voter. This is the later, and `rejoin` will refuse it."""
-        site, unheard = self._site, list(self._unheard)
+        """NATS takes two servers of one name for one voter. The later ends, and `rejoin` will refuse it."""
+        site, unheard, looks_left = self._site, list(self._unheard), _TWIN_LOOKS
         while unheard and site.is_by_hand:
             answers = dict(zip(unheard, await asyncio.gather(*map(ask_status, unheard)), strict=True))
+            unheard = [address for address, peer in answers.items() if not (peer and peer.server_name)]
             for address, peer in answers.items():
                 if peer and peer.server_name == site.name:  # One that only waits refuses itself.
-                    self._end_server(f"the node at {address} is named {site.name} too")
-            unheard = [address for address, peer in answers.items() if not (peer and peer.server_name)]
+                    if not looks_left or not await self._was_first(address):  # The other may never ask.
+                        self._end_server(f"the node at {address} is named {site.name} too")
+                        return
+                    looks_left -= 1
+                    unheard.append(address)
             await rest(_LOOK_S)
+
+    async def _was_first(self, address: str) -> bool:
+        """False if the namesake there is still open and does not say."""
+        connection = self._site.connection_to([address])
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_ASKING_S), connection.kept():
+                while True:
+                    with suppress(StoreAway):
+                        return self._site.admitted_at < await connection.ask_admitted_at()
+                    await rest(_POLL_S)
+        return not ((peer := await ask_status(address)) and peer.server_name)
 
     async def _make_way_if_behind(self) -> None:
         """NATS takes two seconds to undo each unconfirmed write of a deposed leader, which meanwhile confirms none.
@@ -268,6 +291,9 @@ class Keeper:
                 }
             await request.respond(msgspec.msgpack.encode(report))
 
+        async def tell_size(request: Msg) -> None:
+            await request.respond(b"%d" % shutil.disk_usage(self._site.disk).total)
+
         async def hear(reply: Msg) -> None:
             if (report := msgspec.msgpack.decode(reply.data, type=Report)).name != self._site.name:
                 heard.append(report)
@@ -277,6 +303,7 @@ class Keeper:
                 client = self._connection.client
                 for subject in (_EVERY_KEEPER, _subject(self._site.name)):
                     await client.subscribe(subject, cb=answer)
+                await client.subscribe(DISK_SIZES, cb=tell_size)
                 inbox = await client.subscribe(client.new_inbox(), cb=hear)
                 while client.is_connected:
                     await client.publish(_EVERY_KEEPER, b"", inbox.subject)

@@ -26,6 +26,7 @@ import sys
 import time
 from collections.abc import Collection, Coroutine, Sequence
 from contextlib import closing, suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
 
@@ -100,6 +101,8 @@ def become_store(site: StoreSite) -> NoReturn:
     disk.seal(site.disk)
     site = behind_our_monitor(site)
     if site.peers:
+        reached_seqs = sum(replica.last_seq for replica in admission.reader.read().values())
+        site = replace(site, admitted_at=(reached_seqs, time.time_ns()))
         keeper.start(
             site, admission.reader, may_be_behind=admission.may_be_behind, unheard=admission.me.absent
         )
@@ -244,13 +247,16 @@ class Admission:
                     me.has_compared = await self._compare(dict(zip(site.peers, peers, strict=True)))
                     await rest(0 if me.has_compared else _POLL_S)
                     continue
-                more = groups_to_join(me, peers, heard_of)
-                if (
-                    time.monotonic() > ask_at_s
-                    and all(peer.server_name for peer in peers)
-                    and not self._has_lost
-                ):
-                    if len(logs := await self._logs_of_open_peers()) == len(peers):
+                more, open_count = (
+                    groups_to_join(me, peers, heard_of),
+                    sum(bool(p.server_name) for p in peers),
+                )
+                if time.monotonic() > ask_at_s and open_count and not self._has_lost:
+                    if 2 * open_count <= len(
+                        peers
+                    ):  # Too few for a lender. They may have a stream that is new.
+                        heard_of.update(*(await self._logs_of_open_peers()).values())
+                    elif open_count == len(peers) == len(logs := await self._logs_of_open_peers()):
                         more |= groups_that_need(me.positions, list(logs.values()))
                     ask_at_s = time.monotonic() + _STRANDED_S
                 if more := more - me.joined:

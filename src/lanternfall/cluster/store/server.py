@@ -46,6 +46,7 @@ _POLL_S, _HANDING_OVER_S, _LEADERLESS_S = 0.05, 3.0, 10.0
 _SYSTEM_USER = "admission"
 # Where the fleet is not known. Over 60 ms, the store's quota on a link of about 10 Gb/s.
 _CATCH_UP_BYTES = 2**20
+_NO_LIMIT_BYTES = 2**60
 _DIRECT_READS = "$JS.API.DIRECT.>"
 
 
@@ -69,6 +70,8 @@ class StoreSite:
     # What it sends in one round trip to the peers that are copying from it.
     catch_up_bytes: int = _CATCH_UP_BYTES
     is_by_hand: bool = False  # An operator gave it its name and addresses, where `up` has a layout.
+    # How far its streams went when it was let in, and then its clock. Of two namesakes, the later has more.
+    admitted_at: tuple[int, int] = (0, 0)
 
     @property
     def peers(self) -> list[str]:
@@ -274,7 +277,10 @@ def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str
     ]
     settings: dict[str, Any] = {
         "server_name": site.name,
-        "server_metadata": {"stores": str(len(site.route_addresses))},  # For `publish`.
+        "server_metadata": {
+            "stores": str(len(site.route_addresses)),  # For `publish`.
+            "admitted_at": " ".join(map(str, site.admitted_at)),
+        },
         "listen": f"{site.bind_host}:{site.port}",
         "authorization": {
             "users": [{"user": "node", "password": key_for("store-client", site.secret)}],
@@ -287,7 +293,8 @@ def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str
             # By default NATS acknowledges a write up to two minutes before it syncs it.
             "sync_interval": "always",
             # By default this goes by what is free at the start, so a restart on a fuller disk would refuse streams.
-            "max_file_store": shutil.disk_usage(site.disk).total,
+            # A follower that refused one would never catch up, so among several nodes `Archive` checks the sizes.
+            "max_file_store": _NO_LIMIT_BYTES if site.peers else shutil.disk_usage(site.disk).total,
             "max_outstanding_catchup": site.catch_up_bytes,
         },
     }
