@@ -385,14 +385,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)
 - [A final record had the usage of a reply that no client received](bug-new-two-completions-of-one-reply.md) (**partly fixed**)
 - [A client could void its bill with one resume](bug-new-a-failed-resume-voided-a-bill.md)
-- [A client was held to a reply that its first connection had moved to](bug-new-a-first-connection-moves-in-a-partition.md) (**open**)
+- [A client was held to a reply that its first connection had moved to](bug-new-a-first-connection-moves-in-a-partition.md)
+- [A client that went back to an event before a partition was sent the reply that it had left](bug-new-going-back-past-a-partition.md) (**partly fixed**)
 - [After a crash, a resume with a call key waited until its deadline](bug-new-a-call-key-made-resumes-wait.md) (**partly fixed**)
 - [A store node ran on without its keeper](bug-new-a-store-node-outlives-its-keeper.md)
 - [A misnamed replacement ended the rightful store node of that name](bug-new-a-misnamed-store-node-ended-the-rightful-one.md)
 - [After the fleet grew, a store node with a smaller disk never came back](bug-new-a-small-disk-never-came-back.md)
 - [Data that was set aside on every disk was not given back under `up`](bug-new-set-aside-data-was-not-given-back.md)
 - [A final record said `completed` though its client was told of an error](bug-new-a-completion-outranked-a-later-error.md) (**partly fixed**)
-- [A resume was held to a reply that its client had left](bug-new-a-resume-was-held-to-a-reply-it-had-left.md) (**partly fixed**)
+- [A resume was held to a reply that its client had left](bug-new-a-resume-was-held-to-a-reply-it-had-left.md)
 - [A scheduler that had lost its disk vouched that it took no resume](bug-new-an-empty-disk-vouched-for-a-bill.md) (**partly fixed**)
 - [A reply's text could differ from the engine's own](bug-new-text-differed-from-the-engines.md)
 - [`up --engine` took a tokenizer whose added tokens were not the engine's](bug-new-a-copy-with-other-added-tokens.md)

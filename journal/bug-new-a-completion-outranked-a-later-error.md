@@ -10,13 +10,16 @@ its client, which had gone on with another reply, was between two connections.
 
 **Cause.** A later connection disputed a completion only if it had more tokens, or had completed at another length.
 
-**Fix.** It also does if it ended with an error after which clients do not resume, or if it sent tokens of a new attempt that was not held to the
-completion. The answer is then `unknown`, which is never final, and a later resume that completes settles it. A resume that knew of the
-completion and only hung up disputes nothing, so that is no way to undo a bill.
+**Fix.** A later connection that was not held to the completion, and sent tokens or an error after which clients do not resume, [makes the reply its own](bug-new-a-first-connection-moves-in-a-partition.md).
+If it had `X-Is-Latest`, the client never had that completion, and the request ends as `failed` or `cancelled`, with the usage of its own reply. A resume that knew of the
+completion changes nothing, so that is no way to undo a bill.
+
+Without that header the answer is `unknown`. In one run the client lost the first connection and resumed. In another it read the whole reply, and then resumed from the same event.
+Every node sees the same in both, and only one is `completed`. Likewise two tries from one event look the same whichever the client sent first, unless it counts them.
 
 **Test.** `test_a_completion_is_not_the_outcome_if_its_client_was_then_told_of_an_error` and those after it, in `tests/api/test_two_completions.py`.
+`test_so_does_one_whose_client_did_not_say_that_its_event_was_its_latest` is expected to fail.
 
-**Cost.** Such requests have no final record. A failed resume that knew of the completion [is the exception](bug-new-a-failed-resume-voided-a-bill.md).
+**Cost.** Such a request is final only after its deadline. A failed resume that knew of the completion [leaves it standing](bug-new-a-failed-resume-voided-a-bill.md).
 
-**Known issue.** On real engines, if one connection completes a reply into a proxy, and the client's resume then ends with an error, or goes on with another reply and hangs up, the request stays `unknown` instead of `failed` or `cancelled`, and its `last_known` is the completion's, so do not bill from that. It is `completed` if the resume that failed knew of the completion, or began from the same event as the one that completed. The records do not show whether the client had the completion before it resumed, and to
-settle on the failure was not tried. The expected failure is `test_a_request_whose_completion_is_disputed_ends_as_failed`.
+**Known issue.** On real engines, if one connection completes a reply into a proxy during a partition, the request stays `unknown` when a resume without `X-Is-Latest` then fails, hangs up on another reply or goes back to an earlier event, or when two tries from one event are both served, so send `X-Is-Latest` and `X-Sent-Before` as our client does, and do not bill from `last_known`.

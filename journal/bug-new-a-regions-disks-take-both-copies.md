@@ -24,6 +24,9 @@ Live, that left a sibling. Three regions were wiped 12 s apart in one outage of 
 because a lost copy was never made again. A scheduler that starts is now sent its own
 records, and those of the schedulers that copy to it (`refill.py`). That begins 3 s after it asks.
 
+The rest cannot be fixed. A region that is cut off hears the same whether its disks will last or not. It must complete replies in the run where they last, so it
+completes them in the other too, and no node outside it has then had a byte of them.
+
 **Test.** `tests/api/test_record_safety.py::test_no_reply_is_seen_complete_before_another_region_has_its_record`,
 `test_a_completion_outlasts_its_region_while_the_store_is_away`, `test_it_outlasts_every_disk_if_they_are_lost_in_turn`,
 `test_a_stream_gets_keep_alives_while_its_ending_is_held`, `test_an_ending_that_could_not_be_fetched_again_does_not_wait_for_another_region`,

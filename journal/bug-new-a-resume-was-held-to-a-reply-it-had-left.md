@@ -1,6 +1,6 @@
 # New: a resume was held to a reply that its client had left
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the request log
 
@@ -9,14 +9,9 @@ After it healed, one reset of the connection ended each stream with `resume_mism
 
 **Cause.** A resume was held to the most that any connection had been sent, or to any completion, even of a reply other than the client's own.
 
-**Fix.** For a resume with `X-Is-Latest`, an ending is left out if a later connection, up to the client's own, sent tokens of a new attempt that
-was not held to it. [The same test](bug-new-a-completion-outranked-a-later-error.md) keeps such a completion from becoming final. Nothing is left out once a
-final record is found.
+**Fix.** [Its event id names its reply](bug-new-a-first-connection-moves-in-a-partition.md), and endings from before that reply began are left out. Nothing is left out once a
+final record is found. At first that was worked out from the later connection's ending, which a kill could lose, and only with `X-Is-Latest`.
 
-**Test.** `test_a_client_that_went_on_with_another_reply_is_not_held_to_the_one_it_left` and
-`test_a_resume_is_held_to_its_own_of_two_completions_of_one_length`, in `tests/api/test_two_completions.py`.
+**Test.** `test_a_client_that_went_on_with_another_reply_is_not_held_to_the_one_it_left` and the two after it, in `tests/api/test_two_completions.py`.
 
 **Cost.** None that was measured.
-
-**Known issue.** On real engines, a stream that went on with another reply during a partition can still end with `resume_mismatch` if the scheduler that took its resume is then killed or cut off before it has sent as much as the first connection did, or if its client does not send `X-Is-Latest`, as ours does. Only the later connection's ending shows what it was held to. The expected failure is
-`test_a_client_is_not_held_to_the_reply_it_left_if_its_second_scheduler_is_killed`.

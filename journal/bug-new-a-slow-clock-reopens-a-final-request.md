@@ -10,8 +10,10 @@ neither the store nor a peer in reach, and served a resume of it.
 **Cause.** Only the store held the latest time that a scheduler had vouched for.
 
 **Fix.** The scheduler also writes that time to its disk with each report. Until the store answers, it refuses with `503` a
-resume whose deadline is before it. With that disk lost too, nothing in reach knows the time, and the only cure would
-be to serve no resume at all.
+resume whose deadline is before it.
+
+With that disk lost too, no fix is possible. In one run the scheduler starts alone at noon, and is sent a resume with a minute left. In another it starts
+alone an hour later, with a clock that says noon, and is sent the same bytes. It must serve the first, and cannot tell it from the second.
 
 **Test.** `test_nor_does_a_restart_with_a_slow_clock_and_no_store`, in `tests/api/test_true_outcomes.py`. One case is
 expected to fail.

@@ -2,14 +2,16 @@
 
 import asyncio
 import shutil
+import time
 from array import array
+from contextlib import suppress
 
 import pytest
 
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.output import OutputProcessor
 from lanternfall.api.replies import CompletedReplies
-from lanternfall.api.request_log import copies, writer
+from lanternfall.api.request_log import copies, reader, writer
 from lanternfall.protocol.request import Ending, Sampling
 from tests.api.rig import PLACEMENT, completion, eventually
 from tests.api.test_request_log import (
@@ -129,7 +131,7 @@ async def test_a_completion_is_not_the_outcome_if_a_resume_was_sent_more(rig):
     await finish(east, first, 10)
     await hang_up(west, resumed)
     heal()
-    assert await outcome(east, first) == UNKNOWN
+    assert await outcome(east, first) == ("cancelled", False, 12)
 
 
 @pytest.mark.parametrize(("tokens", "expected"), [(40, ("completed", True, 40)), (60, UNKNOWN)])
@@ -225,7 +227,7 @@ async def diverged(rig):
 
 @pytest.mark.parametrize(
     ("ending", "expected"),
-    [(Ending.MISMATCH, UNKNOWN), (Ending.DEADLINE, ("completed", True, 40))],
+    [(Ending.MISMATCH, ("failed", False, 5)), (Ending.DEADLINE, ("completed", True, 40))],
     ids=["an error", "a timeout"],
 )
 async def test_a_completion_is_not_the_outcome_if_its_client_was_then_told_of_an_error(rig, ending, expected):
@@ -270,8 +272,7 @@ async def test_a_client_that_went_on_with_another_reply_is_not_held_to_the_one_i
         await hang_up(east, first)
     heal()
     await hang_up(west, resumed)
-    if first_completes:
-        assert await outcome(east, first) == UNKNOWN
+    assert await outcome(east, first) == ("cancelled", False, 12)
     again = await resume(east, resumed.marks[-1][0])
     assert (east.core.last.resume.furthest[0], east.core.last.resume.has_ended) == (12, False)
     await finish(east, again, 30)
@@ -290,7 +291,6 @@ async def test_a_resume_is_held_to_its_own_of_two_completions_of_one_length(rig,
     assert held.has_ended and held.is_met_by(array("I", east.core.jobs[east.core.last].reply[:40]).tobytes())
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
 async def test_a_client_is_not_held_to_the_reply_it_left_if_its_second_scheduler_is_killed(rig):
     east, west, first, resumed, heal = await diverged(rig)
     east.core.emit(11)
@@ -301,8 +301,20 @@ async def test_a_client_is_not_held_to_the_reply_it_left_if_its_second_scheduler
     assert east.core.last.resume.furthest[0] == 12
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
 async def test_a_request_whose_completion_is_disputed_ends_as_failed(rig, monkeypatch):
+    east, west, first, resumed, heal = await diverged(rig)
+    west.core.end(west.core.last, Ending.MISMATCH)
+    await resumed.until()
+    await finish(east, first, 40)
+    heal()
+    await let_deadlines_pass(monkeypatch, east, west)
+    assert await outcome(east, first) == ("failed", True, 12)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may have had the completion first.")
+async def test_so_does_one_whose_client_did_not_say_that_its_event_was_its_latest(rig, monkeypatch):
+    monkeypatch.setitem(HEADERS, "x_is_latest", "0")
+    monkeypatch.setattr(OutputProcessor, "engines_repeat_themselves", lambda _: True)  # So none waits.
     east, west, first, resumed, heal = await diverged(rig)
     west.core.end(west.core.last, Ending.MISMATCH)
     await resumed.until()
@@ -385,14 +397,72 @@ async def first_moved(rig):
     return east, first, resumed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a later move counts.")
 async def test_a_client_that_kept_its_pod_is_not_held_to_the_reply_that_its_first_connection_moved_to(rig):
     east, _, resumed = await first_moved(rig)
     await resume(east, resumed.marks[-1][0])
     assert east.core.last.resume.furthest[0] == 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a later move counts.")
 async def test_a_completion_that_moved_away_from_its_clients_reply_is_not_final(rig):
     east, first, _ = await first_moved(rig)
     assert await outcome(east, first) != ("completed", True, 40)
+
+
+async def test_a_kept_reply_of_another_connection_does_not_hide_the_clients_own(rig):
+    east, west, first, resumed, heal = await diverged(rig)
+    event_id = resumed.marks[-1][0]
+    await finish(east, first, 40)
+    await finish(west, resumed, 40)
+    heal()
+    async with asyncio.timeout(10):
+        again = await east.run(STREAMED, last_event_id=event_id, **HEADERS)
+    assert again.tokens == resumed.tokens[7:]
+
+
+async def test_of_two_tries_from_one_event_the_one_that_its_client_counted_later_is_billed(rig):
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    heal = partition(rig, west)
+    one = await resume(east, event_id)
+    other = await west.open(STREAMED, last_event_id=event_id, x_sent_before="1", **HEADERS)
+    await eventually(lambda: west.core.jobs)
+    await finish(west, other, 30)
+    await finish(east, one, 40)
+    heal()
+    assert await outcome(east, first) == ("completed", True, 30)
+
+
+async def test_a_client_cannot_hide_its_completion_behind_many_resumes(rig, monkeypatch):
+    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
+    monkeypatch.setattr(reader, "USUAL_RECORDS", 2)
+    (east,) = await registered(rig, "a")
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    await finish(east, await resume(east, event_id), 40)
+    await shipped(east)
+    request_log = east.api_server.streams.request_log
+    request_log._recent.clear()  # As after a minute and a half.
+    request_log._recalls_since_s = time.monotonic()
+    await resume(east, event_id)
+    assert east.core.last.resume.furthest[0] == 40
+
+
+@pytest.mark.parametrize(
+    "is_on_record", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
+)
+async def test_going_back_to_an_event_before_a_partition_gives_no_tokens_of_the_reply_that_was_left(
+    rig, is_on_record
+):
+    east, west, first, _, heal = await diverged(rig)
+    await finish(east, first, 40)
+    if is_on_record:
+        heal()
+        await shipped(west)
+        heal = partition(rig, west)
+    east.core.engines_repeat_themselves = lambda: False
+    again = await east.open(STREAMED, last_event_id=first.marks[1][0])
+    with suppress(TimeoutError):
+        await asyncio.wait_for(again.until(), 2 if is_on_record else 20)
+    heal()
+    assert not again.tokens

@@ -37,7 +37,8 @@ _NO_DEADLINE_MS = 30 * 365 * 24 * 3600 * 1000
 _REQUEST_ID_MAC_BYTES = 12
 _REQUEST_ID_PATTERN = "req-[A-Za-z0-9_-]{48}"
 _EVENT_ID = re.compile(
-    rf"(?P<stem>(?P<request>{_REQUEST_ID_PATTERN})\.(?P<number>[0-9]{{1,9}})\.(?P<cached>[0-9]{{0,9}})"
+    rf"(?P<stem>(?P<request>{_REQUEST_ID_PATTERN})\.(?P<number>[0-9]{{1,9}})"
+    r"(?:-(?P<turn>[0-9]{1,15}))?\.(?P<cached>[0-9]{0,9})"
     r"(?:~(?P<transcript>[A-Za-z0-9_-]+))?\."
     r"(?P<plan>(?:[^/]*/){3}.*)\.)"
     r"(?P<mark>(?:[0-9a-f]{1,8}\.){2}[012])\.(?P<sealed>[0-9a-f]{36})(?P<unopened>-)?",
@@ -69,7 +70,7 @@ class ResumeToken:
     """What an event id says."""
 
     signed_id: RequestId
-    connection_number: int  # 0 on the first connection, and one more with each resume.
+    connection_number: int  # 0 on the first connection, and higher with each resume.
     cached_tokens: int | None
     plan: Outline
     position: int
@@ -79,6 +80,7 @@ class ResumeToken:
     # What the position leaves unsaid: why the reply stopped, or for a passthrough, `Transcript.mark`.
     transcript: str = ""
     is_unopened: bool = False  # The id is from the headers, and the client lacks even the opening event.
+    reply_turn: int = 0  # On a real engine, which of a request's replies this is: see `records`.
 
     def allowed_ms(self, now_ms: int) -> int:
         """How long a resume may run."""
@@ -87,13 +89,19 @@ class ResumeToken:
 
 
 def event_stem(
-    request_id: str, connection_number: int, cached_tokens: int | None, plan: Outline, transcript: str = ""
+    request_id: str,
+    connection_number: int,
+    cached_tokens: int | None,
+    plan: Outline,
+    transcript: str = "",
+    reply_turn: int = 0,
 ) -> bytes:
     """The part of an event id that changes only when the plan does, unless the reply is a passthrough."""
     reason = plan.reason.replace(" ", "_")  # Clients treat an id as one word.
     outline = f"{plan.prefill_pod}/{plan.decode_pod}/{plan.transport}/{reason}"
     cached = "" if cached_tokens is None else cached_tokens
-    return f"{request_id}.{connection_number}.{cached}{transcript and '~'}{transcript}.{outline}.".encode(
+    number = f"{connection_number}-{reply_turn}" if reply_turn else connection_number
+    return f"{request_id}.{number}.{cached}{transcript and '~'}{transcript}.{outline}.".encode(
         "ascii", "replace"
     )
 
@@ -164,6 +172,7 @@ class IdSigner:
                     end,
                     parts["transcript"] or "",
                     bool(parts["unopened"]),
+                    int(parts["turn"] or 0),
                 )
         raise _foreign_event_id()
 

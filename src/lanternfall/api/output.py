@@ -158,9 +158,9 @@ class OutputProcessor:
     that none needs a timer.
     """
 
-    # The request log's `Reader.find_completion`. The reader is built later, since it needs these streams.
+    # The request log's `Reader` has these two. It is built later, since it needs these streams.
     find_completion: Callable[[RequestId, Record | None], Awaitable[Record | None]]
-    take_over: Callable[[RequestId, float, bool, int], Awaitable[tuple[list[Record], Known]]]  # Likewise.
+    take_over: Callable[[RequestId, float, bool, int, bool], Awaitable[tuple[list[Record], Known]]]
 
     def __init__(
         self,
@@ -299,17 +299,19 @@ class OutputProcessor:
         self.end_connections(request.id, but=stream)
         needs_moves = not (request.resume.is_sure or self.engines_repeat_themselves())
         within_s = (request.give_up_s - time.monotonic()) * _TAKE_OVER_SHARE
-        latest = stream.connection_number - 1 if request.resume.is_sure else 0
-        records, known = await self.take_over(stream.parsed.signed_id, within_s, needs_moves, latest)
-        if not stream.closed and (completion := next((r for r in records if r.event == "completed"), None)):
-            stream.completed_tokens = completion.completion_tokens
-            await self._finish_if_kept(stream)  # Its pod may have forgotten it, and could not make it again.
+        records, known = await self.take_over(
+            stream.parsed.signed_id, within_s, needs_moves, stream.reply_turn, stream.is_latest
+        )
         if stream.closed or stream.end:
             return
         if needs_moves and known is Known.SOME:  # Its pod might be one that the stream has left.
             self._take_over_later(stream)
-        else:
-            stream.note_sent(records, is_all=known is Known.ALL)
+            return
+        stream.note_sent(records, is_all=known is Known.ALL)
+        if completion := next((record for record in records if record.event == "completed"), None):
+            stream.completed_tokens = completion.completion_tokens
+            await self._finish_if_kept(stream)  # Its pod may have forgotten it, and could not make it again.
+        if not (stream.closed or stream.end):
             self.limits.submit(stream)
 
     def _take_over_later(self, stream: ResponseStream) -> None:
@@ -367,7 +369,7 @@ class OutputProcessor:
         self._inquire(self._extend_if_completed(stream.parsed))
 
     async def _finish_if_kept(self, stream: ResponseStream) -> None:
-        if reply := await self.request_log.replies.find(stream.parsed.request.id):
+        if reply := await self.request_log.replies.find(stream.parsed.request.id, stream.can_finish_from):
             started_s = time.monotonic()
             stream.finish_from(reply)
             stream.parsed.account.quota.cpu.charge_delivery(started_s)

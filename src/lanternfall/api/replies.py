@@ -16,6 +16,7 @@ import asyncio
 import random
 import time
 from collections import OrderedDict
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -35,6 +36,7 @@ _HAND_OVER_S = 1.0
 @dataclass
 class _Question:
     silent: set[str]
+    fits: Callable[[KeepReply], bool]
     reply: KeepReply | None = None
     settled: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -91,9 +93,9 @@ class CompletedReplies:
     def _is_neighbour(self, peer: str) -> bool:
         return peer in self._node.names_of("scheduler", self._node.io.me.region)
 
-    async def find(self, request_id: str) -> KeepReply | None:
-        number = random.getrandbits(63)
-        question = _Question(self._others(), self._recall(request_id))
+    async def find(self, request_id: str, fits: Callable[[KeepReply], bool] = bool) -> KeepReply | None:
+        number, own = random.getrandbits(63), self._recall(request_id)
+        question = _Question(self._others(), fits, own if own and fits(own) else None)
         if question.silent and not question.reply:
             self._questions[number] = question
             try:
@@ -136,6 +138,7 @@ class CompletedReplies:
     def _on_tell(self, sender: str, tell: TellReply) -> None:
         if question := self._questions.get(tell.question):
             question.silent.discard(sender)
-            question.reply = question.reply or tell.reply
+            if tell.reply and not question.reply and question.fits(tell.reply):
+                question.reply = tell.reply
             if question.reply or not question.silent:
                 question.settled.set()

@@ -24,7 +24,15 @@ from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, UNREAD, ApiError
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.ids import IdSigner, event_stem
 from lanternfall.api.preprocessor import ParsedRequest
-from lanternfall.api.request_log.records import ENDINGS, Event, Outline, Record, Status, outline_after_moves
+from lanternfall.api.request_log.records import (
+    ENDINGS,
+    LAST_WORDS,
+    Event,
+    Outline,
+    Record,
+    Status,
+    outline_after_moves,
+)
 from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.tokenizer import IncrementalDetokenizer, Tokenizer
@@ -165,6 +173,7 @@ _EVENT_TOKENS = 512
 # An ending must arrive by the deadline: across the world, and if there is time, from a busy scheduler too.
 _TRAVEL_S, LATE_MARGIN_S = 0.3, 0.6
 _WITNESS_POLL_S = 0.1
+_MAX_TRIES = 1000  # So that a connection's number fits an event id.
 _connection_numbers = numbers(1 + random.getrandbits(31))  # Apart from those of the process before.
 
 
@@ -209,9 +218,15 @@ class ResponseStream:
         self.sse_encoder = SseEncoder(
             position, digest, owner.id_signer.digest_key(parsed.signed_id.id), parsed.request.deadline_s
         )
-        self.connection_number, self.cached_tokens = (
-            (resumed.connection_number + 1, resumed.cached_tokens) if resumed else (0, None)
-        )
+        self.connection_number, self.cached_tokens = 0, resumed.cached_tokens if resumed else None
+        self._turn = self.reply_turn = 0  # See `records`.
+        self.is_latest = False
+        if resumed and (resume := parsed.request.resume):
+            # Of two tries from one event, only their client can say which it sent later.
+            self.connection_number = resumed.connection_number + 1 + min(parsed.tries_before, _MAX_TRIES)
+            self.reply_turn, self.is_latest = resumed.reply_turn, resume.is_sure
+            self._turn = max(int(1000 * resume.spent_s), resumed.reply_turn + 1)
+        self._next_reply_turn = self.reply_turn  # From its first token on.
         self.is_hit_counted = resumed is not None  # In the metrics, by this connection or an earlier one.
         # After a token, the pod that a resume attaches to may be running a later attempt, with another hit.
         self._is_first_prefill = not position
@@ -301,14 +316,17 @@ class ResponseStream:
             request.resume = dataclasses.replace(request.resume, is_sure=True)
         if any(record.event in ("completed", "failed") for record in records):
             request.resume = dataclasses.replace(request.resume, has_ended=True)
-        if completion := next((record for record in records if record.event == "completed"), None):
-            self.note_final_hit(completion.cached_tokens)
+        if request.sampling:
+            self._turn = self._next_reply_turn = max([self._turn, *(record.turn + 1 for record in records)])
+        if completions := [record for record in records if record.event == "completed"]:
+            self.note_final_hit(completions[0].cached_tokens)
+            self._next_reply_turn = max(self.reply_turn, min(record.turn for record in completions))
         for outline in [record.inherited for record in records]:
             if outline and outline.sent and outline.sent[0] > request.resume.furthest[0]:
                 request.resume = dataclasses.replace(
                     request.resume, sent=outline.sent, decode_pod=outline.decode_pod
                 )
-                self._outline = replace(outline, sent=None)
+                self._outline = Outline(*astuple(outline)[:4])
         if not request.resume.is_sure and (moved := outline_after_moves(records)):
             request.resume = dataclasses.replace(request.resume, decode_pod=moved.decode_pod)
             self._outline = moved if moved.decode_pod else self._outline
@@ -364,6 +382,9 @@ class ResponseStream:
             # This process was frozen. Its client may have been told elsewhere that the request failed.
             self.fail(DEADLINE)
             return
+        if self.reply_turn != self._next_reply_turn:
+            self.reply_turn = self._next_reply_turn
+            self._sign()
         if matcher := self._matcher:
             # As in vLLM, no stop string is looked for in the token that a real engine stopped on.
             unspoken = tokens[-1:] if end == STOPPED and self.parsed.request.sampling else []
@@ -378,14 +399,18 @@ class ResponseStream:
         self.end = end
         self.on_flow()
 
+    def can_finish_from(self, reply: KeepReply) -> bool:
+        """A request on a real engine may have several."""
+        resume = self.parsed.request.resume
+        return (
+            self.completed_tokens in (None, len(reply.tokens) // TOKEN_BYTES)
+            and self._has_sent_start_of(reply.tokens)
+            and (not resume or resume.is_met_by(reply.tokens))
+        )
+
     def finish_from(self, reply: KeepReply) -> None:
         """Sends the rest of a reply that another connection completed, whatever a pod may be doing for this one."""
-        if (
-            not (self.end or self.closed)
-            and self.completed_tokens in (None, len(reply.tokens) // TOKEN_BYTES)
-            and self._has_sent_start_of(reply.tokens)
-            and self._load_deltas(reply)
-        ):
+        if not (self.end or self.closed) and self.can_finish_from(reply) and self._load_deltas(reply):
             self._withdraw_for_good()
             self.start_afresh()
             # This ending may reach the store first, and an old event id names old pods.
@@ -477,8 +502,13 @@ class ResponseStream:
         if is_ending and request.sampling and self.parsed.is_resumable:
             own = self.sse_encoder.position, self.sse_encoder.digest
             outline = replace(
-                self._outline, sent=max(own, request.resume.furthest) if request.resume else own
+                self._outline,
+                sent=max(own, request.resume.furthest) if request.resume else own,
+                # An error that ends its client's call counts as a token does.
+                reply_turn=self._next_reply_turn if reason in LAST_WORDS else self.reply_turn,
             )
+        if outline and request.sampling:
+            outline = replace(outline, turn=self._turn, is_latest=self.is_latest)
         return Record(
             id=self.parsed.signed_id.id,
             page=self.parsed.signed_id.page,
@@ -687,6 +717,7 @@ class ResponseStream:
                 self.cached_tokens,
                 self._outline,
                 self._transcript_mark(),
+                self.reply_turn,
             )
         self.sse_encoder.key = stem and self._owner.id_signer.event_key(self.parsed.fingerprint, stem)
         self.sse_encoder.pattern = self._formatter.event_pattern(stem)

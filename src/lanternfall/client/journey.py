@@ -71,7 +71,7 @@ class _Call:
     began_s: float = field(default_factory=monotonic)
     key: str = field(default_factory=lambda: secrets.token_hex(16))
     retries: int = 0
-    unanswered: int = 0  # Tries that may have been accepted.
+    unanswered: int = 0  # Tries that may have been accepted. Each resume counts too.
     headers: httpx2.Headers | None = None  # Of its first `200`.
     event_id: bytes = b""
 
@@ -255,6 +255,7 @@ class Journey:
             headers["X-Call-Key"] = self._call.key
             if self._call.unanswered:
                 headers["X-Sent-Before"] = str(self._call.unanswered)
+            self._call.unanswered += self.begun  # So that the request log can tell which resume came last.
         if self.streamed or (self._waits_for_reply and (endpoint.sends_early_heartbeats or self.begun)):
             limits |= {"connect": wait_s, "read": wait_s, "write": wait_s}
             headers["Connection"] = _ASK_FOR_HEARTBEATS

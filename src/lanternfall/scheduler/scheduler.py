@@ -531,6 +531,13 @@ class Scheduler(Node):
                 self.api_server.measured(stream.request, hit.cached_tokens)
 
     def _end(self, stream: Stream, ending: Ending) -> None:
+        request, is_from_claim = stream.request, not (stream.offers or stream.hedge)
+        if ending is Ending.MISMATCH and request.sampling and is_from_claim and request.resume:
+            # A pod answers with its latest attempt of the request, which may be another connection's reply.
+            self.sequencer.start_afresh(stream)
+            stream.took_over = False
+            self.dispatcher.fail_over(stream, None)
+            return
         if ending in (Ending.STOP, Ending.LENGTH):
             self.counters.note_reply(stream.request, self.sequencer.position(stream))
             if not stream.replaced:

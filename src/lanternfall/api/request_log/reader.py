@@ -17,9 +17,10 @@ shown the completion as it is asked, and holds any later resume to that, even if
 import asyncio
 import random
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from math import inf
 from typing import Any
 
 import msgspec
@@ -36,17 +37,17 @@ from lanternfall.api.request_log.records import (
     Outline,
     Record,
     all_have_ended,
+    binding,
     decisive,
     final_prefix,
     final_record_for,
     is_disputed,
+    may_have_parted,
     pack,
     summarize,
     timeline,
     unpack,
     with_open_rivals,
-    without_abandoned,
-    without_outranked,
 )
 from lanternfall.api.request_log.writer import WatermarkReader
 from lanternfall.api.stream import usage
@@ -156,26 +157,27 @@ class Reader:
             await asyncio.gather(*sources, return_exceptions=True)
 
     async def take_over(
-        self, signed_id: RequestId, within_s: float, needs_moves: bool, latest_connection: int
+        self, signed_id: RequestId, within_s: float, needs_moves: bool, reply_turn: int, is_latest: bool
     ) -> tuple[list[Record], Known]:
-        """Ends its connections to other schedulers, and gives the records that come in time.
-
-        `latest_connection` is the number of the one that gave the client its last event, or 0 if it has not said.
-        """
+        """Ends its connections to other schedulers, and gives the records that come in time and bind its resume."""
         within_s, records = min(within_s, ASK_S), list[Record]()
+        in_fleet = sum(region.schedulers for region in self._node.config.fleet.regions)
 
         async def read() -> None:
             with suppress(StoreAway, TimeoutError):
                 async with asyncio.timeout(within_s):
-                    records.extend(await self._first_stored(signed_id))
+                    records.extend(await self._archive.read(signed_id.page, signed_id.id))
 
         async with asyncio.TaskGroup() as tasks:
             reading = tasks.create_task(read())
             question = await self._ask(signed_id, takes_over=True, wants_copies=True, within_s=within_s)
-            if has_all := not question.silent and all(question.recalls_whole.values()):
+            has_all = not question.silent and all(question.recalls_whole.values())
+            if has_all and len(question.recalls_whole) >= in_fleet:  # One that is cut off is soon unlisted.
                 reading.cancel()
         found = records + question.records
-        records = without_outranked(without_abandoned(found, latest_connection))
+        records = binding(found, reply_turn, is_latest=is_latest)
+        if needs_moves and may_have_parted(found, reply_turn):
+            return records, Known.SOME
         # A scheduler that is gone for good is not even silent. The connection that asks is still open.
         name = self._node.io.me.name
         others = [r for r in found if r.event in ENDINGS or r.scheduler != name]
@@ -183,14 +185,14 @@ class Reader:
             return records, Known.ALL
         # A move is known at its scheduler, and unless it had a call key, at another or the store too. The store is
         # read last, since a peer drops its copies once they are there.
-        in_fleet = sum(region.schedulers for region in self._node.config.fleet.regions)
         heard = question.complete | {each for each, is_whole in question.recalls_whole.items() if is_whole}
         unheard = max(in_fleet, len(question.silent) + len(question.recalls_whole)) - len(heard)
         if needs_moves and unheard <= (0 if signed_id.has_call_key else 1):
             with suppress(StoreAway, TimeoutError):
                 async with asyncio.timeout(within_s):
                     found += await self._archive.read(signed_id.page, signed_id.id)
-                    return without_abandoned(found, latest_connection), Known.MOVES
+                    known = Known.SOME if may_have_parted(found, reply_turn) else Known.MOVES
+                    return binding(found, reply_turn, is_latest=is_latest), known
         return records, Known.SOME
 
     async def _first_stored(self, signed_id: RequestId) -> list[Record]:
@@ -199,7 +201,10 @@ class Reader:
         except LongHistory as history:
             return history.first if decisive(history.first) else []
 
-    async def _settle(self, signed_id: RequestId, max_records: float) -> dict[str, Any]:
+    async def _settle(
+        self, signed_id: RequestId, max_records: float, heard: Sequence[Record] = ()
+    ) -> dict[str, Any]:
+        """`heard` has the endings which show that a completion was left. The store may not have them yet."""
         stored = await self._archive.read(signed_id.page, signed_id.id, max_records=max_records)
         prefix = final_prefix(stored)
         # A full store drops the oldest records first. What is left might add up to another answer than was given.
@@ -210,12 +215,14 @@ class Reader:
             raise replace(_EXPIRED)
         if prefix:
             return _response(signed_id, prefix, is_final=True)
-        if (outcome := decisive(stored)) and outcome.is_tentative:
+        if outcome := _tentative([*stored, *heard]):
             return await self._confirm(signed_id, outcome)
-        question = await self._ask(signed_id, lambda told: final_prefix(told) or _has_tentative(told))
+        question = await self._ask(
+            signed_id, lambda told: final_prefix(told) or _tentative([*stored, *heard, *told])
+        )
         if question.silent and not question.records and not decisive(stored) and not all_have_ended(stored):
             question = await self._ask(signed_id)  # Its scheduler may just be slow.
-        told = question.records
+        told = [*heard, *question.records]
         if outcome := decisive(stored + told):
             if outcome.is_tentative:
                 return await self._confirm(signed_id, outcome)
@@ -237,6 +244,7 @@ class Reader:
         if not unaccounted_for:
             # The page is read again, since only what was stored before the watermark was read is sure to be there.
             stored = await self._archive.read(signed_id.page, signed_id.id)
+            stored += heard
             if outcome := decisive(stored):
                 if outcome.is_tentative:
                     return await self._confirm(signed_id, outcome)
@@ -263,7 +271,8 @@ class Reader:
             return _response(signed_id, prefix, is_final=True)
         told = list(dict.fromkeys([*question.records, shown]))
         records = stored + told
-        outcome = decisive(records) or shown
+        if not (outcome := decisive(records)):  # Its client went on without it.
+            return await self._settle(signed_id, inf, [each for each in told if each.event in ENDINGS])
         doubted = (unaccounted_for & self._watermarks.may_be_serving()) - question.complete
         doubted |= with_open_rivals(outcome, records)
         if is_disputed(outcome, records):
@@ -388,8 +397,8 @@ def _has_acceptance(records: list[Record]) -> bool:
     return any(record.event == "accepted" for record in records)
 
 
-def _has_tentative(records: list[Record]) -> bool:
-    return any(record.is_tentative for record in records)
+def _tentative(records: list[Record]) -> Record | None:
+    return outcome if (outcome := decisive(records)) and outcome.is_tentative else None
 
 
 def _is_open(records: list[Record]) -> bool:

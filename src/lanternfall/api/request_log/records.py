@@ -6,13 +6,19 @@ outcome needs a final record (the event `verdict`), which a reader writes once i
 
 So does a *tentative* completion, which is that of a resumable reply on a real engine. It may have been written to a
 proxy whose client had left, and a resume that did not know of it may have made the reply again at another length.
+
+One rule tells such rival replies apart. Connections take *turns*, and each that sends tokens makes the reply its
+own, unless it is only repeating a completion. Event ids and endings name that turn. All that came before it is
+then either part of this reply, or another reply, which the client has left.
 """
 
 import struct
 from collections.abc import Iterator
 from contextlib import suppress
 from enum import Enum, auto
+from itertools import groupby
 from math import inf
+from operator import attrgetter
 from typing import Any, Literal
 from zlib import crc32
 
@@ -30,7 +36,8 @@ Status = Literal["running", "completed", "failed", "cancelled"]
 SOLE = "sole"  # The reason in the `progress` of a stream that cannot be resumed.
 ENDINGS = ("completed", "failed", "cancelled")
 # A client that is told of one of these does not resume. A timeout says only that the end did not reach it.
-_LAST_WORDS = ("resume_mismatch", "engine_error", "engine_rejected", "reply_too_large", "internal_error")
+LAST_WORDS = ("resume_mismatch", "engine_error", "engine_rejected", "reply_too_large", "internal_error")
+_NUMBER = attrgetter("connection_number")
 
 
 class Known(Enum):
@@ -51,6 +58,10 @@ class Outline(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False
     # In a resumable stream's ending on a real engine: the position and digest of the most that has been sent.
     sent: tuple[int, int] | None = None
     is_in_doubt: bool = False  # In a final record that could wait no longer to hear of other connections.
+    # Of a resume there. Its turn is when it began, in ms of the request's life, but after all that it knew of.
+    turn: int = 0
+    reply_turn: int = 0  # That of the connection whose reply this one was on.
+    is_latest: bool = False  # Its client said that it had no later event than the one that it resumed from.
 
 
 class Record(Struct, frozen=True, array_like=True, gc=False):
@@ -84,13 +95,25 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
         return self.inherited.sent if self.inherited else None
 
     @property
+    def turn(self) -> int:
+        return self.inherited.turn if self.inherited else 0
+
+    @property
+    def reply_turn(self) -> int:
+        return self.inherited.reply_turn if self.inherited else 0
+
+    @property
+    def is_latest(self) -> bool:
+        return bool(self.inherited and self.inherited.is_latest)
+
+    @property
     def is_tentative(self) -> bool:
         return self.event == "completed" and self.sent is not None
 
 
 def decisive(records: list[Record]) -> Record | None:
     """Of tentative completions it is the latest connection's, since a client resumes only what it did not get."""
-    outcomes = [record for record in records if record.event == "completed" or record.verdict]
+    outcomes = [record for record in without_left(records) if record.event == "completed" or record.verdict]
     return next((record for record in outcomes if not record.is_tentative), None) or max(
         outcomes, key=lambda record: (record.connection_number, record.completion_tokens), default=None
     )
@@ -98,53 +121,51 @@ def decisive(records: list[Record]) -> Record | None:
 
 def _rivals(completion: Record, records: list[Record]) -> list[Record]:
     """The records of the connections that its client may have had instead."""
-    return [record for record in records if record.connection_number >= completion.connection_number]
-
-
-def _went_on_without(ending: Record, records: list[Record]) -> list[Record]:
-    """The endings of later connections that sent tokens of a new attempt, which was not held to what this one sent.
-
-    One that was held to it shows as much in its own `sent`, unless it has got further.
-    """
-    if not (sent := ending.sent):
-        return []
-    moves = [record for record in records if record.event == "moved"]
-    moves.sort(key=lambda move: -move.completion_tokens)
-    first_moved_at = {(move.scheduler, move.connection): move.completion_tokens for move in moves}
     return [
-        later
-        for later in records
-        if later.connection_number > ending.connection_number
-        and later.completion_tokens > first_moved_at.get((later.scheduler, later.connection), inf)
-        and later.sent
-        and later.sent != sent
-        and (ending.event == "completed" or later.sent[0] <= sent[0])
+        record
+        for record in records
+        if record.connection_number >= completion.connection_number
+        or (record.turn > completion.turn and not record.is_latest)  # It may be from an earlier event.
     ]
 
 
+def without_left(records: list[Record], reply_turn: int = 0) -> list[Record]:
+    """Leaves out the connections that ended before the client's reply began, as its event id or its resumes show.
+
+    A resume shows it only if it said that the client had nothing more, and has a higher number: a try that the
+    client gave up may have been slow to arrive, and so have a later turn than the one that it kept.
+    """
+    endings = [record for record in records if record.sent and record.event in ENDINGS]
+    if not endings or any(record.verdict for record in records):
+        return records
+    left = set()
+    for _, tries in groupby(sorted(endings, key=_NUMBER, reverse=True), _NUMBER):
+        since = reply_turn
+        for ending in tries:
+            if ending.turn < since:
+                left.add((ending.scheduler, ending.connection))
+            if ending.is_latest:
+                reply_turn = max(reply_turn, ending.reply_turn)
+    return [record for record in records if (record.scheduler, record.connection) not in left]
+
+
 def is_disputed(completion: Record, records: list[Record]) -> bool:
-    """Whether a rival was sent another reply, or an error, so that the client may not have this one."""
+    """Whether a rival was sent another reply, or an error, and nothing shows which of the two the client had."""
 
     def contradicts(rival: Record) -> bool:
         if rival.event == "completed":
             return rival.completion_tokens != completion.completion_tokens
-        # One of the same number may be a try that the client gave up. One that was held to this reply may come
-        # from a client that has all of it, and would void its bill.
-        is_news = rival.connection_number > completion.connection_number and rival.sent != completion.sent
-        has_failed = rival.event == "failed" and rival.reason in _LAST_WORDS
-        return (has_failed and is_news) or rival.completion_tokens > completion.completion_tokens
+        return rival.reply_turn > completion.turn or rival.completion_tokens > completion.completion_tokens
 
-    return completion.is_tentative and (
-        any(map(contradicts, _rivals(completion, records))) or bool(_went_on_without(completion, records))
+    return completion.is_tentative and any(map(contradicts, _rivals(completion, without_left(records))))
+
+
+def may_have_parted(records: list[Record], reply_turn: int) -> bool:
+    """Whether a resume since that turn has no ending here, and was free to begin another reply."""
+    ended = {(record.scheduler, record.connection) for record in records if record.event in ENDINGS}
+    return any(
+        r.is_latest and r.turn > reply_turn and (r.scheduler, r.connection) not in ended for r in records
     )
-
-
-def without_abandoned(records: list[Record], connection_number: int) -> list[Record]:
-    """Leaves out the endings of replies that a client has left, if its latest event is of that connection."""
-    if any(record.verdict for record in records):
-        return records
-    so_far = [record for record in records if record.connection_number <= connection_number]
-    return [record for record in records if not _went_on_without(record, so_far)]
 
 
 def with_open_rivals(completion: Record, records: list[Record]) -> set[str]:
@@ -153,12 +174,13 @@ def with_open_rivals(completion: Record, records: list[Record]) -> set[str]:
     return {r.scheduler for r in _rivals(completion, records) if (r.scheduler, r.connection) not in ended}
 
 
-def without_outranked(records: list[Record]) -> list[Record]:
-    """Leaves out the endings that show another reply than the one that counts, which no resume is to be sent."""
-    if not (outcome := decisive(records)) or outcome.status != "completed":
+def binding(records: list[Record], reply_turn: int, *, is_latest: bool) -> list[Record]:
+    """What a resume is held to. A completion outranks other replies, unless the client may have those."""
+    records = without_left(records, reply_turn)
+    outcome = decisive(records)
+    if not outcome or outcome.status != "completed" or (not is_latest and is_disputed(outcome, records)):
         return records
-    tokens = outcome.completion_tokens
-    return [r for r in records if r.event not in ENDINGS or r.completion_tokens == tokens]
+    return [record for record in records if record.event not in ENDINGS or record.sent == outcome.sent]
 
 
 def final_prefix(stored: list[Record]) -> list[Record]:
@@ -225,7 +247,8 @@ def summarize(records: list[Record]) -> Record | None:
             record.at_ms,
         )
 
-    furthest = max(record.completion_tokens for record in records)
+    records = without_left(records)
+    furthest = max(max(r.completion_tokens, r.sent[0] if r.sent else 0) for r in records)
     return replace(max(records, key=rank), completion_tokens=furthest)
 
 
