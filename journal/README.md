@@ -384,6 +384,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)
 - [A final record had the usage of a reply that no client received](bug-new-two-completions-of-one-reply.md) (**partly fixed**)
+- [A stream that moved back to its first pod had a final record with no plan](bug-new-a-move-back-left-no-plan.md)
+- [The upgrade changed answers that were already final](bug-new-the-upgrade-changed-final-answers.md)
+- [Two resumes at once reported different cache hits](bug-new-two-resumes-report-two-hits.md) (**open**)
 - [A client could void its bill with one resume](bug-new-a-failed-resume-voided-a-bill.md)
 - [A client was held to a reply that its first connection had moved to](bug-new-a-first-connection-moves-in-a-partition.md)
 - [A client that went back to an event before a partition was sent the reply that it had left](bug-new-going-back-past-a-partition.md) (**partly fixed**)

@@ -19,7 +19,16 @@ from nats.aio.subscription import Subscription
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import archive, copies, reader, wal, writer
 from lanternfall.api.request_log import archive as pages
-from lanternfall.api.request_log.records import Record, all_have_ended, pack, summarize, unpack
+from lanternfall.api.request_log.records import (
+    Outline,
+    Record,
+    all_have_ended,
+    final_prefix,
+    pack,
+    summarize,
+    timeline,
+    unpack,
+)
 from lanternfall.cluster.layout import FreePorts
 from lanternfall.protocol.request import Ending
 from lanternfall.runtime.store import StoreAway, StoreConnection
@@ -234,6 +243,33 @@ async def test_an_outcome_has_its_latest_plan_though_a_resumes_completion_is_sto
     answer = (await second.look_up(heard.id)).json()
     assert answer["final"] and (answer["plan"] or {}).get("decode_pod") == "successor"
     assert (await first.look_up(heard.id)).json() == answer
+
+
+async def test_so_it_has_if_that_move_was_back_to_pods_that_it_had_before(rig):
+    first, second = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await begun(first)
+    first.api_server.streams.placed(first.core.last, replace(PLACEMENT, decode_pod="between"))
+    await shipped(first)
+    first.api_server._background_tasks[1].cancel()
+    first.api_server.streams.placed(first.core.last, PLACEMENT)
+    first.core.emit(5)
+    await heard.until(lambda heard: heard.tokens)
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    await shipped(second)
+    answer = (await second.look_up(heard.id)).json()
+    assert answer["final"] and (answer["plan"] or {}).get("decode_pod") == PLACEMENT.decode_pod
+    assert len(answer["earlier_plans"]) == 2
+
+
+def test_an_answer_that_was_final_under_the_last_release_keeps_its_records_and_its_first_token():
+    moved_to = Outline("pod-2", "pod-2", "recompute", "")
+    stored = [
+        Record("id", 0, "accepted", 1000, "a", placement=PLACEMENT, connection=1),
+        Record("id", 0, "completed", 3000, "b", 1, first_token_ms=2000, inherited=moved_to, connection=1),
+        Record("id", 0, "moved", 1500, "a", placement=replace(PLACEMENT, decode_pod="pod-2"), connection=1),
+    ]
+    assert final_prefix(stored) == stored[:2]
+    assert [step["event"] for step in timeline(stored[:2])] == ["accepted", "first_token", "completed"]
 
 
 async def test_an_outcome_names_the_latest_pods_though_the_store_has_only_an_earlier_plan(rig):

@@ -26,6 +26,7 @@ from lanternfall.api.ids import IdSigner, event_stem
 from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.request_log.records import (
     ENDINGS,
+    FIRST_CONNECTION,
     LAST_WORDS,
     Event,
     Outline,
@@ -174,7 +175,7 @@ _EVENT_TOKENS = 512
 _TRAVEL_S, LATE_MARGIN_S = 0.3, 0.6
 _WITNESS_POLL_S = 0.1
 _MAX_TRIES = 1000  # So that a connection's number fits an event id.
-_connection_numbers = numbers(1 + random.getrandbits(31))  # Apart from those of the process before.
+_connection_numbers = numbers(FIRST_CONNECTION + random.getrandbits(31))  # Apart from the last process's.
 
 
 class StreamOwner(Protocol):

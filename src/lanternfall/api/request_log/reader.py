@@ -217,9 +217,13 @@ class Reader:
             return _response(signed_id, prefix, is_final=True)
         if outcome := _tentative([*stored, *heard]):
             return await self._confirm(signed_id, outcome)
-        question = await self._ask(
-            signed_id, lambda told: final_prefix(told) or _tentative([*stored, *heard, *told])
-        )
+
+        def is_enough(told: list[Record]) -> object:
+            return (final_prefix(told) and final_prefix(stored + told)) or _tentative(
+                [*stored, *heard, *told]
+            )
+
+        question = await self._ask(signed_id, is_enough)
         if question.silent and not question.records and not decisive(stored) and not all_have_ended(stored):
             question = await self._ask(signed_id)  # Its scheduler may just be slow.
         told = [*heard, *question.records]
@@ -471,7 +475,8 @@ def _unrecorded_plan(in_order: list[Record], plans: list[Placement]) -> Outline 
             break
         if outline := record.inherited:
             pods = outline.prefill_pod, outline.decode_pod
-            if pods not in recorded or furthest[record.scheduler, record.connection] > began_tokens:
+            is_back = not record.is_old and furthest[record.scheduler, record.connection] > began_tokens
+            if pods not in recorded or is_back:
                 return None if [pods] == recorded[-1:] else outline
     return None
 

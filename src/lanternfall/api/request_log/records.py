@@ -37,7 +37,9 @@ SOLE = "sole"  # The reason in the `progress` of a stream that cannot be resumed
 ENDINGS = ("completed", "failed", "cancelled")
 # A client that is told of one of these does not resume. A timeout says only that the end did not reach it.
 LAST_WORDS = ("resume_mismatch", "engine_error", "engine_rejected", "reply_too_large", "internal_error")
-_NUMBER = attrgetter("connection_number")
+FIRST_CONNECTION = 2**31  # 0.2.0 counted from 1.
+_NUMBER, _ORDER = attrgetter("connection_number"), attrgetter("connection_number", "at_ms")
+_PODS = attrgetter("prefill_pod", "decode_pod")
 
 
 class Known(Enum):
@@ -93,6 +95,11 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     @property
     def sent(self) -> tuple[int, int] | None:
         return self.inherited.sent if self.inherited else None
+
+    @property
+    def is_old(self) -> bool:
+        """Whether 0.2.0 wrote it. Such records are read by its rules, since an answer from them may be final."""
+        return 0 < self.connection < FIRST_CONNECTION
 
     @property
     def turn(self) -> int:
@@ -191,14 +198,18 @@ def final_prefix(stored: list[Record]) -> list[Record]:
     """
     is_decided = is_accepted = False
     awaited: Outline | None = None
-    pods: set[tuple[str, str]] = set()  # Of the plans so far.
+    latest: Record | None = None  # Of the plans so far. A stream can move back to pods that it had before.
     for count, record in enumerate(stored, 1):
         if not is_decided and decisive([record]) and not record.is_tentative:
-            is_decided, awaited = True, record.inherited if record.connection_number else None
+            is_decided, awaited = (
+                True,
+                record.inherited if record.connection_number and not record.is_old else None,
+            )
         is_accepted |= record.event == "accepted"
         if record.placement:
-            pods.add((record.placement.prefill_pod, record.placement.decode_pod))
-        has_plan = not awaited or (awaited.prefill_pod, awaited.decode_pod) in pods
+            latest = max(record, latest or record, key=_ORDER)
+        plan = latest.placement if latest else None
+        has_plan = not awaited or (plan is not None and _PODS(plan) == _PODS(awaited))
         if record.event == "verdict" or (is_decided and is_accepted and has_plan):
             return stored[:count]
     return []
@@ -334,6 +345,8 @@ _CLOCK_ERROR_MS = 250
 
 def _with_first_token(records: list[Record]) -> Record | None:
     """Only the first connection's is surely the request's, and not if its client had by then resumed elsewhere."""
+    if all(record.is_old for record in records):
+        return next((record for record in records if record.first_token_ms), None)
     left_ms = min((record.at_ms for record in records if record.connection_number), default=inf)
     firsts = (record for record in records if not record.connection_number)
     return next((record for record in firsts if 0 < record.first_token_ms < left_ms + _CLOCK_ERROR_MS), None)
@@ -346,7 +359,7 @@ def timeline(records: list[Record]) -> list[dict[str, Any]]:
         why = {"reason": record.reason} if record.reason and event != "first_token" else {}
         return {"event": event, "at": at_ms / 1000, "scheduler": record.scheduler, **pod, **why}
 
-    in_order = sorted(dict.fromkeys(records), key=lambda record: (record.connection_number, record.at_ms))
+    in_order = sorted(dict.fromkeys(records), key=_ORDER)
     shown = [r for r in in_order if r.event not in ("measured", "progress", "verdict")]
     steps = [step(record.event, record.at_ms, record) for record in shown]
     if first := _with_first_token(in_order):

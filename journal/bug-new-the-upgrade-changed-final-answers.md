@@ -1,0 +1,15 @@
+# New: The upgrade changed answers that were already final
+
+**Status:** fixed
+
+**Found by:** an independent tester of the operator's tools
+
+**How it showed.** A request that was resumed before its first token had `first_token` in its final timeline under 0.2.0, and none after the upgrade: 1 to 4 of about 230 answers.
+
+**Cause.** An answer is worked out from its records at each look-up, and the rule of [W20](bug-w20-the-first-token-is-misdated.md) was applied to old records too. So were the newer rules for which plan an answer shows.
+
+**Fix.** Connections are now numbered from 2^31, so a lower number shows that 0.2.0 wrote a record. Its first token and its plan are read by that release's rules.
+
+**Test.** `test_an_answer_that_was_final_under_the_last_release_keeps_its_records_and_its_first_token`, in `tests/api/test_request_log.py`.
+
+**Cost.** Such an answer keeps a time or a plan that those fixes would have corrected, for the 47 hours that it is kept.
