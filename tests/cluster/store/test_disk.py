@@ -66,10 +66,13 @@ def stopped_disks() -> Iterator[dict[str, Path]]:
                 await patiently(Table(control.connection, "vault").put, f"key-{n}", value)
                 eventually(lambda value=value: value in stored_at(disk, "vault"))
             records = {"name": "records", "num_replicas": 3, "max_age": RETENTION_S * 10**9}
-            await patiently(
-                control.connection.ask, "$JS.API.STREAM.CREATE.records", json.dumps(records).encode()
-            )
-            await patiently(control.connection.ask, "records", b"<record>")
+            for call in (
+                ("$JS.API.STREAM.CREATE.records", json.dumps(records).encode()),
+                ("records", b"<record>"),
+            ):
+                async with asyncio.timeout(60):
+                    while "error" in await patiently(control.connection.ask, *call):
+                        await asyncio.sleep(0.1)
             eventually(lambda: b"<record>" in stored_at(disk, "records"))
 
     with Cluster.start(small_fleet(regions=1)) as cluster:

@@ -14,7 +14,7 @@ from lanternfall.cluster.store.disk import groups_of, read_positions
 from tests.cluster.live import eventually, named, small_fleet
 from tests.cluster.store.test_last_copies import Store
 from tests.cluster.store.test_rejoin import greeting
-from tests.cluster.store.test_store import patiently
+from tests.cluster.store.test_store import leader_of, patiently
 
 pytestmark = pytest.mark.live
 
@@ -47,8 +47,8 @@ def started(start_cluster, nodes: int) -> Store:
 async def leader_of_log(store: Store) -> int:
     async with store.at(0) as connection:
         await patiently(connection.confirm_leader, "log")
-        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.log", b"")
-    return store.names.index(info["cluster"]["leader"])
+        name = await leader_of(connection, "log")
+    return store.names.index(name)
 
 
 async def test_a_node_whose_files_have_gone_does_not_elect_a_laggard_once_it_has_copied_some(start_cluster):

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from lanternfall.cluster.layout import LOOPBACK, FreePorts
+from lanternfall.cluster.layout import LOOPBACK
 from lanternfall.cluster.store import server
 from lanternfall.cluster.store.disk import (
     Record,
@@ -30,6 +30,7 @@ from lanternfall.runtime.store import StoreAway, Table
 from tests.cluster.live import eventually
 from tests.cluster.store import test_last_copies
 from tests.cluster.store.test_rejoin import greeting, stored_at
+from tests.cluster.store.test_restricted_servers import PORTS
 from tests.cluster.store.test_store import patiently
 
 pytestmark = pytest.mark.live
@@ -106,7 +107,7 @@ def test_no_whole_message_is_mended(tmp_path, subject, body):
 
 async def test_no_reader_takes_a_value_whose_start_has_moved_before_a_keeper_notices(tmp_path):
     """A server with no keeper has one key for each wrong length."""
-    address = f"{LOOPBACK}:{(port := FreePorts(LOOPBACK).take())}"
+    address = f"{LOOPBACK}:{(port := PORTS.take())}"
     site = StoreSite("s", 0, [address], [address], LOOPBACK, port, 1, tmp_path, b"secret")
 
     @asynccontextmanager

@@ -94,7 +94,10 @@ async def test_a_signal_to_all_of_a_nodes_processes_does_not_end_it_through_its_
 
 @pytest.mark.live
 async def test_a_node_that_was_frozen_while_its_namesake_got_in_is_not_the_one_that_ends(tmp_path):
-    first, second = (f"127.0.0.1:{free_port_pair(2000)}" for _ in range(2))
+    ports = [0, 0]
+    while abs(ports[0] - ports[1]) in (0, 2000):
+        ports = [free_port_pair(2000) for _ in ports]
+    first, second = (f"127.0.0.1:{port}" for port in ports)
     async with open_node(tmp_path / "first", first, second) as rightful:
         rightful.suspend()
         async with open_node(tmp_path / "second", second, first) as namesake:

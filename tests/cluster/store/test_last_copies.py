@@ -24,7 +24,7 @@ from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually, health, named, small_fleet
 from tests.cluster.store.test_rejoin import greeting, kill, stored_at
-from tests.cluster.store.test_store import patiently, strike, table_at
+from tests.cluster.store.test_store import leader_of, patiently, strike, table_at
 from tools.audit.store.__main__ import audit, has_failed
 
 pytestmark = pytest.mark.live
@@ -151,8 +151,8 @@ async def test_a_byte_that_flips_under_a_running_leader_is_copied_again(store):
     await store.append(range(3))
     store.until_all_hold(range(3))
     async with store.at(0) as connection:
-        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.log", b"")
-    leader = store.names.index(info["cluster"]["leader"])
+        name = await leader_of(connection, "log")
+    leader = store.names.index(name)
     await asyncio.sleep(2)
     with store.files(leader)[-1].open("r+b") as file:
         os.pwrite(file.fileno(), b"!", file.read().index(MARKS[1]))
@@ -305,8 +305,8 @@ async def test_a_leader_that_is_cut_off_denies_no_write_that_its_successor_has_c
     store = Store(cluster)
     async with store.at(0) as connection:
         await patiently(Table(connection, "control").put, "key", b"old")
-        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.control", b"")
-    leader = store.names.index(info["cluster"]["leader"])
+        name = await leader_of(connection, "control")
+    leader = store.names.index(name)
     async with table_at(cluster, leader) as cut_off, table_at(cluster, leader - 1) as other:
         await patiently(cut_off.get, "key")
         cluster.apply(Partition(regions=(cluster.nodes("store")[leader].region,), for_s=60))
@@ -328,8 +328,8 @@ async def test_a_deposed_leader_with_many_unconfirmed_writes_makes_way_for_a_nod
     await store.append(range(1))
     store.until_all_hold(range(1))
     async with store.at(0) as connection:
-        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.log", b"")
-    deposed = store.names.index(info["cluster"]["leader"])
+        name = await leader_of(connection, "log")
+    deposed = store.names.index(name)
     async with store.at(deposed) as cut_off, store.at(deposed - 1) as other:
         await patiently(cut_off.ask, "log.0", b"")
         cluster.apply(Partition(regions=(cluster.nodes("store")[deposed].region,), for_s=8))
@@ -376,6 +376,7 @@ async def test_a_table_gets_a_copy_on_every_node_though_the_fleet_counts_one_sto
 
 async def make_with_one_copy(store: Store) -> list[psutil.Process]:
     """As 0.2.0 did. It had no keepers, so they are frozen, and returned."""
+    store.until_all_hold([])  # A node that has yet to open has no keeper to freeze.
     children = (psutil.Process(named(store.cluster, name).pid).children() for name in store.names)
     keepers = [each for each in chain(*children) if "-I" not in each.cmdline()]
     for keeper in keepers:

@@ -20,7 +20,7 @@ from tests.cluster.store.test_empty_logs import leader_of_log
 from tests.cluster.store.test_last_copies import MARKS, Store
 from tests.cluster.store.test_rejoin import greeting, stored_at
 from tests.cluster.store.test_replicas import TABLE, write
-from tests.cluster.store.test_store import patiently
+from tests.cluster.store.test_store import leader_of, patiently
 from tests.cluster.store.test_unconfirmed_tails import write_blindly
 
 EXPECTED = "Nats-Expected-Last-Subject-Sequence"
@@ -55,8 +55,8 @@ async def test_its_swap_does_not_replace_the_one_that_its_successor_confirmed(st
     store = Store(cluster := start_cluster(small_fleet()))
     async with store.at(0) as connection:
         revision = await patiently(Table(connection, "vault").put, "key", b"first")
-        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.vault", b"")
-    deposed = store.names.index(info["cluster"]["leader"])
+        name = await leader_of(connection, "vault")
+    deposed = store.names.index(name)
     async with store.at(deposed) as cut_off, store.at(deposed - 1) as other:
         table = Table(other, "vault")
         await patiently(Table(cut_off, "vault").put, "filler", b"")

@@ -106,9 +106,13 @@ async def test_a_node_that_has_lost_a_file_or_cannot_read_one_copies_everything_
     assert not list(disk.glob("damaged-*"))
 
     (group,) = (path.parent for path in disk.glob("*/$SYS/*/*/meta.inf") if "vault" in path.read_text())
-    snapshot = eventually(lambda: next(group.glob("snapshots/snap.*[0-9]"), None))
+    eventually(lambda: next(group.glob("snapshots/snap.*[0-9]"), None))
     os.kill((victim := named(cluster, victim.name)).pid, signal.SIGSTOP)
-    snapshot.write_bytes(snapshot.read_bytes()[:-8] + b"checksum")
+    await asyncio.sleep(0.2)
+    snapshots = list(group.glob("snapshots/snap.*[0-9]"))  # Until now, it could replace one.
+    assert snapshots
+    for snapshot in snapshots:
+        snapshot.write_bytes(snapshot.read_bytes()[:-8] + b"checksum")
     kill(cluster, victim)
     async with table_at(cluster, 0) as control:
         await patiently(Table(control.connection, "vault").put, "afterwards", b"<afterwards>")

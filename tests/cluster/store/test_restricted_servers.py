@@ -14,14 +14,14 @@ from lanternfall.cluster.store.server import StoreSite, restricted_server
 from lanternfall.runtime.store import StoreAway, Table
 from tests.cluster.live import eventually
 from tests.cluster.store.test_rejoin import stored_at
-from tests.cluster.store.test_store import patiently
+from tests.cluster.store.test_store import leader_of, patiently
 
 pytestmark = pytest.mark.live
+PORTS = FreePorts(LOOPBACK)  # It holds them only while it lives, and another test could take one.
 
 
 def sites_in(folder: Path) -> list[StoreSite]:
-    ports = FreePorts(LOOPBACK)
-    taken = [ports.take() for _ in range(6)]
+    taken = [PORTS.take() for _ in range(6)]
     places = [f"{LOOPBACK}:{port}" for port in taken]
     for n in range(3):
         (folder / str(n)).mkdir()
@@ -96,8 +96,8 @@ async def is_succeeded_at_once(sites: list[StoreSite]) -> bool:
         (connection := first.connection()).kept(),
     ):
         await patiently(Table(connection, "vault").put, "key", b"", within_s=90)
-        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.vault", b"")
-        leader, follower = (first, second) if info["cluster"]["leader"] == "store-0" else (second, first)
+        name = await leader_of(connection, "vault")
+        leader, follower = (first, second) if name == "store-0" else (second, first)
         async with (connection := follower.connection()).kept():
             await leader.hand_over()
             eventually(lambda: leader.process.poll() is not None)

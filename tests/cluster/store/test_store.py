@@ -38,6 +38,18 @@ async def patiently(call, *args, within_s: float = 60, **options):
             await rest(0.1)
 
 
+async def leader_of(connection: StoreConnection, stream: str) -> str:
+    """During an election the answer names none, or is an error."""
+
+    async def ask() -> str:
+        info = await connection.ask(f"$JS.API.STREAM.INFO.{stream}", b"")
+        if not (leader := info.get("cluster", {}).get("leader")):
+            raise StoreAway
+        return leader
+
+    return await patiently(ask)
+
+
 async def test_the_store_is_shut_to_another_secret(cluster):
     async with table_at(cluster, 0, b"a guess") as stranger, table_at(cluster, 0) as member:
         await patiently(member.put, "door", b"open")
