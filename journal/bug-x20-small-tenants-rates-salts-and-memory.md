@@ -21,21 +21,28 @@ request waited behind strangers if it took two reads, as any long one does with 
 learning, and an instance for each salt takes 10 MB and half a second. `tokenizers` 1.0.1 ignores
 `cache_capacity: 0` and refuses `dropout`. The lead is its pull request 2420, which would honour the first. fastokens turns its cache off
 for a `dropout` of 1e-45, but may then skip a merge, and words just seen were still quicker (0.48 ms for 500, against 0.79).
-Real engines have the same fault across domains, since they tokenise all text: vLLM's library took 2.2 ms for 500 words that it
-had seen, and 3.4 otherwise. Nothing in a request selects a tokenizer there, and ours do not always give the engine's prompt. A
+On a new thread for each text, fastokens showed no difference (2.9 and 3.1 ms for 2,000 words). That was not kept: it holds the event loop for 2 ms,
+only one domain has that library, and its source has a cache across threads too, so one instance cannot safely serve them all.
+
+Real engines had the same fault across domains, since they tokenise all text: vLLM was quicker on words that it had seen in 18 trials of 18.
+Its older library only ever caches the first 10,000 words, though. So before a pod sends its engine any text, it fills both of the engine's
+caches with nonsense, and seen words were then quicker in 139 trials of 300. That cannot reach the caches of further API servers or renderer workers, which no request can choose
+(with two workers, 20 of 30). Nor does it help with a tokenizer that caches whole texts, or evicts. Ours do not always give the engine's prompt, so they cannot stand in. A
 tenant whose work is only deferred still counts as active, which cost another 0.1%, within the promise.
 
 **Test.** `tests/scheduler/test_admission.py::test_a_small_tenant_is_served_while_a_large_one_floods_the_fleet`, which
 now asks for its first limit of 95% on each of 64 seeds, and for 99% on average;
 `tests/api/test_strangers.py::test_strangers_keep_to_their_share_of_the_cpu_and_delay_no_probe_or_operator`;
 `tests/deploy/test_exposure.py`; `tests/api/test_kernel_buffers.py`.
+`tests/engine/vllm/test_what_engines_are_sent.py::test_an_engines_tokenizer_remembers_no_word_of_any_tenant_even_after_a_restart`, and on vLLM
+`tests/real/test_vllm_requests.py::test_an_engine_that_has_served_text_is_no_quicker_on_words_that_it_has_seen`.
 `tests/api/test_cache_domains.py::test_two_salts_share_no_engine` is expected to fail, as is
 `tests/engine/vllm/test_what_engines_are_sent.py::test_no_real_engine_tokenises_the_texts_of_two_cache_domains`.
 The review has no script. On 64 seeds that the flood's test does not use, the small tenant had 100% and the flood
 10.5%, against a floor of 10% and room for 11%. The flood had had 10.05%, since the planner kept best-effort work from a pod for a wait that had passed since its report.
 
-**Cost.** The flood's larger share makes 0.7% more of the small tenant's first tokens late. A scheduler's memory limit is 16 GiB, of which 8 are for
+**Cost.** The first text that an engine renders, after it starts or fails a health check, waits about 0.7 s. Its tokenizer then has no cache to help it. The flood's larger share makes 0.7% more of the small tenant's first tokens late. A scheduler's memory limit is 16 GiB, of which 8 are for
 stalled connections' buffers, and a gate's or controller's is 1.25 GiB. A scheduler takes 22,000 connections, since 50,000 would need 27 GiB. The most
 streams that one has been seen to hold is 10,600. Smaller buffers would slow honest uploads instead. One connection carries about 100 KB for each round trip.
 
-**Known issue.** Timing can tell which words another `cache_salt` of one cache domain has sent, and with real engines which words any other tenant has, so give users who must not learn that a domain each, and with real engines have them send token ids.
+**Known issue.** Timing can tell which words another `cache_salt` of one cache domain has sent (with real engines, only in resumes and very long texts), and which words any tenant has sent to a real engine that has several API servers or renderer workers, or another tokenizer than a byte-level one of Hugging Face's, so give users who must not learn that a domain each, and with such engines have them send token ids.

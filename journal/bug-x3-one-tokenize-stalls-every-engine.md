@@ -22,6 +22,9 @@ the two after it. `keyless_tokenize_stops_every_chat` now exits with 0: the slow
 **Cost.** A frozen pod delays a text of 100 KB by 1 s, where it was 0.5 s. With several tenants, one's bodies over 16
 KiB are rendered by half of the pods. Another scheduler's text that meets one waits 0.5 s, and then goes to another pod.
 With one engine no fix is possible here: vLLM renders on one thread and cannot be interrupted, a text that is cut up
-tokenises differently, and refusing long texts would refuse prompts that fit the window.
+tokenises differently, and refusing long texts would refuse prompts that fit the window. A second attempt found the
+cure in the engine's flags, which a pod cannot set. Beside a text of 2.2 MB, a short one waited 2.2 s, and with `--renderer-num-workers=2` at most
+0.45 s, on one core. Each scheduler sends a lone engine one long body of a tenant at a time, so it needs more workers than there are schedulers.
+More workers have more word caches, which brings back part of [X20](bug-x20-small-tenants-rates-salts-and-memory.md).
 
-**Known issue.** With a fleet of one real engine, a tenant that sends megabytes of text can delay other tenants' text prompts by seconds; prompts given as token ids do not wait.
+**Known issue.** With a fleet of one real engine, a tenant that sends megabytes of text can delay other tenants' text prompts by seconds, unless the engine has more `--renderer-num-workers` than there are schedulers; prompts given as token ids do not wait.

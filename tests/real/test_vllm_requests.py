@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPException
 from pathlib import Path
+from random import Random
 from typing import Any
 
 import httpx2
@@ -97,6 +98,23 @@ def test_replies_equal_the_engines_own_for_each_sampling_option(engines, wrap, n
     # A random seed may rightly draw EOS, which would end the reply before the default limit.
     unseeded = [essence(post(cluster, {"prompt": "Once", "ignore_eos": True}))[0] for _ in range(2)]
     assert unseeded[0] != unseeded[1] and len(unseeded[0]) == 16
+
+
+def test_an_engine_that_has_served_text_is_no_quicker_on_words_that_it_has_seen(engines, wrap):
+    """Left to itself, it is quicker nearly every time."""
+
+    def time_s(text: str) -> float:
+        return http.post(f"{next(iter(engines))}/tokenize", json={"prompt": text}).elapsed.total_seconds()
+
+    cluster, rng, quicker = wrap(0), Random(1), 0
+    assert post(cluster, {"prompt": "Hello"}).is_success
+    with httpx2.Client(trust_env=False) as http:
+        for number in range(36):  # Together they are too few words to fill its cache.
+            seen, new = (" ".join("".join(rng.choices("abcdefgh", k=40)) for _ in range(120)) for _ in "ab")
+            time_s(seen), time_s(seen)
+            times_s = {text: time_s(text) for text in ((seen, new) if number % 2 else (new, seen))}
+            quicker += times_s[seen] < times_s[new]
+    assert quicker < 30
 
 
 def test_long_sampled_prompts_at_once_do_not_kill_the_engine(engines, wrap):

@@ -77,10 +77,14 @@ def whole_choice_for(body: dict[str, Any], tokens: list[int], tool: str = "weath
     return choice
 
 
+def _words_of(body: dict[str, Any]) -> list[str]:
+    said = [str(message.get("content")) for message in body.get("messages", ())] or [body["prompt"]]
+    return " ".join(said).split()
+
+
 def prompt_for(body: dict[str, Any]) -> list[int]:
     """Unlike any tokenizer that a scheduler has: a token for each word, and one for each field that it reads."""
-    said = [str(message.get("content")) for message in body.get("messages", ())] or [body["prompt"]]
-    words = " ".join(said).split() + [name for name in ("tools", "response_format") if name in body]
+    words = _words_of(body) + [name for name in ("tools", "response_format") if name in body]
     return [1000 + crc32(word.encode()) % 5000 for word in words]
 
 
@@ -132,6 +136,7 @@ class FakeVllm:
         self.has_render_route, self.parses_reasoning = True, False
         self.default_max_tokens = self.max_tokens_cap = WINDOW_TOKENS
         self.renders, self.model_source = 0, "maker/model"
+        self.word_caches = [set[str](), set[str]()]  # Of its two tokenizers, which take turns.
         self.renderer = asyncio.Lock()  # It has one thread for chats.
         self.spell: Callable[[list[int]], str] = lambda tokens: " word" * len(tokens)
         self.say: Callable[[list[int]], str] = lambda tokens: (
@@ -239,9 +244,18 @@ class FakeVllm:
             }
         )
 
+    def _learn_words(self, body: dict[str, Any]) -> None:
+        self.word_caches.reverse()
+        for word in _words_of(body):
+            if len(self.word_caches[0]) < 10_000:
+                self.word_caches[0].add(word)
+
     async def _tokenize(self, http: web.Request) -> web.Response:
-        self.renders += 1
         body = await http.json()
+        self._learn_words(body)
+        if str(body.get("prompt")).startswith("Nonsense:"):
+            return web.json_response({"tokens": []})
+        self.renders += 1
         body.pop("response_format", None)
         return web.json_response({"tokens": prompt_for(body)})
 
@@ -257,6 +271,7 @@ class FakeVllm:
             return web.Response(status=403)
         self.renders += 1
         body = await http.json()
+        self._learn_words(body)
         async with self.renderer:
             pass
         while self.is_hung:

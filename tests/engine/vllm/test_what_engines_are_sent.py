@@ -8,7 +8,7 @@ import pytest
 
 from lanternfall.api.task_pool import _Job
 from lanternfall.protocol.messages import Render
-from tests.api.rig import eventually
+from tests.api.rig import completion, eventually
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_rendering import CHAT
 
@@ -49,6 +49,17 @@ async def test_keys_that_were_not_checked_never_reach_an_engine(rig):
     assert (await site.run(body)).ending
     assert [json.loads(sent)["messages"] for _, sent in asked] == [messages({})] * 2
     assert URL not in repr((asked, rig.calls))
+
+
+async def test_an_engines_tokenizer_remembers_no_word_of_any_tenant_even_after_a_restart(rig):
+    del rig.engines[1]
+    site, (engine,), (pod,) = await rig.start(), rig.engines, rig.pods
+    for _ in range(2):
+        bodies = [saying("a secret"), completion(2, prompt="a secret")] * 2
+        assert all(heard.ending for heard in await asyncio.gather(*map(site.run, bodies)))
+        assert not any("secret" in cache for cache in engine.word_caches)
+        engine.word_caches, engine.started_s = [set(), set()], engine.started_s + 1
+        await eventually(lambda: pod.engine._health._started == [str(engine.started_s)])
 
 
 @pytest.mark.xfail(

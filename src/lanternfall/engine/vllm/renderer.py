@@ -4,13 +4,18 @@
 `--enable-scale-out`. Any server has `/tokenize`, which reads fewer of a chat's fields and knows nothing of models
 whose prompts are made in code. So that is believed only for the kinds of chat on which it has been seen to agree
 with the chat route, and the others are refused.
+
+An engine's tokenizer is quicker on words that it has seen, which would let one tenant time another's prompts. But
+its cache only ever takes the first 10,000. So before an engine is sent any text, that cache is filled with nonsense.
 """
 
 import asyncio
 import logging
+import random
 from array import array
 from dataclasses import dataclass, field
 from http import HTTPStatus
+from string import ascii_lowercase
 from typing import Any
 
 import msgspec
@@ -31,6 +36,8 @@ _TIMEOUT_S = 30.0  # By then the scheduler has asked another pod.
 _TOKENIZED_FIELDS = ("add_special_tokens", "add_generation_prompt", "continue_final_message", "tools")
 _UNTOKENIZED_FIELDS = ("tool_choice", "response_format", "reasoning_effort", "documents")
 _GREETING = [{"role": "user", "content": "Hello."}]
+# vLLM has two copies of its tokenizer, which mostly take turns. Each has a cache of its own.
+_NONSENSE_TEXTS, _NONSENSE_WORDS, _NONSENSE_LETTERS = 24, 2000, 5
 _TOO_LONG = EngineFailure(400, "context_length_exceeded", "The prompt is far too long.")
 _NEEDS_RENDER = EngineFailure(
     400,
@@ -64,6 +71,7 @@ class _Known:
     """What has been learned of one start of the engine."""
 
     has_render_route: bool = True
+    nonsense_texts: int = 0
     agreeing_kinds: set[tuple[object, ...]] = field(default_factory=set)
     default_max_tokens: int | None = None
     parses_reasoning: bool = False
@@ -73,7 +81,7 @@ class Renderer:
     def __init__(self, client: VllmClient, io: NodeIO) -> None:
         self._client, self._io = client, io
         self._tasks: set[asyncio.Task[None]] = set()
-        self._probing = asyncio.Lock()
+        self._probing, self._filling = asyncio.Lock(), asyncio.Lock()
         self.forget()
 
     def forget(self) -> None:
@@ -113,6 +121,7 @@ class Renderer:
         body = {name: value for name, value in msgspec.json.decode(ask.body).items() if value is not None}
         body.pop("model", None)  # Adapters share the base model's tokenizer and template.
         body.pop("cache_salt", None)  # The engine has rules for it, but will be sent one of ours.
+        await self._fill_word_caches(known)
         if not ask.is_for_chat_route:
             return RenderedPrompt(_packed(await self._tokenize(body)))
         if known.has_render_route:
@@ -126,6 +135,18 @@ class Renderer:
         has_limit = "max_tokens" in body or "max_completion_tokens" in body
         max_tokens = None if has_limit else known.default_max_tokens
         return RenderedPrompt(_packed(await self._tokenize(body)), max_tokens, known.parses_reasoning)
+
+    async def _fill_word_caches(self, known: _Known) -> None:
+        async with self._filling:
+            while known.nonsense_texts < _NONSENSE_TEXTS:
+                try:
+                    await self._tokenize({"prompt": _nonsense()})
+                    known.nonsense_texts += 1
+                except EngineError as error:
+                    if not (error.failure.is_permanent or error.status in (403, 404, 405)):
+                        raise
+                    log.warning("timing may show which words the engine has been sent: %s", error)
+                    known.nonsense_texts = _NONSENSE_TEXTS
 
     async def _by_render_route(self, body: Body) -> RenderedPrompt:
         answer = await self._client.post(f"{CHAT_COMPLETIONS}/render", body, _RenderAnswer)
@@ -170,6 +191,11 @@ class Renderer:
     def _unless_window(self, max_tokens: int | None, prompt_tokens: int) -> int | None:
         """Drops a limit that is only the context window. Windows may differ, and a resume needs the same limit."""
         return max_tokens if max_tokens and prompt_tokens + max_tokens < self._client.window_tokens else None
+
+
+def _nonsense() -> str:
+    words = ["".join(random.choices(ascii_lowercase, k=_NONSENSE_LETTERS)) for _ in range(_NONSENSE_WORDS)]
+    return " ".join(["Nonsense:", *words])
 
 
 def _packed(tokens: list[int]) -> bytes:
