@@ -408,5 +408,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A caller with no key stalled the shipped Envoy](bug-new-json-stalled-envoy.md)
 - [Asked in HTTP/1.0, the shipped nginx ended a broken stream cleanly](bug-new-our-nginx-answered-http-1-0.md)
 - [With the SDK's `timeout` set, a call raised seconds after its deadline](bug-new-the-sdk-slept-through-a-deadline.md)
+- [The blocking client failed once its program's main thread had returned](bug-new-the-blocking-client-needed-its-main-thread.md)
+- [The shipped client passed on a `finish_reason` twice](bug-new-the-client-finished-twice.md)
+- [Behind a proxy, the shipped client's own tries got its deferred calls refused](bug-new-the-clients-tries-got-flex-calls-refused.md)
+- [Behind a proxy, a very slow reader lost the end of its reply](bug-new-a-proxy-left-a-reply-to-the-kernel.md) (**partly fixed**)
 - [The client dropped the path of a scheduler's URL](bug-new-client-dropped-a-urls-path.md)
 - [A repeated order to change role could leave a pod closed](bug-new-a-repeated-drain-closed-a-pod-again.md)

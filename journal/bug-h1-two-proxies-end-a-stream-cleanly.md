@@ -18,7 +18,7 @@ headers on and skips comments would lose every event; but not in a resume, where
 headers on and decodes each read alone does fail. Other clients are sent no such thing: some decode each
 read alone, and any that follows the standard for events ignores an unfinished line, so no fix is possible for those.
 Nor does it help if the kernel had sent only part of a write, to a reader that was far behind. The scheduler cannot tell
-two proxies from one, so refusing HTTP/1.0 would refuse every default nginx. `deploy/nginx/front.conf` speaks HTTP/1.1,
+two proxies from one, so refusing HTTP/1.0 would refuse every default nginx. `deploy/nginx/front.conf` speaks HTTP/1.1 and [insists on it](bug-new-our-nginx-answered-http-1-0.md),
 and the shipped client notices the missing ending.
 
 **Test.** `tests/api/test_nginx.py::test_the_python_sdk_tells_a_broken_stream_from_a_whole_one_behind_such_a_proxy`, and the one after it.

@@ -16,7 +16,8 @@ pause between them. In the same trial all 200 then completed, the slowest in 7 s
 A call that is not streamed, and has had no `200`, still waits as the stock SDK would. To the client, a frozen scheduler
 looks just like a proxy that holds the answer back until it is whole. Call keys do not make it safe to hang up and send
 it again: behind such a proxy that would interrupt every healthy call that takes over 0.6 s, and if the proxy drops the
-key, each try would run and be billed anew.
+key, each try would run and be billed anew. Nor is it enough to know that a proxy holds nothing back. A call that waits at
+admission is silent there too, and tries at a stream's pace [get calls refused](bug-new-the-clients-tries-got-flex-calls-refused.md) for their tenant's rate.
 
 **Test.**
 `tests/api/test_one_call.py::test_a_resume_outlasts_a_proxy_that_gives_it_to_a_frozen_scheduler_again_and_again`, and

@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import time
 from contextlib import contextmanager
 from functools import partial
@@ -22,6 +23,7 @@ from msgspec.structs import replace
 
 from lanternfall.client import connect_async
 from tests.api.rig import TOKENIZER, completion, eventually, expected
+from tests.api.test_nginx import is_kept_open_for_a_slow_reader
 from tests.cluster.live import small_fleet
 
 pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]  # The SDK's `completions`.
@@ -212,6 +214,22 @@ async def test_a_slow_reader_that_asked_for_its_connection_to_be_closed_gets_its
             await until_served_in("us-east", url, rig.http)
             response = await asyncio.to_thread(read_late, httpx2.URL(url).port)
     assert len(response.partition(b"\r\n\r\n")[2]) == 3_000_000
+
+
+CLOSES_AT_ONCE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="No setting makes Envoy keep such a socket."
+)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it needs Linux's list of sockets")
+@pytest.mark.parametrize(
+    "more", ["", pytest.param("Connection: close\r\n", marks=CLOSES_AT_ONCE)], ids=["kept", "close"]
+)
+async def test_it_keeps_a_connection_until_its_reply_has_been_read(rig, tmp_path, more):
+    site = await rig.start()
+    with front(tmp_path, [site.url], [site.url]) as url:
+        await until_served_in("us-east", url, rig.http)
+        assert await is_kept_open_for_a_slow_reader(url, more)
 
 
 async def test_a_resume_that_takes_a_while_to_answer_is_not_given_up(rig, tmp_path):

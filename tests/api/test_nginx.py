@@ -6,6 +6,7 @@ import re
 import shutil
 import socket
 import subprocess
+import sys
 from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -152,6 +153,34 @@ async def test_it_serves_no_reply_in_http_1_0_since_it_could_not_show_a_break(ri
         assert await status(await send(nginx, post(completion(), b"1.0", more))) == 426
         assert await status(await send(nginx, b"GET /health HTTP/1.0\r\n\r\n")) == 200
     assert not site.core.last
+
+
+async def is_kept_open_for_a_slow_reader(url, more):
+    """The kernel gives up a socket that no process has, within minutes of its reader's last read."""
+    with socket.socket() as reader:
+        reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        reader.connect(("127.0.0.1", httpx2.URL(url).port))
+        reader.sendall(post(completion(2000, stream=False), b"1.1", f"Host: front\r\n{more}"))
+        reader.settimeout(30)
+        assert await asyncio.to_thread(reader.recv, 12) == b"HTTP/1.1 200"
+        await asyncio.sleep(6)  # By default nginx lingers for 5 s at most.
+        ports = reader.getpeername()[1], reader.getsockname()[1]
+        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    inodes = {row[9] for row in rows if (int(row[1][-4:], 16), int(row[2][-4:], 16)) == ports}
+    return "0" not in inodes
+
+
+@pytest.mark.skipif(
+    not NGINX or sys.platform != "linux", reason="it needs nginx, and Linux's list of sockets"
+)
+async def test_it_keeps_a_connection_that_was_to_be_closed_until_its_reply_has_been_read(rig, tmp_path):
+    site = await rig.start()
+    async with front(tmp_path, [site, site]) as nginx:
+        assert await is_kept_open_for_a_slow_reader(nginx.url, "Connection: close\r\n")
+    assert all(
+        f"{name} 2d;" in CONFIGURATION
+        for name in ("keepalive_timeout", "lingering_time", "lingering_timeout")
+    )
 
 
 SILENCE_SAYS_NOTHING = pytest.mark.xfail(

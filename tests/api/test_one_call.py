@@ -2,7 +2,10 @@
 
 import asyncio
 import gzip
+import json
 import re
+import subprocess
+import sys
 import time
 from contextlib import suppress
 from types import SimpleNamespace
@@ -267,6 +270,52 @@ async def test_the_sdk_is_not_left_to_sleep_through_the_deadline_before_a_retry(
     with pytest.raises(openai.APIError):
         await call([site.url], ASK | {"extra_headers": {"X-Deadline-Ms": "7000"}}, timeout=1, max_retries=20)
     assert due_s and max(due_s) < began_s[0] + 7.5
+
+
+def flex_ask(deadline_ms):
+    body, headers = ASK["extra_body"] | {"service_tier": "flex"}, {"X-Deadline-Ms": str(deadline_ms)}
+    return ASK | {"stream": True, "extra_body": body, "extra_headers": headers}
+
+
+@both_clients
+async def test_a_call_that_is_deferred_behind_a_proxy_is_not_sent_again_and_again(proxy, call):
+    core, waiting = proxy.site.core, []
+    submit, core.submit = core.submit, waiting.append
+    calling = asyncio.create_task(call([proxy.url], flex_ask(3_600_000), ClientTimeouts()))
+    await eventually(lambda: waiting)
+    await asyncio.sleep(2.5)
+    core.submit = submit
+    submit(waiting[-1])
+    assert (text_of(await calling), len(waiting)) == (REPLY, 1)
+
+
+@pytest.mark.parametrize(("deadline_ms", "is_deferrable"), [(900_000, True), (899_000, False)])
+async def test_a_later_try_of_a_call_may_be_deferred_if_its_first_could(site, deadline_ms, is_deferrable):
+    site.core.refusal = Refusal.BUSY
+    with pytest.raises(openai.RateLimitError):
+        await call_async([site.url], flex_ask(deadline_ms), max_retries=1)
+    assert site.core.last.is_deferrable == is_deferrable
+
+
+AFTER_MAIN = """
+import json, sys, threading, openai.resources
+from lanternfall.client import connect
+
+def work():
+    threading.main_thread().join()
+    print(client.completions.create(**json.loads(sys.argv[1])).choices[0].text, end="")
+
+client = connect(sys.argv[2:], "ada")
+threading.Thread(target=work).start()
+"""
+
+
+@pytest.mark.skipif(sys.version_info[:2] == (3, 12), reason="some of its releases start no thread by then")
+async def test_the_blocking_client_works_on_after_the_main_thread_has_returned(rig):
+    urls = [(await rig.start(name)).url for name in "ab"]
+    command = [sys.executable, "-c", AFTER_MAIN, json.dumps(ASK), *urls]
+    ran = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=120)
+    assert ran.stdout == REPLY, ran.stderr
 
 
 @both_clients

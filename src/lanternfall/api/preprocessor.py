@@ -271,6 +271,7 @@ class Preprocessor:
             adapter=adapter,
             may_resume=is_resumable,
             names_a_sample=options.has_seed,
+            may_defer=http.headers.get(b"x-may-defer") == b"1",
             margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
         )
         with_usage = bool(options.stream_options.include_usage)

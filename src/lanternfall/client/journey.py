@@ -51,6 +51,7 @@ _WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
 _MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would have given up even sooner.
 _MAX_HELD_BACK_S = 3600.0
 _SHORT_TRIES = 4
+_DEFERRABLE_DEADLINE_S, _DEFERRED_WAIT_S = 900.0, 60.0
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
 _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
@@ -107,10 +108,15 @@ class Journey:
     ) -> None:
         self.over = self.fell_silent = self._is_spoiled = self._was_closed = self._has_slot = False
         self._client = client
-        self.streamed = _asks_for_stream(request)
+        options = _options_of(request)
+        self.streamed = options.get("stream") is True
+        self._may_be_deferred = (
+            options.get("service_tier") == "flex" and _allowed_s(request) >= _DEFERRABLE_DEADLINE_S
+        )
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
         self._waits_for_reply = request.url.path.endswith("/completions") and not self.streamed
-        if self._waits_for_reply and self.endpoint and self.endpoint.sends_early_heartbeats is None:
+        is_silent_for_long = self._waits_for_reply or self._may_be_deferred
+        if is_silent_for_long and self.endpoint and self.endpoint.sends_early_heartbeats is None:
             self.endpoint = None  # Only a probe can say whether silence there would mean anything.
         self.silence_s = timeouts.between_bytes_s(None)
         self._request, self._endpoints, self._timeouts = request, endpoints, timeouts
@@ -130,7 +136,7 @@ class Journey:
         self._partial = self._unconfirmed = b""
         self._resumed_from = b""  # Until the first event has shown that this connection goes on from there.
         self._text, self._delivered = "", list[bytes]()  # All that was passed on. Only a resume reads them.
-        self._has_text_in_body = self._is_text_refused = False
+        self._has_text_in_body = self._is_text_refused = self._has_finish_reason = False
         self._timeout: dict[str, float | None] = {}
 
     @property
@@ -258,6 +264,9 @@ class Journey:
             self._call.unanswered += self.begun  # So that the request log can tell which resume came last.
         if self.streamed or (self._waits_for_reply and (endpoint.sends_early_heartbeats or self.begun)):
             limits |= {"connect": wait_s, "read": wait_s, "write": wait_s}
+            # A proxy passes on no `102`, and each new try counts against the rate limit and joins the queue anew.
+            if self._may_be_deferred and not (self.begun or endpoint.sends_early_heartbeats):
+                limits["read"] = _DEFERRED_WAIT_S * 2.0 ** min(self._timeouts_seen, 10)
             headers["Connection"] = _ASK_FOR_HEARTBEATS
             if limit_s < math.inf:  # Each renews the read timeout.
                 headers["X-Heartbeats-For-Ms"] = str(int(max(limit_s - wait_s, 0.0) * 1000))
@@ -267,6 +276,8 @@ class Journey:
             }
         if self._deadline_s < math.inf:
             headers["X-Deadline-Ms"] = str(max(math.ceil((self._deadline_s - monotonic()) * 1000), 1))
+        if self._may_be_deferred:  # What is left of its deadline may no longer show that.
+            headers["X-May-Defer"] = "1"
         if self._can_move and not self._redirects:
             headers["X-Follows-Hints"] = "1"
         # A caller that gave an event id itself may have had later events.
@@ -441,6 +452,9 @@ class Journey:
                         "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped"
                     )
                 self._resumed_from = b""
+            if not event_id and self._has_finish_reason and _finishes(said):
+                continue  # A resume is told again, for a client that keeps nothing but the id.
+            self._has_finish_reason |= _is_last(event_id) and _finishes(said)
             self._unconfirmed += event + b"\n\n"
             self.over = self.over or failed or said == b"[DONE]"
             if self.over or event_id or not self._call.event_id:  # With no id, nothing will be sent again.
@@ -478,13 +492,13 @@ def note_probe(endpoint: Endpoint, response: httpx2.Response) -> bool:
     )
 
 
-def _asks_for_stream(request: httpx2.Request) -> bool:
-    if not request.url.path.endswith("/completions"):
-        return False
-    try:
-        return json.loads(request.content).get("stream") is True
-    except (ValueError, AttributeError):
-        return False
+def _options_of(request: httpx2.Request) -> dict[str, object]:
+    with suppress(ValueError):
+        if request.url.path.endswith("/completions") and isinstance(
+            body := json.loads(request.content), dict
+        ):
+            return body
+    return {}
 
 
 def _is_from_scheduler(response: httpx2.Response) -> bool:
@@ -514,6 +528,15 @@ def _place_of(event_id: bytes) -> list[bytes]:
     """The request that an id belongs to, and how many of its tokens it covers."""
     parts = event_id.split(b".")
     return parts[:1] + parts[-4:-3]
+
+
+def _is_last(event_id: bytes) -> bool:
+    return event_id.split(b".")[-2:-1] not in ([], [b"0"])
+
+
+def _finishes(data: bytes) -> bool:
+    choices = json.loads(data).get("choices", ()) if data.startswith(b"{") else ()
+    return any(choice.get("finish_reason") for choice in choices)
 
 
 def _text_of(events: list[bytes]) -> str:

@@ -52,7 +52,6 @@ class ResumingTransport(httpx2.BaseTransport):
     ) -> None:
         self._endpoints, self._timeouts = Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()
         self._inner = inner or httpx2.HTTPTransport(limits=_LIMITS)
-        self._threads = futures.ThreadPoolExecutor(len(self._endpoints.all), "lanternfall-probe")
         self._probes: dict[Endpoint, futures.Future[bool]] = {}  # Requests that fail together share them.
         self.moves, self._state = threading.Semaphore(MAX_MOVES_IN_FLIGHT), ClientState()
         self._turns = {each: threading.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
@@ -110,7 +109,6 @@ class ResumingTransport(httpx2.BaseTransport):
 
     def close(self) -> None:
         self._state.is_closed = True
-        self._threads.shutdown(wait=False, cancel_futures=True)
         self._inner.close()
 
     def search(self, journey: Journey) -> Endpoint | None:
@@ -128,7 +126,12 @@ class ResumingTransport(httpx2.BaseTransport):
             return endpoint.note_probe(monotonic(), answered=False)
 
         if endpoint not in self._probes or self._probes[endpoint].done():
-            self._probes[endpoint] = self._threads.submit(ask)
+            # Not an executor, which takes no more work once the program's main thread has returned.
+            answer = futures.Future[bool]()
+            threading.Thread(
+                target=lambda: answer.set_result(ask()), name="lanternfall-probe", daemon=True
+            ).start()
+            self._probes[endpoint] = answer
         return self._probes[endpoint]
 
 

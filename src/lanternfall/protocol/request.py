@@ -386,6 +386,7 @@ class Request:
     names_a_sample: bool = (
         True  # Whether its client chose the seed. If not, any fair sample is a right reply.
     )
+    may_defer: bool = False  # Its call had a long enough deadline for that, before earlier tries used some.
 
     @property
     def is_passthrough(self) -> bool:
@@ -401,7 +402,7 @@ class Request:
     @property
     def is_deferrable(self) -> bool:
         """Whether it is flex work whose client has said that it can wait for minutes."""
-        return self.flex and self.allowed_s >= _DEFERRABLE_DEADLINE_S
+        return self.flex and (self.may_defer or self.allowed_s >= _DEFERRABLE_DEADLINE_S)
 
     @property
     def allowed_s(self) -> float:

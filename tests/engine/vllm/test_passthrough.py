@@ -12,6 +12,7 @@ from lanternfall.api.passthrough import Transcript
 from lanternfall.engine.vllm import client
 from lanternfall.protocol.messages import Attach, Offer, PassthroughDeltas, TokenFrame
 from tests.api.rig import Heard, completion, eventually
+from tests.api.test_one_call import Proxy, call_async
 from tests.engine.vllm.agents import HISTORY, TOOLS, added_up
 from tests.engine.vllm.fake_vllm import choice_for, reply_to, whole_choice_for
 from tests.engine.vllm.test_real_engine_paths import RACK, LoopIO
@@ -286,6 +287,18 @@ async def test_a_cpu_engine_with_no_spare_slot_is_not_asked_for_an_adapter(rig):
     response = (await site.open(completion(model="adapter"))).response
     assert (response.status_code, "--max-loras" in response.text, rig.calls) == (502, True, [])
     assert (await site.run(completion())).ending == "length"
+
+
+@pytest.mark.parametrize("fields", [{}, {"logprobs": 1}, {"n": 2}], ids=["plain", "logprobs", "two choices"])
+@pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
+async def test_our_client_passes_on_each_finish_reason_once_though_it_resumes_after_the_last(rig, fields):
+    proxy = await Proxy(await rig.start()).start()
+    proxy.cut_first_answer(b"data: [DONE]")
+    ask = {"model": "lanternfall", "prompt": [1, 2, 3], "max_tokens": 5, "stream": True} | fields
+    chunks = await call_async([proxy.url], ask)
+    proxy.server.close()
+    ended = [choice.index for chunk in chunks for choice in chunk.choices if choice.finish_reason]
+    assert (ended, proxy.posts) == (list(range(fields.get("n", 1))), 2)
 
 
 async def test_an_adapter_that_was_unloaded_still_has_its_slot(rig):

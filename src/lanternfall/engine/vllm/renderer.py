@@ -6,7 +6,7 @@ whose prompts are made in code. So that is believed only for the kinds of chat o
 with the chat route, and the others are refused.
 
 An engine's tokenizer is quicker on words that it has seen, which would let one tenant time another's prompts. But
-its cache only ever takes the first 10,000. So before an engine is sent any text, that cache is filled with nonsense.
+its cache only ever takes the first 10,000. So that is filled with nonsense before the engine is sent any text.
 """
 
 import asyncio
