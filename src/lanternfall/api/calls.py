@@ -91,7 +91,7 @@ class Calls:
         self.end_waiting_tries(key)
 
     async def find(self, key: bytes, asking: Try, left_s: float) -> bytes:
-        """The id to resume from, or nothing if no scheduler that answers has accepted the call."""
+        """The id to resume from, a space, and which try it was given to. Empty if none who answers has one."""
         self._note_try(key, asking)
         io, number = self._node.io, random.getrandbits(63)
         question = _Question(set(self._node.names_of("scheduler")) - {io.me.name}, self.recall(key))

@@ -458,13 +458,14 @@ class ApiServer:
             self._read(account, connection, http, chat)
 
     def _read_again(
-        self, account: Account, connection: HttpConnection, http: HttpRequest, chat: bool, event_id: bytes
+        self, account: Account, connection: HttpConnection, http: HttpRequest, chat: bool, accepted: bytes
     ) -> None:
         """A call that an earlier try got accepted is a resume of that request."""
         started_s, cpu_s = time.monotonic(), time.thread_time()
-        if event_id:
-            http.headers[b"last-event-id"] = event_id
-            http.headers[b"x-is-latest"] = b"1"  # It has had no event at all.
+        if accepted:
+            http.headers[b"last-event-id"], _, tries = accepted.partition(b" ")
+            # A client that tries again has had no event. But this try may have been overtaken by the one it reads.
+            http.headers[b"x-is-latest"] = b"%d" % (not tries.isdigit() or tries_before(http) >= int(tries))
             connection.treat_as_resume(self._last_call_for(account, http))
         try:
             self._read(account, connection, http, chat)

@@ -369,7 +369,9 @@ class ResponseStream:
                 first_id = opening[len(b"id: ") : opening.index(b"\n")] + b"-" * with_role
                 headers += b"X-Resume-From: %b\r\n" % first_id
                 if parsed.call_key:
-                    self._owner.request_log.note_call(parsed.call_key, first_id)
+                    self._owner.request_log.note_call(
+                        parsed.call_key, b"%b %d" % (first_id, parsed.tries_before)
+                    )
             else:
                 # Benchmarks time TTFT to the first event, so the role waits for the first token, as in vLLM.
                 self._preamble, opening = opening if parsed.chat else b"", b""

@@ -330,3 +330,35 @@ def test_a_stream_goes_on_though_its_pod_answers_with_another_connections_reply(
 
     client = run_in_virtual_time(0, tmp_path, story)
     assert (client.ending, client.judge(was_wiped=False)) == ("completed", [])
+
+
+@pytest.mark.parametrize("tries_before", [0, 1])
+def test_a_try_that_arrives_after_the_one_that_its_client_reads_begins_no_rival(tries_before, tmp_path):
+    async def story(world: World) -> Client:
+        for engine in world.engines:
+            engine.token_s = TOKEN_S
+        client = Client(world, Random(0), OURS, BODY | {"prompt": [int(TOKENIZER.alphabet[0])]})
+        near, far, _ = world.schedulers
+
+        def send(scheduler: str, tries: int) -> Call:
+            headers = {"X-Resumable": 1, "X-Call-Key": "key", "X-Sent-Before": tries, "X-Deadline-Ms": 60_000}
+            return Call(world, scheduler, "POST /v1/completions", headers, client.body)
+
+        reading = asyncio.create_task(client._read(send(near, 2), 0, loses_the_end=False))
+        await asyncio.sleep(3 * TOKEN_S)
+        idle = [name for name in world.pods if not world.nodes[name].jobs_now]
+        world.far_side = {far, *idle}
+        send(far, tries_before)
+        await reading
+        await asyncio.sleep(30)
+        world.far_side = set()
+        await asyncio.sleep(40)
+        await client.look_up()
+        return client
+
+    client = run_in_virtual_time(0, tmp_path, story)
+    assert (client.ending, client.answers[-1]["final"], client.judge(was_wiped=False)) == (
+        "completed",
+        True,
+        [],
+    )

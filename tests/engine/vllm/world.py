@@ -135,7 +135,7 @@ class StoreStandIn:
         return self._io.is_alive and self._world.can_reach(self._io.me.name, STORE)
 
     async def confirm_leader(self, _: str = "") -> None:
-        await asyncio.sleep(TRIP_S)
+        await asyncio.sleep(self._world.store_trip_s)
         if not self.is_up:
             raise StoreAway
 
@@ -223,6 +223,7 @@ class World:
         self.sequence, self.far_side = count(1), set[str]()
         # By a prompt's one token: each attempt's whole reply, with any tokens that it went on from.
         self.replies: dict[int, list[list[int]]] = defaultdict(list)
+        self.store_trip_s = TRIP_S
         self.nodes: dict[str, Any] = {}
         self.servers: dict[str, ApiServer] = {}
         self.engines = [FakeVllm() for _ in range(3)]

@@ -58,6 +58,7 @@ from lanternfall.runtime.store import StoreAway
 
 GRACE_S = 5.0  # After the deadline. A scheduler whose clock is then set back might otherwise serve a resume.
 ASK_S, STORE_S = 0.75, 2.5
+_STORE_TRIPS = 24  # To make an outcome final, one after another. Each call has a shorter limit of its own.
 # After a tentative completion. A scheduler that has been silent for so long may never be back, and a bill is due.
 MAX_DOUBT_S = 6 * 3600.0
 _MAX_SHOWN = 65_536
@@ -128,8 +129,9 @@ class Reader:
             prefix := final_prefix(self._archive.known(signed_id.page, signed_id.id, max_records))
         ):
             return _response(signed_id, prefix, is_final=True)
+        longest_rtt_s = max((link.rtt_ms for link in self._node.config.fleet.links), default=0) / 1000
         try:
-            async with asyncio.timeout(2 * ASK_S + STORE_S):
+            async with asyncio.timeout(2 * ASK_S + STORE_S + _STORE_TRIPS * longest_rtt_s):
                 return await self._settle(signed_id, max_records)
         except (StoreAway, TimeoutError):
             return await self._without_store(signed_id)

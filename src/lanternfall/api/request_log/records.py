@@ -198,7 +198,8 @@ def final_prefix(stored: list[Record]) -> list[Record]:
     """
     is_decided = is_accepted = False
     awaited: Outline | None = None
-    latest: Record | None = None  # Of the plans so far. A stream can move back to pods that it had before.
+    plans: set[Record] = set()
+    latest: Record | None = None  # Of those. A stream can move back to pods that it had before.
     for count, record in enumerate(stored, 1):
         if not is_decided and decisive([record]) and not record.is_tentative:
             is_decided, awaited = (
@@ -206,7 +207,8 @@ def final_prefix(stored: list[Record]) -> list[Record]:
                 record.inherited if record.connection_number and not record.is_old else None,
             )
         is_accepted |= record.event == "accepted"
-        if record.placement:
+        if record.placement and record not in plans:
+            plans.add(record)
             latest = max(record, latest or record, key=_ORDER)
         plan = latest.placement if latest else None
         has_plan = not awaited or (plan is not None and _PODS(plan) == _PODS(awaited))
