@@ -49,33 +49,71 @@ class Report(Struct):
     logs: dict[str, disk.LogPosition] = {}  # If asked: by Raft group.
     term_starts: dict[str, dict[int, int]] = {}  # The same.
     term_ends: dict[str, dict[int, int]] = {}
+    dates: dict[str, tuple[int, int]] = {}  # See `Reader.dates_up_to`.
 
 
-async def ask(site: StoreSite, address: str, name: str, *, with_logs: bool = False) -> Report:
+async def ask(
+    site: StoreSite, address: str, name: str, *, with_logs: bool = False, seqs: dict[str, int] | None = None
+) -> Report:
     """An empty report if that node has no keeper, as under 0.2.0."""
     connection = site.connection_to([address])
+    question = (_WITH_LOGS + msgspec.msgpack.encode(seqs or {})) * with_logs
     async with connection.kept():
         while not connection.is_up:
             await rest(_POLL_S)
         for _ in range(round(_STARTING_S / _POLL_S)):
             with suppress(NoRespondersError):
-                reply = await connection.client.request(_subject(name), _WITH_LOGS * with_logs, _ANSWER_S)
+                reply = await connection.client.request(_subject(name), question, _ANSWER_S)
                 return msgspec.msgpack.decode(reply.data, type=Report)
             await rest(_POLL_S)
     return Report()
 
 
-async def reports_with_logs(site: StoreSite) -> list[Report]:
+async def reports_with_logs(site: StoreSite, seqs: dict[str, int] | None = None) -> list[Report]:
     """Of the peers that are open, and answer."""
 
     async def report_of(address: str) -> Report:
         with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
             async with asyncio.timeout(_ANSWER_S):
                 if (peer := await ask_status(address)) and peer.server_name:
-                    return await ask(site, address, peer.server_name, with_logs=True)
+                    return await ask(site, address, peer.server_name, with_logs=True, seqs=seqs)
         return Report()
 
     return [report for report in await asyncio.gather(*map(report_of, site.peers)) if report.name]
+
+
+def has_what_they_never_had(
+    replicas: Replicas,
+    logs: dict[str, disk.LogPosition],
+    reader: Reader,
+    reports: Sequence[Report],
+    peers: int,
+) -> bool:
+    """For the streams and groups in which those peers have just committed without this node.
+
+    Its disk may be of a history that the store has left, by being restored or made anew. A needless doubt costs
+    only a copy.
+    """
+    for report in reports:
+        mine = reader.dates_up_to({name: seq for name, (seq, _) in report.dates.items()})
+        if any(
+            seq == report.dates[name][0] and at_ns != report.dates[name][1]
+            for name, (seq, at_ns) in mine.items()
+        ):
+            return True
+    if 2 * len(reports) < peers:  # None of these need have been among those that committed.
+        return False
+    for group, position in logs.items():
+        if all(position.is_past(report.logs.get(group, disk.LogPosition())) for report in reports):
+            return True
+    return len(reports) > 1 and any(
+        all(
+            (theirs := report.replicas.get(name))
+            and (theirs.last_seq < replica.last_seq or theirs.lacks_any(replica))
+            for report in reports
+        )
+        for name, replica in replicas.items()
+    )
 
 
 async def superseded_tails(site: StoreSite) -> dict[str, int]:
@@ -280,7 +318,9 @@ class Keeper:
             )
             if request.subject != _EVERY_KEEPER:
                 report.roster = read_roster(self._site.disk, self._site.client_addresses)
-            if request.data == _WITH_LOGS:
+            if request.data.startswith(_WITH_LOGS):
+                seqs = msgspec.msgpack.decode(request.data.removeprefix(_WITH_LOGS), type=dict[str, int])
+                report.dates = self._reader.dates_up_to(seqs)
                 last_seqs = {name: replica.last_seq for name, replica in report.replicas.items()}
                 positions = disk.read_positions(self._site.disk, last_seqs)
                 report.term_starts = disk.term_starts(self._site.disk)

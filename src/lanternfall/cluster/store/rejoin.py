@@ -292,6 +292,7 @@ class Admission:
                 streams = await commit_where_needed(connection)
                 while not await self._compare(await self._ask_peers()):
                     await rest(_POLL_S)
+            self._has_lost = self._has_lost or await self._is_of_another_history(streams)
             # In a table, comparing cannot tell a key that was lost from one whose successor has expired.
             tables = [each for each in replicas.values() if each.name in streams and each.limits.is_table]
             gaps = [(table.name, gap) for table in tables for gap in table.gaps]
@@ -330,6 +331,27 @@ class Admission:
                 break
         disk.pass_terms(site.disk, used_terms)
         return not self._has_lost
+
+    async def _is_of_another_history(self, committed: set[str]) -> bool:
+        """It could then be elected, and write over what the others have confirmed."""
+        site, me = self.site, self.me
+        groups = (disk.groups_of(site.disk, committed) | {META_GROUP}) - me.joined
+        streams = {stream for group, stream in disk.groups_in(site.disk).items() if group.name in groups}
+        replicas = {name: each for name, each in (self.replicas or {}).items() if name in streams}
+        reports = await keeper.reports_with_logs(
+            site, {name: each.last_seq for name, each in replicas.items()}
+        )
+        logs = {group: position for group, position in me.logs.items() if group in groups}
+        # In a store that was made anew its streams have other groups, so it may have joined its own.
+        strays = {
+            group
+            for group in disk.groups_of(site.disk, committed) & me.logs.keys()
+            if all(group not in each.logs for each in reports)
+        }
+        logs |= {group: me.logs[group] for group in strays}
+        if is_other := keeper.has_what_they_never_had(replicas, logs, self.reader, reports, len(site.peers)):
+            log.error("this disk has writes that the others do not know, as if they had been restored")
+        return is_other
 
     async def _until_its_turn(self) -> None:
         """Two that restart together cannot hand over to each other. Only time is at stake, so it waits little."""

@@ -12,7 +12,7 @@ import re
 import threading
 import time
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -272,6 +272,18 @@ class Reader:
                 else:  # Room may have been made for them already.
                     replica.size_bytes += sum(each.size_bytes for each in writes)
         return replicas
+
+    def dates_up_to(self, seqs: Mapping[str, int]) -> dict[str, tuple[int, int]]:
+        """By stream: the number and date of its last message that is no later than that, in the files last read."""
+        paths, dates = dict[str, Path](), {}
+        for path, block in list(self._blocks.items()):
+            if block.held.runs and block.held.first_seq <= seqs.get(path.parents[1].name, 0):
+                paths[path.parents[1].name] = path
+        for name, path in paths.items():
+            records = disk.records_in(memoryview(read_if_present(path) or b""))
+            if found := [each[:2] for each in records if each.is_message and each.seq <= seqs[name]]:
+                dates[name] = max(found)
+        return dates
 
     def spoiled_files(self) -> set[Path]:
         """Those that have changed where they were already written, or that end in something unreadable."""
