@@ -27,7 +27,7 @@ import trustme
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.api.request_log.archive import retained_bytes
+from lanternfall.api.request_log.archive import disk_bytes
 from lanternfall.api.tokenizer import load_tokenizer, text_digest
 from lanternfall.api.tracing import collector_from
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
@@ -426,7 +426,7 @@ def up(
         ports.keep_share(machine, len(hosts))
     for store in layout.stores:
         if store.machine == machine:
-            require_capacity(state / "disks" / store.name, retained_bytes(fleet))
+            require_capacity(state / "disks" / store.name, disk_bytes(fleet))
     unfinished_run = _begin_run(state, layout)
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)

@@ -33,6 +33,7 @@ T = TypeVar("T")
 
 _LENGTH = "Lanternfall-Bytes"
 _REST_OF_HEADERS = re.compile(rb"[ -~\r\n]{0,200}\r\n\r\n")
+MIN_FREE_BYTES = 32 * 2**20  # For a server to recover its streams, and begin a new block of each.
 TIMEOUT_S = PROBE_S = 2.0
 DISK_SIZES, _HEARING_S = "replicas.disks", 1.0
 _PROBED_TABLE = "control"

@@ -3,15 +3,16 @@
 import asyncio
 import shutil
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.request_log.archive import Archive
-from lanternfall.cluster.store import server
+from lanternfall.cluster.store import rejoin, server
 from lanternfall.cluster.store.disk import streams_in
 from lanternfall.cluster.store.server import restricted_server
+from lanternfall.config.fleet import InputError
 from lanternfall.runtime.store import StoreAway
 from tests.api.test_retention import fleet_of
 from tests.cluster.live import eventually
@@ -56,8 +57,16 @@ async def test_the_log_does_not_grow_past_the_smallest_disk(store, caplog):
         while (least_bytes := await patiently(connection.ask_least_disk_bytes, 3)) is None:
             await asyncio.sleep(0.1)
         assert least_bytes == pytest.approx(shutil.disk_usage(store.disks[0]).total, rel=0.5)
-        connection.ask_least_disk_bytes = AsyncMock(return_value=400 * 2**20)
-        assert [await size_mib(pods) for pods in (12, 20)] == [128, 128]
+        connection.ask_least_disk_bytes = AsyncMock(return_value=500 * 2**20)
+        assert [await size_mib(pods) for pods in (12, 13, 20)] == [128, 128, 128]
         assert "disk is too small" in caplog.text
         with pytest.raises(StoreAway):
             await Archive(connection, replace(fleet_of(12), stores=3)).prepare_reserve()
+
+
+def test_a_disk_with_no_room_for_raft_logs_beside_a_full_log_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=290 * 2**20))
+    for name in ("lock_disk", "log_to", "signal", "become_store"):
+        monkeypatch.setattr(rejoin, name, Mock())
+    with pytest.raises(InputError, match="360 MiB must be free"):
+        rejoin.run_alone("s", [f"127.0.0.1:{port}" for port in (1, 2, 3)], tmp_path, b"", None, None)

@@ -27,7 +27,7 @@ from nats.errors import Error as NatsError
 from lanternfall.api.request_log.records import Record, find
 from lanternfall.config.fleet import STORE_COUNTS, Fleet
 from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import StoreAway, StoreConnection
+from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +37,9 @@ RESERVED_BYTES_PER_POD = 8 * 1024 * 1024
 RESERVED_PAGES = range(2**16, 2**40)
 _MIN_PODS = 8
 MIN_RETAINED_BYTES = RETAINED_BYTES_PER_POD * _MIN_PODS
+SLACK_BYTES_PER_SHARD = (
+    24 * 1024 * 1024
+)  # Its Raft log, and a file that is partly dropped. Tables use some too.
 _CACHED_PAGES, _CACHED_BYTES = 1024, 32 * 1024 * 1024
 CACHED_S = 60.0  # Since a page was last read. By size alone, a quiet fleet's memory would grow for hours.
 _READ_MESSAGES = 256
@@ -50,6 +53,11 @@ _UNWATCHED_S = 1.0  # A store that loses disks is away for longer, so a busier w
 def retained_bytes(fleet: Fleet) -> int:
     """The most that the store keeps of the request log. Each node has all of it."""
     return RETAINED_BYTES_PER_POD * _pods(fleet) + (reserved_bytes(fleet) if len(fleet.tenants) > 1 else 0)
+
+
+def disk_bytes(fleet: Fleet) -> int:
+    """What a full log takes on each node."""
+    return retained_bytes(fleet) + SLACK_BYTES_PER_SHARD * fleet.stores * (2 if len(fleet.tenants) > 1 else 1)
 
 
 def reserved_bytes(fleet: Fleet) -> int:
@@ -338,13 +346,15 @@ class Archive:
 
     async def _has_room(self, shard: int, copies: int) -> bool:
         """On every node, for that stream's set and the one before it. A store of one refuses by itself."""
-        needed_bytes = (
-            self._shard_bytes + self._reserved_shard_bytes * (shard >= self._shards)
-        ) * self._shards
+        needed_bytes = self._needed_bytes(with_reserve=shard >= self._shards)
         if copies > 1 and (await self.connection.ask_least_disk_bytes(copies) or inf) < needed_bytes:
             self._explain(_NO_ROOM)
             return False
         return True
+
+    def _needed_bytes(self, *, with_reserve: bool) -> int:
+        sizes = [self._shard_bytes, *[self._reserved_shard_bytes] * with_reserve]
+        return sum(size_bytes + SLACK_BYTES_PER_SHARD for size_bytes in sizes) * self._shards + MIN_FREE_BYTES
 
     def _config_in(self, reply: dict[str, Any]) -> dict[str, Any]:
         if error := reply.get("error"):
@@ -357,7 +367,7 @@ class Archive:
             return
         self._last_refusal = refusal
         if _NO_ROOM in refusal:
-            needed_mib = (self._shard_bytes + self._reserved_shard_bytes) * self._shards >> 20
+            needed_mib = self._needed_bytes(with_reserve=True) >> 20
             log.error("a store node's disk is too small for this fleet: each needs up to %d MiB", needed_mib)
         else:
             log.info("the request log's stream is not ready: %s", refusal)

@@ -33,6 +33,7 @@ from lanternfall.cluster.store import s2
 from lanternfall.config.fleet import InputError
 from lanternfall.native.highway import highway_hash
 from lanternfall.runtime.process import read_if_present, write_atomically
+from lanternfall.runtime.store import MIN_FREE_BYTES
 
 log = logging.getLogger(__name__)
 
@@ -62,7 +63,6 @@ _SNAPSHOT = struct.Struct("<QQI")  # Its term, its index, and the length of the 
 _STREAM_STATE = b"\x2a\x01"  # Then varints: the count of messages, their bytes, the first and the last.
 
 
-MIN_FREE_BYTES = 32 * 2**20  # For a server to recover its streams, and begin a new block of each.
 _POLL_S = 0.5
 LONG_TAIL = 8  # Entries of a log. NATS undoes so many in about the time that a restart takes.
 

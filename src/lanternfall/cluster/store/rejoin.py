@@ -33,7 +33,7 @@ from typing import NoReturn
 import msgspec
 from nats.errors import Error as NatsError
 
-from lanternfall.api.request_log.archive import MIN_RETAINED_BYTES
+from lanternfall.api.request_log.archive import MIN_RETAINED_BYTES, SLACK_BYTES_PER_SHARD
 from lanternfall.cluster.layout import bind_host_for, lock
 from lanternfall.cluster.store import disk, keeper, salvage
 from lanternfall.cluster.store.disk import META_GROUP, LogPosition, require_capacity, wait_for_room
@@ -653,7 +653,7 @@ def run_alone(
         )
     lock_disk(disk)
     if not (disk / "nats.conf").exists():  # Once it has run here, a disk that has filled up is waited for.
-        require_capacity(disk, MIN_RETAINED_BYTES)
+        require_capacity(disk, MIN_RETAINED_BYTES + SLACK_BYTES_PER_SHARD * len(places))
     log_to(disk / "admission.log", name, and_stdout=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # A container's first process ignores it by default.
     try:

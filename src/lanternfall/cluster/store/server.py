@@ -29,7 +29,7 @@ from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.layout import LOOPBACK, FreePorts, Setup, Spec
 from lanternfall.cluster.store import monitor
-from lanternfall.cluster.store.disk import MIN_FREE_BYTES, terms_kept
+from lanternfall.cluster.store.disk import terms_kept
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
 from lanternfall.cluster.supervisor import die_with
@@ -37,7 +37,7 @@ from lanternfall.config.fleet import Fleet, InputError, LinkQuotas
 from lanternfall.protocol.node import store_regions
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import rest, write_atomically
-from lanternfall.runtime.store import StoreAway, StoreConnection, Table
+from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection, Table
 from lanternfall.runtime.tls import Tls, key_for
 
 # Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
