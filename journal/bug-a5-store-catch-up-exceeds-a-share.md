@@ -11,7 +11,8 @@ share.
 
 **Fix.** `max_outstanding_catchup` is now one round trip's worth of the store's quota, under `up` and with `lanternfall
 store --fleet`. The Kubernetes manifests give every region's store that option. Without it the window is 1 MiB: a store
-starts before any fleet is published, and the window is set as its server starts.
+starts before any fleet is published, and the window is set as its server starts. It cannot follow a fleet that is published later: NATS 2.15 refuses
+the reload (`not supported for JetStreamMaxCatchup`), and it is the window of the node that stayed up that counts.
 
 A scheduler's backlog of records, after the store has been away, went at a megabyte for each round trip. It now shrinks no faster than that scheduler's part of the
 store's quota on the narrowest link. Records are counted before they are compressed, which leaves room for the store's own copies. A scheduler that is stopping does not wait.

@@ -18,4 +18,5 @@ it cuts its log there, as Raft would. A running node with more than eight such e
 **Known issue.** If a store leader is cut off under load, and another of three nodes dies before or within about 6 s of its return, writes stop for about 2 s for each one that it took while cut off (minutes, at 25 requests a second), so bring the dead node back; nothing is lost.
 An independent tester of the fix saw none of 2,863 completions become final in 120 s. To restart then, the node would have to vouch for its own disk, in a file that a
 snapshot could hold, and would trust Raft logs that nobody has compared. That could lose a confirmed write, so it was not tried.
+Nor would it help enough to have the leader step down sooner. By arithmetic, at 25 writes a second each second that it takes to notice costs 57 s, and a keeper needs two.
 `test_a_leader_that_was_cut_off_confirms_writes_when_it_is_back_and_another_is_dead`, in the same file, is expected to fail.

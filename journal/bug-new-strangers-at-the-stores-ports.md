@@ -13,9 +13,10 @@ any number of them. Measured, each costs 16 KB at the client port, 45 KB there w
 **Fix.** NATS's monitor now listens on loopback alone. At `--monitor-port` a small process of ours answers `/healthz`, for at most 64 callers of
 4 KB each. `up` has no monitor.
 
-Two ways were tried for the other ports, and both are worse than the bug:
+Three ways were tried for the other ports, and all are worse than the bug:
 
 - `max_connections` does not cover the route port, and at the client port it counts strangers with our nodes, so a few idle ones shut the nodes out.
+- A limit on the server's descriptors holds its memory, but its files share them. At 256, under 900 strangers, it grew by 4 MB, let in none of our nodes, and could not make a stream.
 - A relay in front cannot see the secret inside TLS, so it took a connection that NATS had kept for 11 s for one of ours. It allowed 256 younger ones, and the
   oldest from the busiest address made way. Under 6,000 strangers, server and relay held 70 to 78 MB, against 177. But strangers from many addresses left 1 of 5 of our nodes
   connected, where all 5 stay without the relay. And with no stranger at all, 400 nodes that came at once kept pushing each other out: 5,809 connections in 15 s.
