@@ -415,5 +415,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The shipped client passed on a `finish_reason` twice](bug-new-the-client-finished-twice.md)
 - [Behind a proxy, the shipped client's own tries got its deferred calls refused](bug-new-the-clients-tries-got-flex-calls-refused.md)
 - [Behind a proxy, a very slow reader lost the end of its reply](bug-new-a-proxy-left-a-reply-to-the-kernel.md) (**partly fixed**)
+- [A restarted pod used KV cache that another adapter had left](bug-new-a-new-pod-used-a-cache-that-was-given-up.md)
+- [The shipped Envoy's hedge completed one short stream twice](bug-new-envoys-hedge-completed-twice.md)
+- [A second pause ended a waiting call, a model's name was not found, and a bad field got `502`](bug-new-three-small-faults-of-clients.md)
+- [An engine with other RoPE scaling passed for the fleet's model](bug-new-other-rope-scaling-passes.md) (**open**)
+- [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bug-new-an-edit-at-the-upgrade-revives-a-key.md) (**open**)
 - [The client dropped the path of a scheduler's URL](bug-new-client-dropped-a-urls-path.md)
 - [A repeated order to change role could leave a pod closed](bug-new-a-repeated-drain-closed-a-pod-again.md)

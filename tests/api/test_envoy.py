@@ -178,6 +178,19 @@ async def test_only_a_stream_is_tried_again_at_a_silent_scheduler(rig, tmp_path,
     assert (set(tries), len(tries) > 1) == ({body}, is_streamed)
 
 
+async def test_a_short_stream_that_it_may_hedge_does_not_complete_before_its_start_is_acknowledged(
+    site, monkeypatch
+):
+    monkeypatch.setattr("lanternfall.api.stream._RETRANSMITTED_BY_S", 60, raising=False)
+    with monkeypatch.context() as lost:
+        lost.setattr("lanternfall.api.http.unacked_bytes", lambda _: 100)
+        assert (await site.run(completion())).ending == "length"
+        heard = await site.open(completion(), x_proxy_takes_heartbeats="1")
+        await asyncio.sleep(0.1)
+        assert site.api_server.streams.open and not site.core.jobs
+    assert ((await heard.until()).tokens, heard.ending) == (expected([1, 2, 3], 20), "length")
+
+
 async def test_json_costs_envoy_no_more_than_other_bytes_do(rig, tmp_path):
     """A caller with no key could otherwise stall every stream."""
 

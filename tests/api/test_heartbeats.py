@@ -124,6 +124,28 @@ async def test_behind_a_proxy_the_client_outwaits_a_queue_at_admission(site, rea
     assert chunks[-1].choices[0].finish_reason
 
 
+def test_minutes_of_heartbeats_between_two_pauses_do_not_count_as_silence(monkeypatch):
+    now_s = time.monotonic()
+    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    endpoints = Endpoints.of(["http://a", "http://b"], Random(0))
+    request = httpx2.Request("POST", "http://a/v1/completions", json={"stream": True})
+    journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
+
+    def time_out_after(seconds):
+        nonlocal now_s
+        journey.endpoint = endpoint = endpoints.all[0]
+        endpoint.sends_early_heartbeats = True
+        limit_s = journey.next_request(endpoint).extensions["timeout"]["read"]
+        now_s += seconds + limit_s
+        journey.move_on(httpx2.ReadTimeout("silence"))
+
+    for _ in range(5):
+        time_out_after(60)
+    with pytest.raises(httpx2.ReadTimeout):
+        for _ in range(6):
+            time_out_after(0)
+
+
 async def test_the_retries_of_the_sdk_do_not_restart_the_deadline(site, monkeypatch):
     monkeypatch.setattr("lanternfall.api.errors._RETRY_AFTER_MS", (100, 100))
     site.core.refusal = Refusal.BUSY

@@ -15,7 +15,7 @@ from lanternfall.api import http
 from lanternfall.cluster.launch import tls_from
 from lanternfall.dashboard.text import print_request
 from lanternfall.protocol.request import Ending, Refusal
-from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
+from tests.api.rig import FLEET, PLACEMENT, TOKENIZER, completion, eventually, expected
 from tests.engine.vllm.agents import CALL, HISTORY, TOOLS
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
@@ -114,6 +114,11 @@ async def test_the_sdk_gets_the_reference_reply_in_all_four_forms(site):
     assert [model.id async for model in client.models.list()] == ["lanternfall"]
     metrics = (await site.http.get(f"{site.url}/metrics")).text
     assert 'vllm:generation_tokens_total{model_name="lanternfall"} 120.0' in metrics
+
+
+async def test_the_sdk_finds_a_model_whose_name_has_a_slash(rig, monkeypatch):
+    monkeypatch.setitem(rig.start.__globals__, "FLEET", structs.replace(FLEET, model="maker/My-Model"))
+    assert (await sdk(await rig.start()).models.retrieve("maker/My-Model")).id == "maker/My-Model"
 
 
 BAD = [

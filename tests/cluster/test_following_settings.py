@@ -408,3 +408,10 @@ async def test_a_node_that_missed_a_change_of_model_is_told_to_stop(tmp_path):
     node = Follower(tmp_path, FakeTable(settings(2, "first", model_digest="another"), 5))
     await node.settings.catch_up()
     assert node.is_outdated and "another model" in node.settings.status().refusal
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 did not say which keys it had removed.")
+def test_a_key_that_0_2_0_revoked_stays_so_though_the_fleet_file_has_been_edited():
+    published = Settings(90, "of the file before its edit", (tenant("first"),), FLEET.objectives)
+    served = config_sync._served_fleet(published, UNDER_UP, 100, b"secret")
+    assert not any(digest_of("leaked") in each.key_sha256 for each in served.tenants)

@@ -266,6 +266,10 @@ class HttpConnection(asyncio.Protocol):
         return self.is_unheard is not was_unheard
 
     @property
+    def is_all_acknowledged(self) -> bool:
+        return not _unsent_bytes(self.transport)
+
+    @property
     def is_idle(self) -> bool:
         return not (self.busy or self._receiving or self._waiting or self.congested or self.is_owed)
 

@@ -338,6 +338,10 @@ def _refuse_places(given: dict[str, Any], unknown: Collection[str]) -> None:
         if any("/" in text or "\\" in text for pair in _texts(given[name]) for text in pair):
             problem = "is not a known field, and holds what may be a path or a URL"
             raise invalid(name[:100], problem, "unsupported_parameter")
+    if not isinstance(
+        given.get("structured_outputs"), dict | None
+    ):  # vLLM answers 500, which is tried again.
+        raise invalid("structured_outputs", "must be an object")
     for name in given.keys() & _WITH_SCHEMAS:
         for key, text in _texts([given[name], *_schemas_in_strings(given[name])]):
             is_reference = key in ("$ref", "$dynamicRef", "$recursiveRef") and _ELSEWHERE.match(text)

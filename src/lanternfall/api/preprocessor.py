@@ -75,6 +75,7 @@ class ParsedRequest:
     is_resumable: bool  # Whether its events have ids. Common SSE clients cannot parse them.
     call_key: bytes = b""
     tries_before: int = 0
+    may_be_hedged: bool = False  # Its proxy will send it elsewhere too, if no status line comes.
 
     @property
     def has_events(self) -> bool:
@@ -293,6 +294,7 @@ class Preprocessor:
             is_resumable,
             b"" if resume else call_key(account.name, http),
             tries_before(http),
+            options.stream and not resume and b"x-proxy-takes-heartbeats" in http.headers,
         )
 
     def _other_prompts(

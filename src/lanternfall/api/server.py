@@ -17,6 +17,7 @@ from math import exp, inf
 from pathlib import Path
 from ssl import SSLContext
 from typing import TYPE_CHECKING, Any, NamedTuple
+from urllib.parse import unquote_to_bytes
 
 import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
@@ -362,6 +363,8 @@ class ApiServer:
     def _route(self, http: HttpRequest) -> Routed:
         """Decides all that the headers can, so that no body is kept for a request that must be refused."""
         path = http.target = http.target.partition(b"?")[0]
+        if path.startswith(b"/v1/models/"):  # SDKs escape the slash in a model's name.
+            path = http.target = unquote_to_bytes(path)
         route = self._routes.get(b"/v1/requests/" if path.startswith(b"/v1/requests/") else path)
         authorization = http.headers.get(b"authorization", b"")
         account = self._keyring.find(authorization)

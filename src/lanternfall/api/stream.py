@@ -174,6 +174,7 @@ _EVENT_TOKENS = 512
 # An ending must arrive by the deadline: across the world, and if there is time, from a busy scheduler too.
 _TRAVEL_S, LATE_MARGIN_S = 0.3, 0.6
 _WITNESS_POLL_S = 0.1
+_RETRANSMITTED_BY_S, _ACKNOWLEDGED_POLL_S = 0.5, 0.01
 _MAX_TRIES = 1000  # So that a connection's number fits an event id.
 _connection_numbers = numbers(FIRST_CONNECTION + random.getrandbits(31))  # Apart from the last process's.
 
@@ -475,12 +476,20 @@ class ResponseStream:
     def on_flow(self) -> None:
         if self.closed or self._unsafe_moves or not self.accepted or (self.end and self.awaits_hit):
             return
+        if self.end and self._may_have_lost_status_line():
+            asyncio.get_running_loop().call_later(_ACKNOWLEDGED_POLL_S, self.on_flow)
+            return
         try:
             if self.end:  # A reply is not completed into a connection that has died.
                 self.connection.check_path()
             self._write_backlog()
         except Exception:
             self.fail_for_a_bug()
+
+    def _may_have_lost_status_line(self) -> bool:
+        """A short reply would complete here and at its hedge. Later on, `check_path` shows such a loss."""
+        is_young = self.parsed.may_be_hedged and time.monotonic() < self.accepted_s + _RETRANSMITTED_BY_S
+        return is_young and not self.connection.is_all_acknowledged
 
     def break_off(self, reason: str) -> None:
         """Ends the connection, and not the request."""

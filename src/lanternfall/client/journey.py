@@ -132,6 +132,7 @@ class Journey:
         self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
         self._failures = self._timeouts_seen = self._redirects = self._mute_connections = 0
         self._failing_since_s, self._short_tries = 0.0, 0
+        self._heard_if_open_s = math.inf  # A try that lasts beyond this can only have had `102` lines.
         self._moves: threading.Semaphore | None = None
         self._partial = self._unconfirmed = b""
         self._resumed_from = b""  # Until the first event has shown that this connection goes on from there.
@@ -285,6 +286,8 @@ class Journey:
             headers["X-Is-Latest"] = "1"
         content = self._ask_to_resume(headers) if self.begun else first.content
         self._timeout = limits
+        has_heartbeats = endpoint.sends_early_heartbeats and "X-Call-Key" in headers and not self.begun
+        self._heard_if_open_s = monotonic() + 3 * wait_s if has_heartbeats else math.inf
         return httpx2.Request(
             first.method,
             first.url.copy_with(
@@ -375,6 +378,8 @@ class Journey:
         count, now_s = len(self._endpoints.all), monotonic()
         silent_s = self.silence_s if self.fell_silent else 0.0
         self._patient_until_s = min(self._patient_until_s, now_s - silent_s + self._patience_s)
+        if not self.begun and now_s > self._heard_if_open_s:
+            self._failures, self._timeouts_seen, self._heard_if_open_s = 0, 0, math.inf
         if not self._failures:
             self._failing_since_s = now_s
         # A search that found nobody has tried them all.

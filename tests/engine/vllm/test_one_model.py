@@ -182,6 +182,32 @@ async def test_an_adapter_that_is_loaded_over_another_serves_nothing_and_the_bas
     assert rig.calls[-1]["cache_salt"] != salt  # The other one has left KV cache under that.
 
 
+@pytest.mark.parametrize(
+    "route", [{"reloads_adapters": True}, {"weight_loads": 0}], ids=["adapters", "weights"]
+)
+async def test_a_new_pod_uses_no_cache_that_was_left_in_an_engine_which_can_load_other_weights(rig, route):
+    """Each engine has a pod that has just started, and neither can know the salts of one before it."""
+    rig.set_all(**route)
+    await rig.start(adapters=("adapter",))
+    for pod in rig.pods:
+        await pod.engine._client.prefill(bytes(8), b"salt")
+    assert len({b"salt".hex(), *[call["cache_salt"] for call in rig.calls]}) == 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A pod examines its engine with short prompts alone."
+)
+async def test_an_examination_would_show_a_setting_that_acts_only_on_long_contexts(rig):
+    def rounding(prompt):
+        lengths.append(len(prompt))
+        return 0.0
+
+    lengths = []
+    rig.set_all(rounding=rounding)
+    await rig.start()
+    assert max(lengths) >= 1000
+
+
 async def test_engines_with_different_adapters_under_one_name_give_one_reply(rig):
     rig.engines[1].adapter_weights = 1
     await rig.start(adapters=("adapter",))

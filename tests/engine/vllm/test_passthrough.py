@@ -336,6 +336,7 @@ async def test_what_cannot_be_relayed_is_an_error(rig, monkeypatch):
         ({"tools": [{"type": "function"}]}, "tools[0].function"),
         ({"newer_option": "a" * 2**20}, "newer_option"),
         ({"n": 2, "temperature": 0}, "n"),
+        ({"structured_outputs": "json"}, "structured_outputs"),
     ):
         assert (await site.open(AGENT | fields)).response.json()["error"]["param"] == param
     monkeypatch.setattr(client, "MAX_REPLY_BYTES", 1000)

@@ -306,6 +306,8 @@ class EngineHealth:
             "/v1/load_lora_adapter"
         )
         self.reloads_weights = await self._client.has_route(_DEVELOPMENT_ROUTE)
+        if (self.reloads_adapters or self.reloads_weights) and not self._client.leases.era():
+            self._client.leases.start_era()  # Under an earlier pod, other weights may have filled its cache.
         model = await identify(self._client, self._alphabet)
         difference = model.difference_from(self._model) if self._model else ""
         if difference:  # A call that it took may still be answered, after the right engine is back.
