@@ -493,3 +493,26 @@ async def test_a_node_that_is_vouched_for_still_gives_back_what_was_set_aside(st
             (disk / "vouched").touch()
     store.until_all_hold(range(3))
     eventually(lambda: not any((disk / "damaged-1").exists() for disk in store.disks))
+
+
+@pytest.mark.parametrize("one_is_late", [False, True])
+async def test_what_several_have_set_aside_is_given_back_once(store, one_is_late):
+    """Or in a full log, the second copies would push out the first."""
+    await store.append(range(3))
+    store.until_all_hold(range(3))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        count = max(stored_at(disk, "log").count(b"<record") for disk in store.disks)
+        shutil.copytree(store.disks[0] / "jetstream", store.disks[0] / "later")
+        for disk in store.disks:
+            (disk / "jetstream").rename(disk / "damaged-1")
+    store.until_all_hold(range(3))
+    if one_is_late:
+        async with store.at(0) as connection:  # So that NATS forgets them.
+            config = (await patiently(connection.ask, "$JS.API.STREAM.INFO.log", b""))["config"]
+            update = json.dumps(config | {"duplicate_window": 10**8}).encode()
+            await patiently(connection.ask, "$JS.API.STREAM.UPDATE.log", update)
+        with store.stopped(signal.SIGTERM, 0, 1, 2):
+            (store.disks[0] / "later").rename(store.disks[0] / "damaged-2")
+        store.until_all_hold(range(3))
+    eventually(lambda: not any(list(disk.glob("damaged-*")) for disk in store.disks))
+    assert all(stored_at(disk, "log").count(b"<record") <= count for disk in store.disks)

@@ -32,6 +32,8 @@ log = logging.getLogger(__name__)
 
 _RETRY_S = 0.2
 _AT_ONCE = 16
+# Several nodes may give back one message. NATS knows its id for two minutes, and `_missing` after that.
+_ID, _GIVEN_BACK = "Nats-Msg-Id", re.compile(rb"\r\nNats-Msg-Id: (\d+-\d+)\r")
 
 
 async def give_back(connection: StoreConnection, root: Path, replicas: Replicas) -> None:
@@ -87,7 +89,11 @@ def _missing(old: Path, logged: dict[int, Record], new: Path | None, replica: Re
     limits = replica.limits
     is_full = 0 < limits.max_bytes < replica.size_bytes + min(MAX_MESSAGE_BYTES, limits.max_bytes // 10)
 
+    given = {found[1].decode() for each in _messages(new) if (found := _GIVEN_BACK.search(each.headers))}
+
     def is_owed(record: Record) -> bool:
+        if _id_of(record) in given:
+            return False
         has_expired = 0 < limits.max_age < time.time_ns() - record.at_ns
         return not has_expired and not (is_full and record.seq < replica.first_seq)
 
@@ -108,10 +114,15 @@ def _missing(old: Path, logged: dict[int, Record], new: Path | None, replica: Re
     yield from filter(is_owed, logged.values())
 
 
+def _id_of(record: Record) -> str:
+    found = _GIVEN_BACK.search(record.headers)
+    return found[1].decode() if found else f"{record.seq}-{record.at_ns}"
+
+
 async def _append_all(connection: StoreConnection, records: Iterator[Record]) -> int:
     async def append(record: Record) -> None:
-        body = bytes(record.body)
-        while "error" in await _ask(connection, record.subject.decode(), body, length_header(body)):
+        body, headers = bytes(record.body), {_ID: _id_of(record)}
+        while "error" in await _ask(connection, record.subject.decode(), body, headers):
             await rest(_RETRY_S)
 
     count = 0
