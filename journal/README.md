@@ -397,6 +397,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After the fleet grew, a store node with a smaller disk never came back](bug-new-a-small-disk-never-came-back.md)
 - [After a restore of the store, one disk from a later backup outvoted the other two](bug-new-a-later-backup-outvoted-the-store.md) (**partly fixed**)
 - [A disk of the documented size could not hold a full request log](bug-new-the-documented-disk-was-too-small.md)
+- [Three nodes gave back the same records, and pushed the first copies out](bug-new-records-were-given-back-three-times.md)
+- [With a store of one, a flipped bit and a crash made completed replies final as `cancelled`](bug-new-a-hole-in-the-log-made-a-false-ending.md)
 - [Data that was set aside on every disk was not given back under `up`](bug-new-set-aside-data-was-not-given-back.md)
 - [A final record said `completed` though its client was told of an error](bug-new-a-completion-outranked-a-later-error.md) (**partly fixed**)
 - [A resume was held to a reply that its client had left](bug-new-a-resume-was-held-to-a-reply-it-had-left.md)

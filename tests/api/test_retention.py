@@ -97,3 +97,17 @@ async def test_an_outcome_that_has_gone_is_told_from_a_request_that_never_was(ri
     made_up = heard.id[:-1] + ("A" if heard.id[-1] != "A" else "B")
     codes = [(await other.look_up(each)).json()["error"]["code"] for each in (heard.id, made_up)]
     assert codes == ["request_expired", "request_not_found"]
+
+
+async def test_nothing_follows_from_the_absence_of_records_where_the_log_has_a_hole(rig):
+    """A store of one takes the rest of a damaged file for deleted, and has no peer to tell it otherwise."""
+    pages = Archive(rig.store, FLEET, lambda: now_s)
+    await pages.prepare()
+    sequences = []
+    for now_s in (1000, 2000, 3000, 4000):  # noqa: B007
+        sequences.append(await pages.append(0, b"record"))
+    assert not await pages.may_have_discarded(0, 1000)
+    for lost, unaffected_s in ((1, 3100), (2, 4100)):
+        assert (await pages._api("MSG.DELETE", 0, {"seq": sequences[lost], "no_erase": True}))["success"]
+        assert await pages.may_have_discarded(0, unaffected_s - 600)
+        assert not await pages.may_have_discarded(0, unaffected_s)

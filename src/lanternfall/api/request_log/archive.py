@@ -106,6 +106,9 @@ class Archive:
         self._garbled: set[tuple[int, int]] = (
             set()
         )  # The page and number of each message that was passed over.
+        self._holes: dict[
+            int, tuple[int, int, int]
+        ] = {}  # By shard: the connection, how many, and their end.
         self.on_lost_writes: Callable[[], None] = lambda: None
         self._confirmed: dict[int, Confirmed] = {}  # Our last message in each shard.
         self._seen_s: dict[int, float] = {}  # By shard: when that message was last known to be there.
@@ -197,23 +200,36 @@ class Archive:
             return True
         shard = self.shard_of(page)
         with self._errors_as_away():
-            if not (discarded := await self._discarded(shard)):
+            discarded, holes = await self._discarded(shard)
+            if not (discarded or holes):
                 return False
-            query = {"seq": discarded.stop, "next_by_subj": f"{self._stream(shard)}.*"}
+            whole_from = max(discarded.stop, await self._end_of_holes(shard, holes))
+            query = {"seq": whole_from, "next_by_subj": f"{self._stream(shard)}.*"}
             reply = await self._api("MSG.GET", shard, query)
             if oldest := reply.get("message"):
                 return _sent_at_s(oldest) > since_s - _CLOCK_SLACK_S
             if reply["error"].get("err_code") != _NO_MESSAGE:
                 raise StoreAway
-        return False  # Making room leaves the newest. These expired, under 0.2.0.
+        return bool(holes)  # Making room leaves the newest. Otherwise these expired, under 0.2.0.
 
-    async def _discarded(self, shard: int) -> range:
-        """The sequence numbers that have gone from the start of the stream."""
+    async def _end_of_holes(self, shard: int, holes: int) -> int:
+        """Nothing is deleted in mid-stream, but NATS takes the rest of a damaged file for deleted."""
+        if not holes:
+            return 0
+        if self._holes.get(shard, (0, 0, 0))[:2] != (asked := (self.connection.count, holes)):
+            if "error" in (reply := await self._api("INFO", shard, {"deleted_details": True})):
+                raise StoreAway
+            self._holes[shard] = *asked, max(reply["state"].get("deleted") or [0]) + 1
+        return self._holes[shard][2]
+
+    async def _discarded(self, shard: int) -> tuple[range, int]:
+        """The sequence numbers that have gone from the start of the stream, and how many have from the rest."""
         with self._errors_as_away():
             reply = await self._api("INFO", shard, {})
             if "error" in reply:
                 raise StoreAway
-        return range(reply["config"].get("first_seq", 1), reply["state"]["first_seq"])
+        state = reply["state"]
+        return range(reply["config"].get("first_seq", 1), state["first_seq"]), state.get("num_deleted", 0)
 
     async def has_lost(self, shard: int, confirmed: Confirmed) -> bool:
         reply = await self._api("MSG.GET", shard, {"seq": confirmed.sequence})
@@ -223,7 +239,7 @@ class Archive:
             return True
         if reply["error"].get("err_code") != _NO_MESSAGE:
             raise StoreAway
-        return confirmed.sequence not in await self._discarded(shard)
+        return confirmed.sequence not in (await self._discarded(shard))[0]
 
     async def _verify_if_unwatched(self, shard: int) -> None:
         """A new message replaces our last as the one to check, which would hide a loss in an unseen outage."""
