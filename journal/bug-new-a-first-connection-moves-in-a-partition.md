@@ -16,6 +16,7 @@ knows all before it, so a client that lies about its event gains nothing.
 
 The record follows the same rule, but a turn is not enough there, since a try that its client gave up may arrive late. So a connection is left out only for one that has
 `X-Is-Latest` and a higher number too. `X-Sent-Before` raises a resume's number, and our client now counts every resume in it, which puts all of its connections in one order.
+A late try has a later turn than the client's reply, so its ending also says the latest reply that it knew of.
 
 A pod or a scheduler may hold the other reply under the same request id. A kept reply that does not fit is now passed over, and a pod's no longer ends the stream at once.
 
@@ -23,5 +24,5 @@ A pod or a scheduler may hold the other reply under the same request id. A kept 
 connections, resumes, lost and late tries, partitions, kills and wipes, and each record is judged by what its client received. Before the fix, 7 of 1,906 requests in partitions had
 a false final record, in seeds 3 and 11 among others. The two cases that were expected to fail, in `tests/api/test_two_completions.py`, now pass.
 
-**Cost.** On real engines a resume's event ids are a few bytes longer, and a record's outline has three more fields. A resume reads all of its request's records from the store,
+**Cost.** On real engines a resume's event ids are a few bytes longer, and a record's outline has four more fields. A resume reads all of its request's records from the store,
 where it read the first 64, behind which a client could have hidden a completion.

@@ -433,6 +433,21 @@ async def test_of_two_tries_from_one_event_the_one_that_its_client_counted_later
     assert await outcome(east, first) == ("completed", True, 30)
 
 
+async def test_a_try_that_was_slow_to_arrive_does_not_outrank_the_one_that_its_client_heard_fail(rig):
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    heal = partition(rig, west)
+    heard = await east.open(STREAMED, last_event_id=event_id, x_sent_before="1", **HEADERS)
+    await eventually(lambda: east.core.jobs)
+    await asyncio.sleep(0.05)
+    await finish(west, await resume(west, event_id), 40)
+    east.core.end(east.core.last, Ending.MISMATCH)
+    await heard.until()
+    heal()
+    assert await outcome(east, first) == ("failed", False, 5)
+
+
 async def test_a_client_cannot_hide_its_completion_behind_many_resumes(rig, monkeypatch):
     monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
     monkeypatch.setattr(reader, "USUAL_RECORDS", 2)

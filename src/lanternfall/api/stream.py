@@ -229,6 +229,7 @@ class ResponseStream:
             self.reply_turn, self.is_latest = resumed.reply_turn, resume.is_sure
             self._turn = max(int(1000 * resume.spent_s), resumed.reply_turn + 1)
         self._next_reply_turn = self.reply_turn  # From its first token on.
+        self._known_turn = self.reply_turn
         self.is_hit_counted = resumed is not None  # In the metrics, by this connection or an earlier one.
         # After a token, the pod that a resume attaches to may be running a later attempt, with another hit.
         self._is_first_prefill = not position
@@ -319,6 +320,7 @@ class ResponseStream:
         if any(record.event in ("completed", "failed") for record in records):
             request.resume = dataclasses.replace(request.resume, has_ended=True)
         if request.sampling:
+            self._known_turn = max([self._known_turn, *(record.reply_turn for record in records)])
             self._turn = self._next_reply_turn = max([self._turn, *(record.turn + 1 for record in records)])
         if completions := [record for record in records if record.event == "completed"]:
             self.note_final_hit(completions[0].cached_tokens)
@@ -520,7 +522,7 @@ class ResponseStream:
                 reply_turn=self._next_reply_turn if reason in LAST_WORDS else self.reply_turn,
             )
         if outline and request.sampling:
-            outline = replace(outline, turn=self._turn, is_latest=self.is_latest)
+            outline = replace(outline, turn=self._turn, is_latest=self.is_latest, known_turn=self._known_turn)
         return Record(
             id=self.parsed.signed_id.id,
             page=self.parsed.signed_id.page,

@@ -64,6 +64,7 @@ class Outline(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False
     turn: int = 0
     reply_turn: int = 0  # That of the connection whose reply this one was on.
     is_latest: bool = False  # Its client said that it had no later event than the one that it resumed from.
+    known_turn: int = 0  # The latest `reply_turn` that it knew of when it began.
 
 
 class Record(Struct, frozen=True, array_like=True, gc=False):
@@ -136,11 +137,18 @@ def _rivals(completion: Record, records: list[Record]) -> list[Record]:
     ]
 
 
-def without_left(records: list[Record], reply_turn: int = 0) -> list[Record]:
-    """Leaves out the connections that ended before the client's reply began, as its event id or its resumes show.
+def _is_apart_from(reply_turn: int, ending: Record) -> bool:
+    """Whether that connection came before the reply of that turn, or was a late try that knew nothing of it."""
+    if not ending.inherited or reply_turn in (ending.turn, ending.reply_turn):
+        return False
+    return (ending.inherited.known_turn if ending.is_latest else ending.turn) < reply_turn
 
-    A resume shows it only if it said that the client had nothing more, and has a higher number: a try that the
-    client gave up may have been slow to arrive, and so have a later turn than the one that it kept.
+
+def without_left(records: list[Record], reply_turn: int = 0) -> list[Record]:
+    """Leaves out the connections that are apart from the client's reply, as its event id or its resumes show.
+
+    A resume shows it only if it said that the client had nothing more, and has a higher number. Turns alone would
+    not do, since a try that the client gave up may have been slow to arrive.
     """
     endings = [record for record in records if record.sent and record.event in ENDINGS]
     if not endings or any(record.verdict for record in records):
@@ -149,7 +157,7 @@ def without_left(records: list[Record], reply_turn: int = 0) -> list[Record]:
     for _, tries in groupby(sorted(endings, key=_NUMBER, reverse=True), _NUMBER):
         since = reply_turn
         for ending in tries:
-            if ending.turn < since:
+            if _is_apart_from(since, ending):
                 left.add((ending.scheduler, ending.connection))
             if ending.is_latest:
                 reply_turn = max(reply_turn, ending.reply_turn)
