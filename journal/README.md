@@ -422,5 +422,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A second pause ended a waiting call, a model's name was not found, and a bad field got `502`](bug-new-three-small-faults-of-clients.md)
 - [An engine with other RoPE scaling passed for the fleet's model](bug-new-other-rope-scaling-passes.md) (**open**)
 - [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bug-new-an-edit-at-the-upgrade-revives-a-key.md) (**open**)
+- [Requests for an adapter failed though a healthy engine had it](bug-new-an-adapter-went-to-engines-without-it.md)
+- [After an engine's pause, its healthy unstreamed replies were started again](bug-new-a-pause-restarted-whole-replies.md)
 - [The client dropped the path of a scheduler's URL](bug-new-client-dropped-a-urls-path.md)
 - [A repeated order to change role could leave a pod closed](bug-new-a-repeated-drain-closed-a-pod-again.md)

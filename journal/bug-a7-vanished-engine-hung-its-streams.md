@@ -19,4 +19,4 @@ and the one after it.
 The review's `vanished_engine_hangs_its_streams` now exits with 0.
 
 **Cost.** An unstreamed passthrough reply is always silent, so a long one starts afresh after its engine has failed a
-health check, as by a pause of over 5 s.
+health check, unless [it seems still to be at work](bug-new-a-pause-restarted-whole-replies.md).

@@ -15,4 +15,4 @@ answer, the check waited behind that look, and then passed. And a new start time
 **Test.** `tests/engine/vllm/test_vanished_engines.py::test_so_is_one_whose_engine_went_away_while_its_pod_was_reading_its_start_time`,
 and the one after it. The fake engine's power cut used to catch a look or a health check by chance. Now a test says which.
 
-**Cost.** As in A7, a long passthrough reply that is not streamed starts afresh in those cases too.
+**Cost.** As in A7, a long passthrough reply that is not streamed may start afresh in those cases too.

@@ -391,6 +391,13 @@ class ClusterState:
         rooms = {region: region.backpressure.room_tokens(urgency, now_s) for region in self.regions.values()}
         return {region: tokens for region, tokens in rooms.items() if tokens < MAX_CONTEXT_TOKENS}
 
+    def lacking(self, adapter: str) -> set[str]:
+        """The pods whose engines do not have it. None if no decode pod's has, so that their error is heard."""
+        models = [(pod, pod.load.model) for pod in self.pods.values() if pod.load.model]
+        if not any(adapter in model.adapters and pod.up and pod.load.decodes for pod, model in models):
+            return set()
+        return {pod.name for pod, model in models if adapter not in model.adapters}
+
     def starved_regions(self) -> list[RegionState]:
         return [region for region in self.regions.values() if region.is_starved]
 

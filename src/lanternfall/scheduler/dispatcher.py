@@ -400,6 +400,8 @@ class Dispatcher:
             routing.room_tokens |= dict.fromkeys(self._cluster_state.starved_regions(), -1.0)
             if self._cluster_state.waking:
                 routing.avoid = stream.avoid | self._cluster_state.waking
+        if request.adapter and (lacking := self._cluster_state.lacking(request.adapter)):
+            routing.avoid = routing.avoid | lacking
         if not request.sampling:  # Or it would spend all of its offers on pods that can never hold it.
             least_tokens = max(length + 1, len(request.tokens) // TOKEN_BYTES + request.known_tokens)
             for name, blocks in self._memory_blocks.items():

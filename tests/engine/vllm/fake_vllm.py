@@ -166,7 +166,7 @@ class FakeVllm:
         self.capacity_blocks, self.used = 4096, 0.0
         self.caches_prefixes, self.adapter_slots = True, 2
         self.unloads, self.other_adapters = 0, list[str]()
-        self.can_fetch = True
+        self.can_fetch = self.has_adapter = True
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
         self._cached: set[tuple[int, ...]] = set()
 
@@ -237,7 +237,7 @@ class FakeVllm:
         return web.json_response(
             {
                 "data": [
-                    adapter,
+                    *[adapter] * self.has_adapter,
                     *[adapter | {"id": name} for name in self.other_adapters],
                     {"id": "base", "root": self.model_source, "parent": None, "max_model_len": WINDOW_TOKENS},
                 ]
@@ -291,6 +291,9 @@ class FakeVllm:
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
         body = self.defaults | await http.json()
+        if body["model"] == "adapter" and not self.has_adapter:
+            self.calls.append(body)
+            return web.json_response(_error("The model does not exist.", code=404), status=404)
         if "logit_bias" in body and body.get("max_tokens") == 1:
             forced = [int(token) for token in body["logit_bias"]]
             said = {"text": self.say(forced), "token_ids": forced, "finish_reason": "length"}

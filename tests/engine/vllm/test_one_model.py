@@ -208,6 +208,23 @@ async def test_an_examination_would_show_a_setting_that_acts_only_on_long_contex
     assert max(lengths) >= 1000
 
 
+@pytest.mark.parametrize("had_it", [False, True])
+async def test_an_engine_that_lacks_an_adapter_is_not_asked_for_it_while_another_has_it(rig, had_it):
+    rig.engines[1].has_adapter = had_it
+    site = await rig.start(adapters=("adapter",))
+    rig.engines[1].has_adapter = False
+
+    def models():
+        return [pod.load.model for _, pod in sorted(site.core.cluster_state.pods.items())]
+
+    await eventually(lambda: [model and len(model.adapters) for model in models()] == [1, 0])
+    bodies = [ADAPTED | {"prompt": [first] * 50} for first in range(1, 17)]
+    assert list(map(outcome, await asyncio.gather(*map(site.run, bodies)))) == list(map(reply_to, bodies))
+    assert not rig.engines[1].calls
+    rig.engines[0].has_adapter = False
+    assert (await site.open(ADAPTED | {"stream": False})).response.status_code == 502
+
+
 async def test_engines_with_different_adapters_under_one_name_give_one_reply(rig):
     rig.engines[1].adapter_weights = 1
     await rig.start(adapters=("adapter",))

@@ -91,6 +91,23 @@ async def test_a_stream_whose_connection_outlives_a_failed_health_check_is_left_
     assert [outcome(await heard.until())] == rig.engines[0].replies
 
 
+@pytest.mark.parametrize(("since", "made"), [("works on", 1), ("has fallen idle", 2), ("has restarted", 2)])
+async def test_a_whole_reply_is_left_alone_while_the_same_engine_may_be_making_it(rig, since, made):
+    del rig.engines[1]
+    site, (engine,) = await rig.start(profile=SERVER), rig.engines
+    engine.token_s, engine.used = 0.06, 0.01
+    running = asyncio.create_task(site.open(BODY | {"stream": False, "logprobs": 1}, x_deadline_ms="28000"))
+    await eventually(lambda: engine.replies)
+    if since != "works on":
+        engine.boots, engine.token_s = 1, 0.0
+        engine.started_s += since == "has restarted"
+    await go_away_for_a_moment(rig)
+    if since == "has fallen idle":
+        await asyncio.sleep(3)
+        engine.used = 0.0
+    assert (outcome(await running), len(engine.replies)) == (reply_to(BODY), made)
+
+
 def test_connections_to_an_engine_are_probed():
     with client._probing_socket(socket.getaddrinfo("127.0.0.1", 80, type=socket.SOCK_STREAM)[0]) as opened:
         assert opened.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)

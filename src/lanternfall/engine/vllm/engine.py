@@ -156,7 +156,11 @@ class VllmEngine(Engine[VllmSequence]):
             self._io.call_at(at_s, self._fail_if_silent, sequence, sequence.task, sequence.outputs)
 
     def _fail_if_silent(self, sequence: VllmSequence, task: asyncio.Task[None] | None, outputs: int) -> None:
-        if task and task is sequence.task and sequence.outputs == outputs and task.cancel():
+        is_silent = task and task is sequence.task and sequence.outputs == outputs and not task.done()
+        if is_silent and sequence.is_whole and self._health.may_be_working_on(sequence.opened_s):
+            # Such a reply is silent until its end, and the engine was only paused or cut off.
+            self._io.call_at(self._io.now_s() + MIN_REVIVAL_S, self._fail_if_silent, sequence, task, outputs)
+        elif is_silent and task and task.cancel():
             log.warning("a request has been silent since before its engine was away")
             sequence.give_up(DeclineReason.BROKEN, EngineError("it is silent").failure)
         elif not outputs and sequence.outputs:  # Those may be old, and have waited for its examination.

@@ -108,6 +108,7 @@ class EngineHealth:
         # Its first examination can take many seconds, since vLLM compiles some code when first asked for logprobs.
         self.is_starting = True
         self._started: list[str] = []  # When its process did, if its metrics say.
+        self._started_seen_s, self._holds_requests = inf, False
         self._client, self._expects_handoff, self._only_prefills = client, expects_handoff, only_prefills
         self._queued_s, self._on_restart = queued_s, on_restart
         self._on_metrics, self._scraped_s = on_metrics, -inf
@@ -132,7 +133,8 @@ class EngineHealth:
         def aged(name: str, model: EngineModel) -> EngineModel:
             return replace(model, age_s=time.monotonic() - self._since_s[name])
 
-        adapters = {name: aged(name, adapter) for name, adapter in self._adapters.items()}
+        listed = [name for name in self._adapters if name in self._client.adapters]
+        adapters = {name: aged(name, self._adapters[name]) for name in listed}
         return self._model and replace(aged("", self._model), adapters=adapters)
 
     def pin(self, wanted: EngineModel) -> bool:
@@ -210,12 +212,16 @@ class EngineHealth:
                 if self._started:
                     self._on_restart()
                     self._note_away(began_s)
-                self._started = started
+                self._started, self._started_seen_s = started, began_s
                 self._forget_lease()
             stamp = started, sorted(_LOADS.findall(page)), client.model_source, client.adapters
             if stamp != self._stamp:
                 self._is_known, self._doubt = False, self._doubt or EngineError("it may have another model")
             self._stamp, self._looked_s, self._shows_start = stamp, began_s, bool(started)
+
+    def may_be_working_on(self, sent_s: float) -> bool:
+        """Whether it is the process that was there then, and has requests under way."""
+        return self._shows_start and self._started_seen_s < sent_s and self._holds_requests
 
     def _note_away(self, since_s: float) -> None:
         self._away_since_s = min(self._away_since_s or inf, since_s)
@@ -283,7 +289,8 @@ class EngineHealth:
         metrics, is_known = "", self._is_known
         if not is_known or time.monotonic() - self._scraped_s > SCRAPE_INTERVAL_S:
             self._scraped_s = time.monotonic()
-            self._on_metrics(cache_metrics(metrics := await self._client.metrics()))
+            self._on_metrics(cache := cache_metrics(metrics := await self._client.metrics()))
+            self._holds_requests = bool(cache.used)
         if not is_known:
             self._is_known = True  # First, so that a failure during the probe asks for another.
             self._client.learn_device(metrics)
