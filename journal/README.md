@@ -388,6 +388,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The upgrade changed answers that were already final](bug-new-the-upgrade-changed-final-answers.md)
 - [Two resumes at once reported different cache hits](bug-new-two-resumes-report-two-hits.md) (**open**)
 - [Between far regions, a look-up said that the store was unavailable](bug-new-a-far-store-was-taken-for-away.md)
+- [A final record lacked a move, and showed a plan that never existed](bug-new-a-completion-overtook-its-move.md)
 - [A client could void its bill with one resume](bug-new-a-failed-resume-voided-a-bill.md)
 - [A client was held to a reply that its first connection had moved to](bug-new-a-first-connection-moves-in-a-partition.md)
 - [A client that went back to an event before a partition was sent the reply that it had left](bug-new-going-back-past-a-partition.md) (**partly fixed**)

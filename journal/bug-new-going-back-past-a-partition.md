@@ -9,7 +9,7 @@ The client resumed from an event before the partition, without that header, and 
 
 **Cause.** Such a resume must know of every move, but a completion was taken for the whole history. And a resume with `X-Is-Latest` can part from the first connection with no move of its own.
 
-**Fix.** It now waits while a resume with `X-Is-Latest`, later than its own event, is on record with no ending.
+**Fix.** It now waits while a resume with `X-Is-Latest`, later than its own event, is on record with no ending, and meanwhile is not sent a kept reply.
 
 That resume may be on no record in reach. In one run a scheduler is dead. In another it is cut off, and has served that resume. The others hear the same in both, so they could only
 wait in both, and then the loss of one scheduler would end every stream that is resumed without the header.
@@ -18,4 +18,4 @@ wait in both, and then the loss of one scheduler would end every stream that is 
 
 **Cost.** If that resume's scheduler was killed, the wait lasts until the deadline.
 
-**Known issue.** On real engines, a client that has resumed with `X-Is-Latest` at a scheduler that is still cut off, and then goes back to an event before that, can be sent other tokens than it had, so never go back once you have sent that header, as our client never does.
+**Known issue.** On real engines, a client that has resumed with `X-Is-Latest` during a partition, and goes back to an event before that while that scheduler is out of reach or in the last 1.5 s before its deadline, can be sent other tokens than it had, so never go back once you have sent that header, as our client never does.

@@ -15,7 +15,7 @@ from lanternfall.api.request_log.records import Record, pack, salvage, unpack
 from lanternfall.protocol.messages import AskForCopies, KeepRecords
 from lanternfall.runtime.store import StoreConnection
 from tests.api import test_request_log
-from tests.api.rig import FLEET, completion, eventually
+from tests.api.rig import FLEET, PLACEMENT, completion, eventually
 from tests.api.test_request_log import (
     UNKNOWN,
     begun,
@@ -533,3 +533,16 @@ async def test_a_file_that_cannot_be_removed_holds_up_nothing(rig, monkeypatch):
     await let_deadlines_pass(monkeypatch, site)
     rig.kill(site)
     assert await outcome(other, heard) == COMPLETED
+
+
+async def test_a_completion_that_is_sent_ahead_does_not_overtake_its_move(rig):
+    site, _, far = await rig.start_in_two_regions()
+    site.core.stepping = True
+    heard = await site.open(completion(5), x_resumable="0")
+    sent, send = [], site.core.send
+    site.core.send = lambda to, message: sent.append((to, message)) or send(to, message)
+    site.api_server.streams.placed(site.core.last, PLACEMENT)
+    site.core.emit(7)
+    (ahead,) = [each for to, each in sent if to == far.core.me.name and isinstance(each, KeepRecords)]
+    assert [record.event for record in unpack(ahead.records)][-2:] == ["moved", "completed"]
+    await heard.until()

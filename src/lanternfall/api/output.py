@@ -20,7 +20,7 @@ from lanternfall.api.ids import IdSigner, RequestId
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.passthrough import PassthroughStream
 from lanternfall.api.preprocessor import ParsedRequest
-from lanternfall.api.request_log.records import SOLE, Event, Known, Record
+from lanternfall.api.request_log.records import SOLE, Event, Known, Record, may_have_parted
 from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.stream import LATE_MARGIN_S, ResponseStream, escape_vocabulary
@@ -305,6 +305,10 @@ class OutputProcessor:
         if stream.closed or stream.end:
             return
         if needs_moves and known is Known.SOME:  # Its pod might be one that the stream has left.
+            if may_have_parted(records, stream.reply_turn) and (
+                last_try := self._last_tries.pop(stream, None)
+            ):
+                last_try.cancel()  # So might a kept reply.
             self._take_over_later(stream)
             return
         stream.note_sent(records, is_all=known is Known.ALL)

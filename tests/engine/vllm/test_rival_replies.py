@@ -309,6 +309,10 @@ def test_what_a_scheduler_forgets_makes_no_record_wrong_unless_that_says_so(faul
     assert 2 * sum(client.answers[-1]["final"] for client in clients) > len(clients)
 
 
+def test_a_resume_that_waits_to_hear_of_a_rival_is_not_sent_a_kept_reply_at_the_last(tmp_path):
+    judged(3038, "kills", tmp_path)
+
+
 def test_a_stream_goes_on_though_its_pod_answers_with_another_connections_reply(tmp_path):
     async def story(world: World) -> Client:
         for engine in world.engines:

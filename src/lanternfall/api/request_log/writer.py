@@ -622,8 +622,11 @@ class Writer:
         self._remember(record.id, packed)
         if record.event == "resumed":
             self._traces.note_resume(self._written_s)
-        elif record.verdict == "completed" and not self._far.send_ahead(packed, self._written_s):
-            self._copies.send_ahead(packed, self._written_s)
+        elif record.verdict == "completed":
+            # Nothing that is stored after it counts, so it must not overtake a move.
+            ahead = history if b"moved" in (history := self.recall(record.id)) else packed
+            if not self._far.send_ahead(ahead, self._written_s):
+                self._copies.send_ahead(ahead, self._written_s)
         for copies in self._senders:
             copies.add(packed, self._written_s)
         if not self.wal.append(packed):
