@@ -427,3 +427,4 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After an engine's pause, its healthy unstreamed replies were started again](bug-new-a-pause-restarted-whole-replies.md)
 - [The client dropped the path of a scheduler's URL](bug-new-client-dropped-a-urls-path.md)
 - [A repeated order to change role could leave a pod closed](bug-new-a-repeated-drain-closed-a-pod-again.md)
+- [On two servers, one tenant's flood got another's short prompts refused](bug-new-a-flood-on-two-servers-got-others-refused.md)

@@ -44,10 +44,25 @@ no text back: none of 56,000 accepted requests missed in 35 seeds, and none of 1
 **Test.** `tests/scheduler/test_mass_failure.py`, whose last test is expected to fail. `overloaded_servers_miss_deadline` is a matter of
 chance, and exited with 0: none of 1,639 timed out. Two live checks of the promises had none of 1,752 and none of 1,350, where they had had 3 of 1,549 and 6 of 1,366.
 
-**Cost.** Running streams with time to spare slow to a third or a half of their speed while their server recovers others, and it refuses new
+**Cost.** Running streams with time to spare slow to a third or a half of their speed while their server recovers others (a server that really is slow may then be ejected later), and it refuses new
 requests meanwhile. A hedged recovery holds memory on two pods, and counts as a failover.
 
-In a later live run with four tenants, ten of twelve servers were killed, and a partition followed. Three streams of one tenant stood still for over 30 s
-with no plan in the region that was cut off. Why is not known, and the test that is expected to fail shows only two failures in a row.
+**With four tenants.** A later live run had 4 misses in 1,263, three of them stalled for over 30 s. Their records show the same prefix of 6,000 tokens, which
+takes 6 s to compute, granted to three servers within 13 s of the kill, and ready on none until 30 s after it. For 26 s the fleet took next to no new work, since recoveries
+had every lane. The tenants matter because each cache domain has its own copy of a prefix to compute. Simulated so, about one accepted request in 1,000 missed,
+nearly all with such a context. A server runs recoveries in the order in which they are needed, so a long one is overtaken until it has no time to spare. Five things made that worse, and are fixed:
 
-**Known issue.** When most of an overloaded fleet is lost, a stream can still miss a deadline of under a minute (at 40 s, 4 of 1,263 in one live run with four tenants, and about 1 in 20,000 simulated), and a client that does not send its text back when it resumes may need time for its whole reply again.
+1. A server that slowed its streams for recoveries was ejected for being slow, about seven times a run, and its cache went out of use. `Load` has one more field, and such a pod is allowed 0.15 s more for a step.
+2. A recovery that was overtaken expired in its queue, with what had been computed for it. It now stays until it is needed.
+3. A recovery got no plan at all if the pods' reports made it look too late, though a pod would have slowed its streams for it. It is now offered if it could be in time at best.
+4. Long replies went before short ones that could not wait, since each token was allowed all of `tpot_ms`. It is now 70%.
+5. Streams gave way only if they could end in time at 0.15 s a token. It is now 0.1 s.
+
+On 48 seeds that nothing was tuned on, with prefills 15% slower, streams that took over 35 s fell from 102 to 73. Misses did not measurably fall: 20 of 35,115 before, and 19 of 36,256 after.
+Each of the five has a test in which it decides the outcome.
+
+What is left is a shortage. In the 20 s after the servers return, 93% of their time is busy. Of what they compute, about 40% is a second copy, for a hedge or on a server that
+cannot fetch the first in time. Putting long recoveries first, queueing them sooner, or not hedging them gave more misses. Not letting them be overtaken, and packing streams on
+fewer servers, made no clear difference. Only accepting less would be sure: no more contexts than could all be computed again within their deadlines, which would refuse much that nearly always ends in time.
+
+**Known issue.** When most of an overloaded fleet is lost, a stream with a long context can still miss a deadline of under a minute (at 40 s with four tenants, 4 of 1,263 in one live run before the last fixes, and about 1 in 2,000 simulated), and a client that does not send its text back when it resumes may need time for its whole reply again.

@@ -5,7 +5,8 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from lanternfall_lab.emulation.events import Partition
+from lanternfall.protocol.messages import Declined
+from lanternfall_lab.emulation.events import Partition, Slow
 from lanternfall_lab.fuzz import clients as strict
 from tests.scheduler.rig import Rig, pod_of, stall_s, text
 from tests.scheduler.test_accepted_work_first import run_until
@@ -185,6 +186,56 @@ def test_a_busy_server_hands_a_prefix_to_a_recovery_so_that_it_is_not_computed_a
     client = resume(rig, with_prefix(prefix, 2), deadline_s=30)
     rig.finish()
     assert client.outcome == "length" and client.deliveries_s[0] - client.sent_s < 3
+
+
+@pytest.mark.parametrize(("factor", "ejections"), [(1, 0), (4, 1)], ids=["for that", "more than that"])
+def test_a_server_that_slows_its_streams_for_a_recovery_is_ejected_only_if_it_is_slower(factor, ejections):
+    rig = Rig(decode=3, **SLOW_SERVER)
+    pods = [pod for _, pod in rig.world.pods()]
+    for chosen in pods:
+        for pod in pods:
+            pod.open = pod is chosen
+        rig.run_for(0.5)
+        decoding(rig, 10, 1500, deadline_s=900)
+    client = resume(rig, 10_000, deadline_s=55)
+    for pod in pods:
+        pod.open = True
+    rig.faults.strike(pod_of(client), Slow(factor=factor, for_s=4))
+    rig.run_for(4)
+    assert rig.schedulers()[0].counters.ejections == ejections
+
+
+def test_a_recovery_that_is_overtaken_keeps_its_place_and_what_has_been_computed_for_it():
+    rig, declined = Rig(decode=1, **SLOW_SERVER), []
+    client = resume(rig, 4000, deadline_s=55)
+    rig.run_for(2)
+    (attempt,) = rig.pod(pod_of(client)).jobs.by_attempt
+
+    def note(sender, to, message):
+        if isinstance(message, Declined) and message.attempt == attempt:
+            declined.append(message.decline_reason)
+        return message
+
+    rig.tamper = note
+    for _ in range(16):
+        resume(rig, 1000, 1, deadline_s=20)
+        rig.run_for(1)
+    rig.finish()
+    assert (client.outcome, declined) == ("length", [])
+
+
+def test_a_long_reply_that_can_wait_is_not_recovered_before_a_short_one_that_cannot():
+    rig = Rig(decode=1, **SLOW_SERVER)
+    clients = [resume(rig, 8000, 250, deadline_s=24), resume(rig, 6000, 1, deadline_s=14)]
+    rig.finish()
+    assert [client.outcome for client in clients] == ["length", "length"]
+
+
+def test_a_stream_with_twice_the_time_that_it_needs_gives_way_to_a_recovery_that_cannot_wait():
+    rig = Rig(decode=1, **SLOW_SERVER)
+    clients = [decoding(rig, 10, 200, deadline_s=30), resume(rig, 6000, 1, deadline_s=9.3)]
+    rig.finish()
+    assert [client.outcome for client in clients] == ["length", "length"]
 
 
 @pytest.mark.xfail(strict=True, reason="Nobody has its tokens, so the reply is made again from its start")

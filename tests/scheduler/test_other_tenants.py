@@ -3,7 +3,9 @@
 from random import Random
 
 import pytest
+from msgspec.structs import asdict
 
+from lanternfall.config.loader import load_fleet
 from tests.scheduler.rig import Rig, memory_of
 
 SERVER = {"engine": "server", "lanes": 1}
@@ -61,3 +63,15 @@ def test_a_long_resume_after_hanging_up_has_room_left_for_it_on_one_pod_only():
         rig.run_for(0.2)
     assert sum(client.accepted for client in small) > 0.95 * len(small)
     assert len(long.tokens) > had_tokens
+
+
+def test_on_two_servers_a_flood_of_long_prompts_gets_no_short_one_of_another_tenants_refused():
+    profile = asdict(load_fleet("servers", 0.0125).default_profile)
+    rig, rng, honest = Rig(decode=2, schedulers=2, **profile), Random(0), []
+    for _ in range(400):
+        rig.ask(12_000, 30)
+        rig.run_for(rng.random() / 6)
+        honest.append(rig.ask(rng.randrange(150, 450), 30, tenant="small"))
+        rig.run_for(rng.random() / 6)
+    rig.finish()
+    assert [client.outcome for client in honest[90:] if not client.accepted] == []

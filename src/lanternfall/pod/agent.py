@@ -152,6 +152,7 @@ class StatusReporter:
             host_fill=occupancy.host,
             lent_s=prefills.lent_s,
             is_hurried=prefills.is_hurried,
+            is_recovering=prefills.is_recovering,
             replicates=pod.engine.replicates,
             window_tokens=pod.engine.window_tokens,
             fault=pod.engine.fault,

@@ -262,7 +262,10 @@ class Jobs:
     def _answer(self, job: Job, arrives_in_s: float = 0.0) -> None:
         now_s = self._io.now_s()
         ready_in_s = max(job.ready_s - now_s, arrives_in_s)
-        job.expires_s = max(job.due_s, now_s + 1.5 * ready_in_s) + job.offer.timeout_s + EXPIRY_GRACE_S
+        due_s = max(job.due_s, now_s + 1.5 * ready_in_s)
+        if job.offer.urgency is Urgency.RECOVERY and job.needed_s is not None:
+            due_s = max(due_s, job.needed_s)  # Until then, those that are needed sooner may overtake it.
+        job.expires_s = due_s + job.offer.timeout_s + EXPIRY_GRACE_S
         self._io.send(job.downstream, replace(job.answer, ready_in_s=ready_in_s))
 
     # Receiving KV cache.

@@ -35,6 +35,7 @@ from lanternfall.protocol.request import BLOCK_TOKENS
 _MIN_SPARE_S = 0.002  # A mixed prefill gets at least this much of each step, so that it ends.
 _MIXED_STEPS = 2  # A chunk waits for the step under way, and so has the spare time of two.
 _SMALL_BATCH_S = 0.15
+_SLOWED_STEP_S = 0.1  # Recoveries may slow streams for as long as those could end in time at this pace.
 # The streams' slack is lent to prefill over about this long, except for a margin that they keep.
 _LEND_OVER_S, _KEPT_SLACK_S = 0.5, 0.1
 _MAX_LENT_SHARE = 0.6  # Of a server's time. Each chunk also waits for one step, and shares the next.
@@ -206,6 +207,13 @@ class PrefillScheduler:
         return any(step_s < self.step_target_s for step_s, _ in self._promised_steps_s.values())
 
     @property
+    def is_recovering(self) -> bool:
+        """Whether it may be slowing its streams on purpose, for the sake of recoveries."""
+        mixed = [task for batch in self.running if batch.mixed for task in batch.tasks]
+        has_recovery = any(task.urgent and not task.exports for task in (*mixed, *self.queue.tasks[:1]))
+        return has_recovery and not (self.prefill_lanes() or self.too_slow)
+
+    @property
     def is_empty(self) -> bool:
         return not (self._streams or self.promised_s or self.queue.tasks)
 
@@ -359,7 +367,7 @@ class PrefillScheduler:
 
     def _may_slow_streams(self) -> bool:
         """On a server, recoveries can follow each other for so long that running streams would run out of time."""
-        return self.profile.lanes > 1 or not self.streams_would_miss(_SMALL_BATCH_S)
+        return self.profile.lanes > 1 or not self.streams_would_miss(_SLOWED_STEP_S)
 
     def _own_spare_s(self) -> float:
         return max(self._room_s - self._expected_load_s() / self.profile.lanes, _MIN_SPARE_S)

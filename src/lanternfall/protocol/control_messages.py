@@ -148,6 +148,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     is_waking: bool = False
     # One of its replies needs quicker steps than it would keep beside other tenants' work.
     is_hurried: bool = False
+    is_recovering: bool = False  # Recoveries share its decode steps, and may make them much longer.
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):

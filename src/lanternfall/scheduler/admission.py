@@ -76,6 +76,11 @@ class Fairness:
     def is_flooding(self, tenant: str) -> bool:
         return self._asked_tokens[tenant] > _FLOOD_SHARE * sum(self._asked_tokens.values())
 
+    def is_outweighed(self, tenant: str) -> bool:
+        """Whether another asks for most of the fleet, though nobody may have been refused yet."""
+        least_tokens = _FLOOD_SHARE * sum(self._asked_tokens.values())
+        return any(tokens > least_tokens for other, tokens in self._asked_tokens.items() if other != tenant)
+
     def is_beside_a_flood(self, tenant: str) -> bool:
         """Whether it asks for little, while another is being throttled for asking for most of the fleet."""
         return not self.is_over_share(tenant) and any(map(self.is_flooding, self._odds))

@@ -408,9 +408,14 @@ class Dispatcher:
                 if blocks < self._largest_memory_blocks and room_tokens_in(blocks, urgency) < least_tokens:
                     routing.room_tokens[self._cluster_state.regions[name]] = -1.0
         routing.can_wait = self._is_patient(stream)
+        routing.is_hopeful = urgency is Urgency.RECOVERY and not stream.live
         if stream.rival and now_s < stream.rival.until_s and urgency is Urgency.RECOVERY:
             routing.busy_pod = stream.rival.pod
         plan = self._plan(stream, routing)
+        is_short = urgency is Urgency.NEW and length <= _SHORT_PROMPT_TOKENS
+        if plan is None and is_short and self.fairness.is_outweighed(request.tenant):
+            routing.is_hopeful = True  # It can overtake nearly all of a flood's long prefills.
+            plan = self._plan(stream, routing)
         if plan is None:
             return False
         if urgency <= Urgency.MIGRATE:

@@ -267,6 +267,7 @@ _LONG_STALL_S, _WAKING_SHARE = 2.0, 0.25  # After such a stall a pod must run th
 STALLS_ALLOWED = 2  # In a starved region a pod may be silent for this many times the usual stall.
 
 _SLOW_OVER_OBJECTIVE = 1.4  # A pod that is merely overfull stays well under this.
+_RECOVERING_STEP_S = 0.15  # What a pod may add to each step on purpose, while it recovers other streams.
 _MAX_BEHIND_S = 0.3  # Beyond the usual wait for a frame.
 _SPEED_KNOWN_FOR_S = 30.0
 _SAMPLED_STREAMS = 3  # More than one, since a single stream may be waiting for memory.
@@ -319,7 +320,8 @@ class PodHealth:
 
     - It is *silent* when a status is overdue. Its streams are then hedged, which is cheap if the alarm is false.
     - It *stutters* when its statuses keep coming late, as they do from a process that is stopped or starved of CPU.
-    - It is *slow* when the fastest of a few of its streams gets tokens far less often than it should.
+    - It is *slow* when the fastest of a few of its streams gets tokens far less often than it should. One that
+      says it is recovering streams is allowed longer steps, but only by as much as that can explain.
 
     A pod that stutters or is slow is ejected: it gets no work, and is asked to hand its streams over. Every
     verdict is relative, because when all pods look bad the cause is load or this scheduler, and moving streams
@@ -378,7 +380,7 @@ class PodHealth:
         if late_s > _JITTER_S:
             self._note_late(name, record, late_s, now_s)
         if record.sampled:
-            self._judge_speed(name, record, late_s + MAX_STATUS_GAP_S, now_s)
+            self._judge_speed(load, record, late_s + MAX_STATUS_GAP_S, now_s)
         if record.fault and now_s > record.ejected_until_s and not self._is_late(record, now_s):
             record.fault = ""
         if record.fault and self._can_spare(name):
@@ -471,7 +473,7 @@ class PodHealth:
     def _is_late(record: HealthRecord, now_s: float) -> bool:
         return record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S / 3
 
-    def _judge_speed(self, name: str, record: HealthRecord, elapsed_s: float, now_s: float) -> None:
+    def _judge_speed(self, load: Load, record: HealthRecord, elapsed_s: float, now_s: float) -> None:
         """Keeps a running sum of how far the sampled streams have fallen behind a generous TPOT."""
         made: list[int] = []
         sampled, record.sampled = record.sampled, {}
@@ -484,7 +486,8 @@ class PodHealth:
             return
         if now_s - record.sampled_s > 1.0:
             record.behind_s = 0.0
-        behind_s = record.behind_s + min(elapsed_s, MAX_STATUS_GAP_S) - max(made) * self._slow_tpot_s
+        slow_tpot_s = self._slow_tpot_s + _RECOVERING_STEP_S * load.is_recovering
+        behind_s = record.behind_s + min(elapsed_s, MAX_STATUS_GAP_S) - max(made) * slow_tpot_s
         record.behind_s, record.sampled_s = min(max(behind_s, 0.0), 2 * self._max_behind_s), now_s
         if record.behind_s > self._max_behind_s and not record.fault:
             peers_keep_up = [
@@ -493,7 +496,7 @@ class PodHealth:
                 if peer is not record and now_s - peer.sampled_s < _SPEED_KNOWN_FOR_S
             ]
             if peers_keep_up and 2 * sum(peers_keep_up) >= len(peers_keep_up):
-                self._eject(name, record, "its streams are far slower than its neighbours'", now_s)
+                self._eject(load.pod, record, "its streams are far slower than its neighbours'", now_s)
 
     def _eject(self, name: str, record: HealthRecord, why: str, now_s: float) -> None:
         ejected = sum([bool(each.fault) and now_s - each.heard_s < 2.0 for each in self._records.values()])

@@ -401,6 +401,10 @@ def offer_for(
     )
 
 
+# Most steps are quicker than the SLO. Allowing all of it puts long replies ahead of short ones that cannot wait.
+_RECOVERED_TPOT_SHARE = 0.7
+
+
 def _needed_in_s(request: Request, tpot_s: float, now_s: float) -> float | None:
     """If its deadline is near, how soon it must be decoding.
 
@@ -410,7 +414,7 @@ def _needed_in_s(request: Request, tpot_s: float, now_s: float) -> float | None:
     left_s = request.deadline_s - now_s
     if left_s > NEAR_DEADLINE_S:
         return None
-    return max(left_s - request.max_tokens * tpot_s, left_s / 4)
+    return max(left_s - request.max_tokens * tpot_s * _RECOVERED_TPOT_SHARE, left_s / 4)
 
 
 def with_prefill_on(plan: Plan, pod: str) -> Plan:

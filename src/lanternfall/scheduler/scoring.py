@@ -183,6 +183,8 @@ _BLOCKED_SHARE = 0.5  # Of a server's wait for a prefix. Other work arrives to f
 _SERVER_QUEUE_AHEAD = 0.8  # A prefill that cannot go first still overtakes some of the queue.
 _QUEUE_JUMPED = 0.7  # Pods order by slack, so a request in a hurry overtakes about this share of a queue.
 _QUEUE_MET = 0.5  # One that is in no hurry waits for at least about this share.
+# At best, for a prefill that goes first on a pod whose streams give way. Its reports do not show that beforehand.
+_PRESSED_STRETCH = 1.25
 _BEST_EFFORT_WAIT_S = 0.2  # A wait this long may have passed since the pod reported it.
 # A pod's fixed quota on a link cannot carry a longer prompt.
 _MAX_FORWARDED_TOKENS = 100_000 // TOKEN_BYTES
@@ -264,6 +266,8 @@ class Pricing:
             soonest_s, likely_s = _times_on_rack(routing, pod, ready_s, work_s)
             if _queue_is_too_long(routing, pod, work_s):
                 return None
+        if routing.is_hopeful:
+            soonest_s = min(soonest_s, ready_s + work_s * pod.load.slowdown * _PRESSED_STRETCH)
         if soonest_s > routing.budget_s or (
             routing.urgency is Urgency.BEST_EFFORT and pod.wait_s > _BEST_EFFORT_WAIT_S
         ):

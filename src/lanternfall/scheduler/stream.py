@@ -77,6 +77,8 @@ class RoutingRequest:
     can_wait: bool = False  # If there is no plan now, it will be asked for again while it still has slack.
     may_pay_egress: bool = True  # For moving KV cache between regions, if no other plan will do.
     busy_pod: str = ""  # It is to be avoided only for its queue, which a recovery's export would not wait in.
+    # Pods are asked if they could be on time at best, whatever their queues. It has no time to wait for better.
+    is_hopeful: bool = False
 
     def can_reach(self, region: RegionState, cached_tokens: int) -> bool:
         """Whether that region's link has room for the part of the context that is not cached there."""
