@@ -246,7 +246,8 @@ class Reader:
         if may_have_discarded:
             if not stored and not told:
                 raise replace(_EXPIRED)
-            return _unknown(signed_id, stored + told, unaccounted_for - question.complete)
+            lost = await self._watermarks.with_lost_records(signed_id.page, signed_id.arrived_ms)
+            return _unknown(signed_id, stored + told, (unaccounted_for - question.complete) | lost)
         if not unaccounted_for:
             # The page is read again, since only what was stored before the watermark was read is sure to be there.
             stored = await self._archive.read(signed_id.page, signed_id.id)
