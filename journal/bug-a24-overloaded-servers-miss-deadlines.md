@@ -59,7 +59,8 @@ nearly all with such a context. A server runs recoveries in the order in which t
 5. Streams gave way only if they could end in time at 0.15 s a token. It is now 0.1 s.
 
 On 48 seeds that nothing was tuned on, with prefills 15% slower, streams that took over 35 s fell from 102 to 73. Misses did not measurably fall: 20 of 35,115 before, and 19 of 36,256 after.
-Each of the five has a test in which it decides the outcome.
+Each of the five has a test in which it decides the outcome. The live run, repeated once with its seed, had no miss in 1,547.
+`lanternfall sim --scale 0.025 --seed 11 --warmup 30 --seconds 30 --workload peak` gives the same figures as before.
 
 What is left is a shortage. In the 20 s after the servers return, 93% of their time is busy. Of what they compute, about 40% is a second copy, for a hedge or on a server that
 cannot fetch the first in time. Putting long recoveries first, queueing them sooner, or not hedging them gave more misses. Not letting them be overtaken, and packing streams on
