@@ -15,6 +15,9 @@ kernel's limit can be lifted, but not from Envoy's file: with `tcp_orphan_retrie
 **Test.** `tests/api/test_nginx.py::test_it_keeps_a_connection_that_was_to_be_closed_until_its_reply_has_been_read`. One case of
 `tests/api/test_envoy.py::test_it_keeps_a_connection_until_its_reply_has_been_read` is expected to fail.
 
+A tester of this fix found that the long limits let a caller with no key hold every connection, with bodies that were refused and never
+sent. nginx's own refusals keep the short ones: `tests/api/test_nginx.py::test_it_soon_stops_waiting_for_a_body_that_it_has_refused`.
+
 **Cost.** nginx keeps idle connections for up to two days, unless it needs their room.
 
 **Known issue.** Behind Envoy, a client that sends `Connection: close` and stops reading for over 4 minutes loses the end of a reply that is billed, so keep connections alive, or set `net.ipv4.tcp_orphan_retries = 16` where Envoy runs.

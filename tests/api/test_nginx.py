@@ -183,6 +183,18 @@ async def test_it_keeps_a_connection_that_was_to_be_closed_until_its_reply_has_b
     )
 
 
+@pytest.mark.skipif(not NGINX, reason="nginx is not installed")
+@pytest.mark.parametrize(("version", "length", "refusal"), [(b"1.1", 5_000_000, 413), (b"1.0", 50, 426)])
+async def test_it_soon_stops_waiting_for_a_body_that_it_has_refused(
+    rig, tmp_path, send, version, length, refusal
+):
+    site = await rig.start()
+    async with front(tmp_path, [site, site]) as nginx:
+        asked = head(length=length, more="Host: front\r\nConnection: keep-alive\r\n")
+        reader, _ = await send(nginx, asked.replace(b"HTTP/1.1", b"HTTP/" + version))
+        assert (await asyncio.wait_for(reader.read(), 20)).startswith(b"HTTP/1.1 %d" % refusal)
+
+
 SILENCE_SAYS_NOTHING = pytest.mark.xfail(
     strict=True, raises=openai.APIStatusError, reason="A proxy that holds the answer back is as silent."
 )

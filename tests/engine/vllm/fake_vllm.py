@@ -337,7 +337,12 @@ class FakeVllm:
         if not self.can_fetch and "prompt_tokens" in body.get("kv_transfer_params", {}):
             failure = _error("Internal server error", code=500)
             if body.get("stream"):
-                return web.Response(text=f"data: {json.dumps(failure)}\n\n")
+                opening = {
+                    "choices": [{"index": 0, "delta": {"role": "assistant"}}],
+                    "prompt_token_ids": prompt,
+                }
+                events = [opening] * ("messages" in body) + [failure]
+                return web.Response(text="".join(f"data: {json.dumps(each)}\n\n" for each in events))
             return web.json_response(failure, status=500)
         await self._fetch(body)
         ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)

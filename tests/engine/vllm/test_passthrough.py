@@ -15,7 +15,7 @@ from tests.api.rig import Heard, completion, eventually
 from tests.api.test_one_call import Proxy, call_async
 from tests.engine.vllm.agents import HISTORY, TOOLS, added_up
 from tests.engine.vllm.fake_vllm import choice_for, reply_to, whole_choice_for
-from tests.engine.vllm.test_real_engine_paths import RACK, LoopIO
+from tests.engine.vllm.test_real_engine_paths import RACK, LoopIO, hand_everything_off
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
 AGENT = {"messages": HISTORY, "tools": TOOLS, "max_tokens": 60, "stream": True, "return_token_ids": True}
@@ -299,6 +299,15 @@ async def test_our_client_passes_on_each_finish_reason_once_though_it_resumes_af
     proxy.server.close()
     ended = [choice.index for chunk in chunks for choice in chunk.choices if choice.finish_reason]
     assert (ended, proxy.posts) == (list(range(fields.get("n", 1))), 2)
+
+
+@pytest.mark.parametrize("can_fetch", [True, False])
+async def test_a_streamed_chat_outlives_a_fetch_that_fails_after_its_opening(rig, monkeypatch, can_fetch):
+    rig.set_all(has_connector=True, can_fetch=can_fetch)
+    site = await rig.start(prefill_pods=1)
+    await hand_everything_off(site, monkeypatch)
+    heard = await site.run(AGENT)
+    assert (heard.ending, heard.tokens) == ("tool_calls", rig.engines[1].replies[0])
 
 
 async def test_an_adapter_that_was_unloaded_still_has_its_slot(rig):

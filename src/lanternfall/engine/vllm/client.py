@@ -408,6 +408,8 @@ class VllmClient:
             if self._would_split(cold_tokens, generation.sampling):
                 warmed = await self._one_token(prompt, salt, model)
             ending, last = None, _Answer()
+            # A chat's opening comes before its fetch can fail, and must not rule out asking again without one.
+            held, is_fetching = list[Output](), generation.handoff is not None
             options = _options_for(generation) | model
             async with self._complete(prompt, salt, options, passthrough, generation.handoff) as (
                 events,
@@ -425,7 +427,12 @@ class VllmClient:
                         self.last_token_s = time.monotonic()
                         delta = delta_of(data, index) if passthrough else None
                         output = Output(choice.token_ids or [], _ENDS[choice.finish_reason], delta=delta)
-                        if output.end == GOES_ON:
+                        is_fetching &= not (choice.token_ids or choice.finish_reason)
+                        while held and not is_fetching:
+                            yield held.pop(0)
+                        if is_fetching:
+                            held.append(output)
+                        elif output.end == GOES_ON:
                             yield output
                         else:
                             ending = output  # It waits for the usage, which comes straight after it.
