@@ -391,6 +391,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A final record lacked a move, and showed a plan that never existed](bug-new-a-completion-overtook-its-move.md)
 - [A client could void its bill with one resume](bug-new-a-failed-resume-voided-a-bill.md)
 - [A client was held to a reply that its first connection had moved to](bug-new-a-first-connection-moves-in-a-partition.md)
+- [After hundreds of resumes, a client could void its bill or be sent other tokens](bug-new-merged-connections-hid-their-replies.md)
 - [A client that went back to an event before a partition was sent the reply that it had left](bug-new-going-back-past-a-partition.md) (**partly fixed**)
 - [After a crash, a resume with a call key waited until its deadline](bug-new-a-call-key-made-resumes-wait.md) (**partly fixed**)
 - [A store node ran on without its keeper](bug-new-a-store-node-outlives-its-keeper.md)

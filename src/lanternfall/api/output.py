@@ -451,8 +451,8 @@ class OutputProcessor:
         self._metrics.generation_tokens += tokens if resume_token else 0
         self._metrics.count_ending(ending.event == "completed", ending.reason)
 
-    def progress(self, request_id: str) -> list[Record]:
-        return self.records.unwritten(request_id) + [
+    def progress(self, request_id: str, *, takes_over: bool = False) -> list[Record]:
+        return self.records.unwritten(request_id, takes_over=takes_over) + [
             stream.record("progress", "" if stream.parsed.is_resumable else SOLE)
             for stream in self._streams_by_request.get(request_id, ())
             if stream.accepted and not stream.connection.is_unheard

@@ -19,6 +19,7 @@ from typing import Any
 import httptools
 import pytest
 
+from lanternfall.api.request_log import resumes
 from lanternfall.protocol.request import GOES_ON
 from tests.api.rig import TOKENIZER
 from tests.engine.vllm.world import STORE, World, run_in_virtual_time
@@ -307,6 +308,73 @@ def test_after_partitions_our_clients_records_are_all_final_and_true(seed, tmp_p
 def test_what_a_scheduler_forgets_makes_no_record_wrong_unless_that_says_so(faults, seed, tmp_path):
     clients = judged(seed, faults, tmp_path)
     assert 2 * sum(client.answers[-1]["final"] for client in clients) > len(clients)
+
+
+@pytest.mark.parametrize("faults", ["none", "partitions"])
+@pytest.mark.parametrize("seed", range(3))
+def test_merged_connections_keep_to_the_same_rule(seed, faults, tmp_path, monkeypatch):
+    monkeypatch.setattr(resumes, "MAX_RECORDED_BYTES", -1)
+    judged(seed, faults, tmp_path)
+
+
+async def read_from(
+    client: Client, scheduler: str, mark: int | None, for_s: float, tries: int = 0, is_latest: bool = True
+) -> None:
+    """One connection, from the event of that mark, which is closed after so long."""
+    headers, position = {"X-Resumable": 1, "X-Deadline-Ms": 120_000, "X-Sent-Before": tries}, 0
+    if mark is not None:
+        event_id, position = client.marks[mark]
+        text = b64encode(array("I", client.tokens[:position]).tobytes()).decode()
+        headers |= {"Last-Event-ID": event_id, "X-Delivered-Text": text, "X-Is-Latest": int(is_latest)}
+    call = Call(client.world, scheduler, "POST /v1/completions", headers, client.body)
+    with suppress(TimeoutError):
+        await asyncio.wait_for(client._read(call, position, loses_the_end=False), for_s)
+    call.close()
+    await asyncio.sleep(0.1)
+
+
+def slow_client(world: World) -> Client:
+    for engine in world.engines:
+        engine.token_s = TOKEN_S
+    return Client(world, Random(0), LIES, BODY | {"prompt": [int(TOKENIZER.alphabet[0])]})
+
+
+async def last_answer(client: Client) -> tuple[str, bool, int]:
+    await asyncio.sleep(140)
+    await client.look_up()
+    answer = client.answers[-1]
+    return answer["status"], answer["final"], (answer["usage"] or {}).get("completion_tokens")
+
+
+def test_a_client_whose_connections_are_merged_cannot_undo_its_bill(tmp_path, monkeypatch):
+    async def story(world: World) -> None:
+        client, (one, other, _) = slow_client(world), world.schedulers
+        await read_from(client, one, None, 1.5 * TOKEN_S)
+        await read_from(client, one, 0, 2.5 * TOKEN_S)
+        early_mark = len(client.marks) - 1
+        await read_from(client, one, 0, 30)
+        assert client.ending == "completed"
+        await asyncio.sleep(40)
+        await read_from(client, other, early_mark, 1.5 * TOKEN_S)
+        assert await last_answer(client) == ("completed", True, len(client.tokens))
+        assert not client.wrongs
+
+    monkeypatch.setattr(resumes, "MAX_RECORDED_BYTES", -1)
+    run_in_virtual_time(0, tmp_path, story)
+
+
+def test_going_back_among_merged_connections_changes_no_token(tmp_path, monkeypatch):
+    async def story(world: World) -> None:
+        client, (one, *_) = slow_client(world), world.schedulers
+        await read_from(client, one, None, 1.5 * TOKEN_S)
+        await read_from(client, one, -1, 3.5 * TOKEN_S)
+        await read_from(client, one, 0, 0.001)  # It is gone before it has heard of the others.
+        await asyncio.sleep(50)
+        await read_from(client, one, 0, 30, is_latest=False)
+        assert client.ending and not client.wrongs
+
+    monkeypatch.setattr(resumes, "MAX_RECORDED_BYTES", -1)
+    run_in_virtual_time(0, tmp_path, story)
 
 
 def test_a_resume_that_waits_to_hear_of_a_rival_is_not_sent_a_kept_reply_at_the_last(tmp_path):

@@ -353,7 +353,7 @@ class Reader:
     def _answer(self, ask: AskOutcome) -> TellOutcome:
         request_log = self._streams.request_log
         packed = request_log.recall(ask.request_id) + b"".join(
-            map(pack, self._streams.progress(ask.request_id))
+            map(pack, self._streams.progress(ask.request_id, takes_over=ask.takes_over))
         )
         if ask.wants_copies:
             packed += request_log.recall_copies(ask.request_id) + self._shown.get(ask.request_id, b"")
