@@ -422,7 +422,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A restarted pod used KV cache that another adapter had left](bug-new-a-new-pod-used-a-cache-that-was-given-up.md)
 - [The shipped Envoy's hedge completed one short stream twice](bug-new-envoys-hedge-completed-twice.md)
 - [A second pause ended a waiting call, a model's name was not found, and a bad field got `502`](bug-new-three-small-faults-of-clients.md)
-- [An engine with other RoPE scaling passed for the fleet's model](bug-new-other-rope-scaling-passes.md) (**open**)
+- [An engine with other RoPE scaling passed for the fleet's model](bug-new-other-rope-scaling-passes.md) (**partly fixed**)
+- [A record said `ship` for a prompt that was computed again](bug-new-a-record-said-ship-for-a-recomputed-prompt.md)
+- [A rolling restart of engines was blamed on a long stream](bug-new-a-rolling-restart-was-blamed-on-a-stream.md)
+- [After one lost health check, a slow step ended a healthy stream](bug-new-a-slow-step-was-taken-for-silence.md)
+- [One event with over 2 MiB of logprobs broke a stream](bug-new-one-large-event-broke-a-stream.md)
 - [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bug-new-an-edit-at-the-upgrade-revives-a-key.md) (**open**)
 - [Requests for an adapter failed though a healthy engine had it](bug-new-an-adapter-went-to-engines-without-it.md)
 - [After an engine's pause, its healthy unstreamed replies were started again](bug-new-a-pause-restarted-whole-replies.md)

@@ -1,6 +1,6 @@
 # New: An engine with other RoPE scaling passed for the fleet's model
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** an independent tester of the clients and connectors
 
@@ -8,13 +8,29 @@
 
 **Cause.** A pod [examines](bug-w3-another-model-was-spliced-in.md) its engine with prompts of two tokens, on which that has almost no effect.
 
-**Fix.** None was safe to keep. On the tests' small model in bfloat16, logprobs after one shared prefix showed it: they moved by 0.37 at 1,024
-tokens, against a limit of 0.06, though by only 0.03 at 128. But logprobs after one prefix are what shut honest mixtures of experts out in W3,
-and 32 separate prefixes would keep a slow engine past the time that an examination has. On a CPU they must also take a turn, or they
-may split a seeded prefill and kill the engine, and the requests that hold the turns are waiting for the examination.
+**Fix.** At each start of its engine, a pod also takes 12 logprobs after four prefixes of 1,024 tokens, and reads the sliding window from
+the engine's metrics. As with the short prompts, three in four must differ by over four times the noise. In float32 that limit is 0.004. In half
+precision rounding builds up over a long prompt, so the pod measures the noise by changing four distant tokens of each prefix, which is meant to overstate it.
 
-**Test.** `tests/engine/vllm/test_one_model.py::test_an_examination_would_show_a_setting_that_acts_only_on_long_contexts` is expected to fail.
+On a CPU these prompts could split a seeded prefill, and cannot take a turn, since those who hold the turns wait for the examination. So the pod
+sends nothing else meanwhile. Each may take a minute before the engine is held to be hung.
 
-**Cost.** None.
+These are the lower quartiles of the gaps on vLLM's CPU build, both idle and beside three clients:
 
-**Known issue.** A setting of an engine that acts only on long contexts, such as RoPE scaling or a sliding window, is not noticed, so change one as you would the model: stop all nodes together.
+| Engines | Gap | Limit |
+|---|---|---|
+| The tests' model in float32, one with Llama 3.1's scaling | 0.30 | 0.004 |
+| The same in bfloat16 | 0.28 | 0.125 |
+| The same in bfloat16, with prompts from another seed | 0.12 | 0.31 |
+| The tests' model in either precision, one with no prefix cache and steps of 512 tokens | under 0.00001 | 0.004 or 0.125 |
+| A random mixture of experts with 16 layers in bfloat16, one with other kernels, blocks and steps (three seeds) | up to 0.017 | 2.3 to 3.3 |
+
+So no honest engine came near its limit, but in half precision the limit can hide a real change. It has not been tried on a GPU or a trained model.
+
+**Test.** `tests/engine/vllm/test_one_model.py::test_an_engine_that_differs_only_on_long_contexts_serves_nothing`, and the four after it, of which
+`test_other_rope_scaling_is_noticed_after_a_swap_that_leaves_no_trace` is expected to fail.
+
+**Cost.** At each start of an engine or its pod, a prefill of 4,000 tokens, or 8,000 in half precision, and three times that with no prefix cache: 0.2 to 1.8 s
+on the tests' model. The pod takes no work meanwhile. An engine that shows no start time pays it after each failed health check too. Each status and offer has about 130 more bytes.
+
+**Known issue.** Change RoPE scaling as you would the model, by stopping all nodes together: it can pass unnoticed in half precision, in a window of 1,032 tokens or fewer, or when a proxy swaps in an engine that shows no start time, and so can a sliding window of over 1,024 tokens that the engine's metrics do not show.

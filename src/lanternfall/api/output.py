@@ -599,6 +599,10 @@ class OutputProcessor:
             if stream.first_token_s:
                 self._count_cache_hit(stream)
 
+    def recomputed(self, request: Request) -> None:
+        if stream := request.client:
+            stream.note_recomputed()
+
     def pass_through(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
         if stream := request.client:
             stream.take_deltas(deltas, from_start=from_start)

@@ -302,6 +302,14 @@ class ResponseStream:
             self.cached_tokens = min(cached_tokens, self.prompt_tokens)
         self._correct_plan(cached_tokens)
 
+    def note_recomputed(self) -> None:
+        if self._placement and self._placement.is_disaggregated:
+            self._placement = plan = self._placement.without_hand_off()
+            self._outline = replace(self._outline, prefill_pod=plan.prefill_pod, transport=plan.transport)
+            self.plans[-1] = self.plans[-1][0], plan
+            self._owner.records.write(self.record("measured", placement=plan))
+            self._renew_id()
+
     def note_final_hit(self, cached_tokens: int | None) -> None:
         """A completion is final, and a reply that is made again would find the KV cache that it computed itself."""
         self.cached_tokens, self._is_hit_final, self.awaits_hit = cached_tokens, True, False

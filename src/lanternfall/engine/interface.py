@@ -27,6 +27,7 @@ from lanternfall.protocol.messages import (
     KvChunk,
     Offer,
     PassthroughDeltas,
+    Recomputed,
     Render,
     Working,
 )
@@ -78,7 +79,7 @@ class Progress(NamedTuple, Generic[S]):
     starved: list[S]  # These are stalled for lack of memory.
     ended: list[tuple[S, int]]  # Each with the ending of its last row, or `GOES_ON` if it was given up.
     # Messages for the sequences' schedulers, to be sent ahead of the frames.
-    news: Iterable[tuple[S, CacheHit | Working | PassthroughDeltas]] = ()
+    news: Iterable[tuple[S, CacheHit | Recomputed | Working | PassthroughDeltas]] = ()
 
 
 class Occupancy(NamedTuple):

@@ -340,6 +340,12 @@ class CacheHit(Message):
     cached_tokens: Amount
 
 
+class Recomputed(Message):
+    """A real engine computed the context itself, since its hand-off was too old or could not be fetched."""
+
+    attempt: Id
+
+
 class PassthroughDeltas(Message, tag="Relayed"):
     """The next deltas of a passthrough reply.
 

@@ -232,6 +232,9 @@ class EngineModel(Struct, frozen=True, array_like=True, gc=False):
     noise: float = MOST_NOISE  # How far the engine's own rounding moves a logprob.
     adapters: "dict[str, EngineModel]" = {}  # By name. An offer has only the one that it needs.
     samples_plainly: bool = False  # It does not show its `defaults`, but was seen to have plain ones.
+    long_logprobs: tuple[float, ...] = ()  # After long prompts, if those fit its window.
+    long_noise: float = 0.0  # The same as `noise`, for those.
+    sliding_window: str = ""  # As its metrics show it, if they do.
 
     @property
     def repeats_itself(self) -> bool:
@@ -241,13 +244,21 @@ class EngineModel(Struct, frozen=True, array_like=True, gc=False):
         """Empty if they seem to be the same model, whatever their adapters."""
         if self.source != wanted.source:
             return f"it was started with {self.source}, and not {wanted.source}"
-        # Other weights move nearly every logprob. Rounding moves some as far, by sending a token to another expert.
-        gaps = sorted([abs(one - other) for one, other in zip(self.logprobs, wanted.logprobs, strict=False)])
-        if gaps and gaps[len(gaps) // 4] > _NOISES_ALLOWED * max(min(self.noise, wanted.noise), LEAST_NOISE):
+        if _differ(self.logprobs, wanted.logprobs, max(min(self.noise, wanted.noise), LEAST_NOISE)):
             return f"its copy of {self.source} has other weights, or another precision"
+        if self.sliding_window and wanted.sliding_window and self.sliding_window != wanted.sliding_window:
+            return f"its sliding window is {self.sliding_window}, and not {wanted.sliding_window}"
+        if _differ(self.long_logprobs, wanted.long_logprobs, max(self.long_noise, wanted.long_noise)):
+            return "it answers long prompts differently, as with other RoPE scaling"
         if self.defaults and wanted.defaults and self.defaults != wanted.defaults:
             return "it has other defaults for sampling"
         return ""
+
+
+def _differ(logprobs: tuple[float, ...], wanted: tuple[float, ...], noise: float) -> bool:
+    """Another model moves nearly all logprobs. Rounding moves some as far, by sending a token to another expert."""
+    gaps = sorted([abs(one - other) for one, other in zip(logprobs, wanted, strict=False)])
+    return bool(gaps) and gaps[len(gaps) // 4] > _NOISES_ALLOWED * noise
 
 
 class EngineFailure(Struct, frozen=True, array_like=True, gc=False):
@@ -479,6 +490,16 @@ class Placement(Struct, frozen=True, gc=False):
             estimated=self.estimated and moved_tokens > 0,
         )
 
+    def without_hand_off(self) -> "Placement":
+        """This plan, once its decode pod has had to do the prefill too."""
+        if not self.is_disaggregated:
+            return self
+        context_tokens = self.reused_tokens + self.moved_tokens + self.recomputed_tokens
+        plan = replace(
+            self, source_pod=None, prefill_pod=self.decode_pod, transport="unknown", estimated=True
+        )
+        return replace(plan, moved_tokens=0, recomputed_tokens=context_tokens - self.reused_tokens)
+
     @property
     def is_disaggregated(self) -> bool:
         return self.prefill_pod != self.decode_pod
@@ -546,6 +567,10 @@ class ApiServerInterface(Protocol):
 
     def measured(self, request: Request, cached_tokens: int) -> None:
         """How much of the context was really cached, if its placement did not know or was wrong."""
+        return
+
+    def recomputed(self, request: Request) -> None:
+        """The decode pod of its placement went without the hand-off."""
         return
 
     def pass_through(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:

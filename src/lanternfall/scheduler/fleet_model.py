@@ -60,5 +60,5 @@ class FleetModel:
         return difference
 
 
-def _order(model: EngineModel) -> tuple[str, tuple[float, ...], str]:
-    return model.source, model.logprobs, repr(model.defaults)
+def _order(model: EngineModel) -> tuple[str, tuple[float, ...], str, str, tuple[float, ...]]:
+    return model.source, model.logprobs, repr(model.defaults), model.sliding_window, model.long_logprobs

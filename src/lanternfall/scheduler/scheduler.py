@@ -40,6 +40,7 @@ from lanternfall.protocol.messages import (
     Listening,
     Migrate,
     PassthroughDeltas,
+    Recomputed,
     Replay,
     TokenFrame,
     Urgency,
@@ -135,6 +136,7 @@ class Scheduler(Node):
             Replay: self._on_replay,
             Working: self._on_working,
             CacheHit: self._on_cache_hit,
+            Recomputed: self._on_recomputed,
             Claimed: self._on_claimed,
             Migrate: self.dispatcher.on_migrate,
             # From pods, gates and the controller, about themselves.
@@ -515,6 +517,15 @@ class Scheduler(Node):
             self.sequencer.renew(stream, self.io.now_s(), has_started=news.has_started)
         else:  # A whole reply has no frames, by which an attempt that was given up would be found and cancelled.
             self._take(sender, news.attempt, 0, b"", GOES_ON)
+
+    def _on_recomputed(self, sender: str, news: Recomputed) -> None:
+        if not (stream := self.sequencer.find(news.attempt)):
+            return
+        hedge = stream.hedge
+        if news.attempt == (hedge.attempt if hedge else stream.live):  # The record names its plan.
+            self.api_server.recomputed(stream.request)
+        elif hedge and hedge.placement and news.attempt == stream.live:
+            hedge.placement = hedge.placement.without_hand_off()
 
     def _on_cache_hit(self, sender: str, hit: CacheHit) -> None:
         stream = self.sequencer.find(hit.attempt)

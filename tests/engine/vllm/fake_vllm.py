@@ -130,6 +130,7 @@ class FakeVllm:
         self.fails_with = 0  # The status of every answer but a probe's.
         self.breaks_after: int | None = None  # It hangs up on a stream after this many tokens, once.
         self.breaks_with = ""  # If set, it does not hang up then, but ends the reply with `abort` or `error`.
+        self.dies_as_it_breaks = False
         self.whole_tool = "weather"  # What its parser for whole replies takes each call's name to be.
         self.has_connector = self.is_dead = self.is_hung = False
         self.reports_hits = self.takes_chat_tokens = True
@@ -166,6 +167,9 @@ class FakeVllm:
         self.capacity_blocks, self.used = 4096, 0.0
         self.caches_prefixes, self.adapter_slots = True, 2
         self.unloads, self.other_adapters = 0, list[str]()
+        self.sliding_window: int | None = None
+        self.scored_token_s = 0.0  # For each token of an examination's prompts. They take part in its steps.
+        self.steps_again_s = 0.0  # Until then, on the monotonic clock, it is in one slow step.
         self.can_fetch = self.has_adapter = True
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
         self._cached: set[tuple[int, ...]] = set()
@@ -192,7 +196,7 @@ class FakeVllm:
     async def _take_time(self, seconds: float) -> None:
         boots = self.boots
         await asyncio.sleep(seconds)
-        while self.is_paused or boots != self.boots:
+        while self.is_paused or boots != self.boots or time.monotonic() < self.steps_again_s:
             await asyncio.sleep(0.01)
 
     def _next_quirk(self) -> int:
@@ -215,6 +219,7 @@ class FakeVllm:
             return web.Response(status=404 if self.weight_loads is None else 405)
         if http.path.rstrip("/") == "/metrics":
             config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
+            config += f',sliding_window="{self.sliding_window}"'
             lines = (
                 f"process_start_time_seconds {self.started_s}" if self.started_s else "",
                 f"vllm:cache_config_info{{{self.cache_config},{config}}} 1.0",
@@ -308,7 +313,12 @@ class FakeVllm:
         self.spoils_top_logprobs |= "logprob_token_ids" in body
         if is_examined and isinstance(body["prompt"][0], list):
             scoring_s, self.first_scoring_s = self.first_scoring_s, 0.0
-            await asyncio.sleep(scoring_s)
+            tokens = sum(map(len, body["prompt"]))
+            self._prefilling_tokens += tokens
+            try:
+                await asyncio.sleep(scoring_s + tokens * self.scored_token_s)
+            finally:
+                self._prefilling_tokens -= tokens
             scores = [
                 self._scores_for(body, -10.0 - weights - self.rounding(each)) for each in body["prompt"]
             ]
@@ -444,7 +454,7 @@ class FakeVllm:
                 self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
                 await send({"choices": [choice_for(body, tokens, start, count, self.spelling)]})
                 if count == self.breaks_after and http.transport:
-                    self.breaks_after = None
+                    self.breaks_after, self.is_dead = None, self.is_dead or self.dies_as_it_breaks
                     if not self.breaks_with:
                         http.transport.close()
                     aborted = {"choices": [{"index": 0, "token_ids": []} | _ABORTED]}

@@ -47,6 +47,28 @@ async def test_a_stream_that_makes_progress_survives_one_engine_after_another(ri
     assert outcome(await heard.until()) == reply_to(body)
 
 
+async def test_so_does_one_whose_second_engine_is_restarted_while_it_makes_the_reply_again(rig):
+    rig.engines.append(FakeVllm())
+    site, body = await rig.start(), completion(200, **SAMPLED)
+    rig.set_all(token_s=0.01)
+    heard = await (await site.open(body)).until(lambda heard: len(heard.tokens) >= 150)
+    for _ in range(2):
+        await eventually(lambda: any(engine.running_blocks and not engine.is_dead for engine in rig.engines))
+        await asyncio.sleep(0.1)
+        engine = next(engine for engine in rig.engines if engine.running_blocks and not engine.is_dead)
+        engine.is_dead = True
+        await engine.runner.cleanup()
+    assert outcome(await heard.until()) == reply_to(body)
+
+
+async def test_one_that_kills_engines_late_in_its_reply_goes_no_further_than_the_second(rig):
+    rig.engines += [FakeVllm(), FakeVllm()]
+    site = await rig.start()
+    rig.set_all(token_s=0.02, breaks_after=20, breaks_with="error", dies_as_it_breaks=True)
+    heard = await site.run(completion(40, **SAMPLED))
+    assert (sum(engine.is_dead for engine in rig.engines), outcome(heard)) == (2, "engine_error")
+
+
 @pytest.mark.parametrize("stream", [True, False])
 async def test_a_grammar_that_is_slow_to_compile_holds_up_nobody_and_is_compiled_once(rig, stream):
     site, compiled = await rig.start(profile=SERVER), asyncio.Event()

@@ -103,3 +103,19 @@ async def test_the_lease_is_timed_again_when_the_engine_restarts(rig, monkeypatc
     await eventually(lambda: not rig.pods[0].engine.fault)
     rig.set_all(lease_s=0.05, started_s=2e9)
     await eventually(lambda: "kv_lease_duration" in rig.pods[0].engine.fault)
+
+
+@pytest.mark.parametrize("why", ["it cannot be fetched", "it is too old", "there is no prefix cache", ""])
+async def test_a_record_says_whether_a_hand_off_was_used(rig, monkeypatch, why):
+    rig.engines[1].caches_prefixes = why != "there is no prefix cache"
+    site = await start(rig, monkeypatch, lease_s=30)
+    body = BODY | ({} if rig.engines[1].caches_prefixes else {"logprobs": 1, "stream": False})
+    rig.engines[0]._cached.add(tuple(BODY["prompt"][:128]))
+    rig.engines[1].can_fetch = why != "it cannot be fetched"
+    monkeypatch.setattr(leases, "_NEEDED_SHARE", 1 if why == "it is too old" else 0)
+    heard = await (site.run if body["stream"] else site.open)(body)
+    assert outcome(heard) == reply_to(BODY)
+    request_id = (heard.events[0] if heard.events else heard.response.json())["id"]
+    record = (await site.look_up(request_id)).json()
+    told = record["transport"], record["plan"]["moved_tokens"], record["plan"]["cached_tokens"]
+    assert told == (("recompute", 0, 0) if why else ("ship", 250, 128))

@@ -3,13 +3,15 @@
 import asyncio
 from contextlib import closing, suppress
 from functools import partial
+from random import Random
 from urllib.parse import urlsplit
 
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.engine.vllm import health
-from lanternfall.protocol.request import EngineModel
+from lanternfall.engine.vllm.client import Generation
+from lanternfall.protocol.request import EngineModel, Sampling
 from lanternfall.scheduler.fleet_model import FleetModel
 from tests.api.rig import completion, eventually
 from tests.engine.vllm.fake_vllm import reply_to
@@ -17,6 +19,10 @@ from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
 
 GREEDY = completion(20, temperature=0)
+LONG_CONTEXTS = {
+    "RoPE scaling": {"rounding": lambda prompt: 0.3 * (len(prompt) > 1000)},
+    "sliding window": {"sliding_window": 2048},
+}
 OTHERS = {
     "started with": {"model_source": "maker/other", "weights": 1},
     "other weights": {"weights": 1},
@@ -194,9 +200,6 @@ async def test_a_new_pod_uses_no_cache_that_was_left_in_an_engine_which_can_load
     assert len({b"salt".hex(), *[call["cache_salt"] for call in rig.calls]}) == 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A pod examines its engine with short prompts alone."
-)
 async def test_an_examination_would_show_a_setting_that_acts_only_on_long_contexts(rig):
     def rounding(prompt):
         lengths.append(len(prompt))
@@ -223,6 +226,72 @@ async def test_an_engine_that_lacks_an_adapter_is_not_asked_for_it_while_another
     assert not rig.engines[1].calls
     rig.engines[0].has_adapter = False
     assert (await site.open(ADAPTED | {"stream": False})).response.status_code == 502
+
+
+@pytest.mark.parametrize("repeats_itself", [True, False], ids=["float32", "bfloat16"])
+@pytest.mark.parametrize(("why", "other"), LONG_CONTEXTS.items(), ids=LONG_CONTEXTS)
+async def test_an_engine_that_differs_only_on_long_contexts_serves_nothing(rig, why, other, repeats_itself):
+    del rig.engines[1]
+    rig.set_all(repeats_itself=repeats_itself)
+    site, (engine,), (pod,) = await rig.start(), rig.engines, rig.pods
+    own = {name: getattr(engine, name) for name in other}
+    await site.run(GREEDY)
+    rig.set_all(started_s=2e9, **other)
+    await eventually(lambda: why in pod.engine.fault)
+    rig.set_all(started_s=3e9, **own)
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Long prompts cost too much to follow each answer."
+)
+async def test_other_rope_scaling_is_noticed_after_a_swap_that_leaves_no_trace(rig):
+    del rig.engines[1]
+    rig.set_all(started_s=0)
+    site, (pod,) = await rig.start(), rig.pods
+    await site.run(GREEDY)
+    rig.set_all(**LONG_CONTEXTS["RoPE scaling"])
+    await site.run(GREEDY, x_deadline_ms="3000")
+    assert pod.engine.fault
+
+
+async def test_engines_are_not_told_apart_because_rounding_builds_up_over_every_long_prompt(rig):
+    for number, engine in enumerate(rig.engines):
+        engine.repeats_itself = False
+        engine.rounding = lambda ids, number=number: Random(f"{number}{ids}").gauss() * (len(ids) > 1000)
+    await rig.start()
+    one, other = [pod.engine.model() for pod in rig.pods]
+    assert one.long_logprobs and not other.difference_from(one)
+
+
+async def test_an_engine_that_is_slow_over_long_prompts_serves_and_is_given_them_once(rig, monkeypatch):
+    def rounding(prompt):
+        engine.scored_token_s *= len(prompt) < 1000
+        lengths.append(len(prompt))
+        return 0.0
+
+    monkeypatch.setattr(health, "HUNG_S", 0.3)
+    del rig.engines[1]
+    (engine,), lengths = rig.engines, []
+    rig.set_all(scored_token_s=0.001, rounding=rounding)
+    site = await rig.start()
+    await eventually(lambda: not rig.pods[0].engine.fault)
+    assert max(lengths) > 1000
+    lengths.clear()
+    rig.set_all(bad_gateways=1)
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+    assert max(lengths) < 1000
+
+
+async def test_the_long_prompts_of_an_examination_split_no_seeded_prefill(rig):
+    del rig.engines[1]
+    await rig.start()
+    (engine,), (pod,) = rig.engines, rig.pods
+    rig.set_all(started_s=2e9, scored_token_s=0.0001)
+    await eventually(lambda: engine._prefilling_tokens > 1000)
+    generation = Generation(bytes(4 * 1500), b"salt", 2, True, Sampling(seed=1, temperature=1.0))
+    outputs = [output async for output in pod.engine._client.generate(generation)]
+    assert outputs[-1].end and not engine.is_dead
 
 
 async def test_engines_with_different_adapters_under_one_name_give_one_reply(rig):

@@ -3,6 +3,7 @@
 import asyncio
 from random import Random
 from typing import Any
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from lanternfall.engine.vllm import client
 from lanternfall.protocol.messages import Attach, Offer, PassthroughDeltas, TokenFrame
 from tests.api.rig import Heard, completion, eventually
 from tests.api.test_one_call import Proxy, call_async
+from tests.engine.vllm import fake_vllm
 from tests.engine.vllm.agents import HISTORY, TOOLS, added_up
 from tests.engine.vllm.fake_vllm import choice_for, reply_to, whole_choice_for
 from tests.engine.vllm.test_real_engine_paths import RACK, LoopIO, hand_everything_off
@@ -435,3 +437,25 @@ async def test_a_whole_answer_that_there_is_no_room_to_send_is_not_billed(rig, m
     response = (await site.open(AGENT | {"stream": False})).response
     assert response.json()["error"]["code"] == "reply_not_read"
     assert site.api_server._keyring.accounts["ada"].totals.output_tokens == 0
+
+
+async def test_one_event_with_megabytes_of_logprobs_is_relayed_in_pieces(rig):
+    """vLLM puts all that a frozen pod has not read into one event. No link carries a message of that size."""
+    site, body = await rig.start(), completion(1000, logprobs=1, temperature=0)
+    choice_for = fake_vllm.choice_for
+
+    def with_long_logprobs(*args):
+        choice = choice_for(*args)
+        choice["logprobs"]["top_logprobs"] = [{word * 500: -1.0} for word in choice["logprobs"]["tokens"]]
+        return choice
+
+    rig.set_all(event_tokens=1000)
+    with mock.patch.object(fake_vllm, "choice_for", with_long_logprobs):
+        heard = await site.run(body)
+    choices, words = [each for event in heard.events[:-1] for each in event["choices"]], []
+    for choice in filter(lambda choice: choice.get("logprobs"), choices):
+        assert len(choice["token_ids"]) == len(choice["logprobs"]["top_logprobs"]) < 20
+        words += choice["logprobs"]["tokens"]
+    assert (heard.tokens, heard.ending, len(rig.calls)) == (fake_vllm.reply_to(body), "length", 1)
+    assert words == [f"t{token}é" for token in heard.tokens]
+    assert "".join(choice["text"] for choice in choices) == "".join(words)

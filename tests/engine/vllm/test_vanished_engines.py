@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 
 import pytest
 
@@ -106,6 +107,20 @@ async def test_a_whole_reply_is_left_alone_while_the_same_engine_may_be_making_i
         await asyncio.sleep(3)
         engine.used = 0.0
     assert (outcome(await running), len(engine.replies)) == (reply_to(BODY), made)
+
+
+async def test_so_is_one_whose_engine_then_takes_a_slow_step(rig):
+    def return_into_a_slow_step(away_s):
+        engine.steps_again_s = time.monotonic() + 3
+        on_return(away_s)
+
+    del rig.engines[1]
+    site, (engine,), (pod,) = await rig.start(profile=SERVER), rig.engines, rig.pods
+    on_return, pod.engine._health._on_return = pod.engine._health._on_return, return_into_a_slow_step
+    rig.set_all(token_s=0.03, repeats_itself=False)
+    heard = await (await site.open(BODY, x_deadline_ms="25000")).until(lambda heard: heard.tokens)
+    await go_away_for_a_moment(rig)
+    assert outcome(await heard.until()) == engine.replies[0]
 
 
 def test_connections_to_an_engine_are_probed():

@@ -187,12 +187,14 @@ class VllmClient:
         self._aborting: set[asyncio.Task[None]] = set()
         self._named_device, self._step_tokens = device_in(url), step_tokens_in(url)
         self._guard: PrefillGuard | None = None  # Only a CPU engine has one.
+        self._takes_requests = asyncio.Event()
+        self._takes_requests.set()
         self._session = aiohttp.ClientSession(
             # Behind a proxy, a connection that was kept may lead to another engine than a new one does.
             connector=aiohttp.TCPConnector(limit=0, force_close=True, socket_factory=_probing_socket),
             headers={"Authorization": f"Bearer {key or os.environ.get(KEY_VARIABLE, 'none')}"},
             timeout=aiohttp.ClientTimeout(total=None),  # Schedulers watch each stream, and cancel.
-            read_bufsize=2**20,  # The first event repeats the prompt's ids, on one line.
+            read_bufsize=MAX_REPLY_BYTES // 2,  # A line may have twice this, and may hold most of a reply.
         )
 
     async def aclose(self) -> None:
@@ -326,8 +328,7 @@ class VllmClient:
         answers, lines = list[_Answer](), b""
         for index in range(sampling.choices):
             choice = _choice_of(generation, index)
-            # Only the one-token request can show that a fetch was in time, so with no cache there is none.
-            handoff = choice.handoff if self.caches_prefixes else None
+            handoff = choice.handoff
             cold_tokens = BLOCK_TOKENS if handoff else len(prompt) // TOKEN_BYTES
             async with self._turn(cold_tokens) as end_turn:
                 if self.caches_prefixes and (not index or self._would_split(cold_tokens, sampling)):
@@ -425,8 +426,11 @@ class VllmClient:
                             vouch()
                             end_turn()
                         self.last_token_s = time.monotonic()
-                        delta = delta_of(data, index) if passthrough else None
-                        output = Output(choice.token_ids or [], _ENDS[choice.finish_reason], delta=delta)
+                        tokens, delta = choice.token_ids or [], None
+                        if passthrough:
+                            *pieces, (tokens, delta) = deltas_of(data, index)
+                            held += [Output(ids, delta=piece) for ids, piece in pieces]
+                        output = Output(tokens, _ENDS[choice.finish_reason], delta=delta)
                         is_fetching &= not (choice.token_ids or choice.finish_reason)
                         while held and not is_fetching:
                             yield held.pop(0)
@@ -488,6 +492,23 @@ class VllmClient:
         finally:
             end_turn()
 
+    @asynccontextmanager
+    async def kept_clear(self) -> AsyncIterator[None]:
+        """Lets `post` send long prompts without a turn, since those who hold the turns may be waiting for them.
+
+        The engine takes requests in order, so such a prompt can split only a later one, and none is sent meanwhile.
+        Those that are on their way have had their step after two probes.
+        """
+        if self._guard:
+            self._takes_requests.clear()
+        try:
+            for _ in range(2 if self._guard else 0):
+                body = {"prompt": [0], "cache_salt": PROBE_SALT.hex()} | _ONE_GREEDY_TOKEN
+                await self.post(COMPLETIONS, body, _Answer)
+            yield
+        finally:
+            self._takes_requests.set()
+
     async def _one_token(
         self, prompt: bytes, salt: bytes, options: dict[str, Any], handoff: Handoff | None = None
     ) -> PrefillResult:
@@ -516,6 +537,7 @@ class VllmClient:
         handoff: Handoff | None = None,
     ) -> AsyncIterator[tuple[aiohttp.ClientResponse, Callable[[], None]]]:
         """Gives the response, and what must be called before any of its tokens is used: see `leases`."""
+        await self._takes_requests.wait()
         ids, era = memoryview(prompt).cast("I").tolist(), self.leases.era()
         body = {"model": self.model, "prompt": ids, "cache_salt": (salt + era).hex()} | options
         if handoff:
@@ -654,9 +676,24 @@ def whole_deltas(lines: bytes, tokens: list[int], reasoning_tokens: int | None) 
     ]
 
 
-def delta_of(event: bytes, index: int) -> Delta:
+def deltas_of(event: bytes, index: int) -> list[tuple[list[int], Delta]]:
+    """vLLM puts all that has waited into one event, which no link might carry. So its logprobs are cut up.
+
+    Each piece has the tokens of its logprobs. The last has all the text.
+    """
     (choice,) = msgspec.json.decode(event)["choices"]
     said = {key: choice[key] for key in _PASSTHROUGH_KEYS if choice.get(key) is not None}
-    return Delta(
-        array("I", choice.get("token_ids") or ()).tobytes(), msgspec.json.encode(said | {"index": index})
-    )
+    tokens = choice.get("token_ids") or []
+    pieces = [(tokens, said)]
+    lists = {name: run for name, run in said.get("logprobs", {}).items() if run}
+    if len(event) > _PIECE_BYTES and {len(run) for run in lists.values()} == {len(tokens)}:
+        count = max(len(tokens) * _PIECE_BYTES // len(event), 1)
+        cuts = [slice(start, start + count) for start in range(0, len(tokens), count)]
+        pieces = [
+            (tokens[cut], {"logprobs": {name: run[cut] for name, run in lists.items()}}) for cut in cuts
+        ]
+        pieces[-1] = pieces[-1][0], said | pieces[-1][1]
+    return [
+        (ids, Delta(array("I", ids).tobytes(), msgspec.json.encode(piece | {"index": index})))
+        for ids, piece in pieces
+    ]

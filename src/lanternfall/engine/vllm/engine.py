@@ -53,6 +53,7 @@ from lanternfall.protocol.messages import (
     KvChunk,
     Offer,
     PassthroughDeltas,
+    Recomputed,
     Reply,
     Working,
 )
@@ -119,6 +120,7 @@ class VllmEngine(Engine[VllmSequence]):
         self.fault, self._client.on_answer = self._health.fault, self._health.confirm_model
         self._sequences: dict[VllmSequence, None] = {}  # Those that are open.
         self._decoding: dict[VllmSequence, None] = {}
+        self._watching: set[asyncio.Task[None]] = set()  # See `_watch_for_silence`.
         self._batches_s: dict[object, float] = {}  # The modelled time of each batch that is in the engine.
 
     async def watch(self, on_change: Callable[[], None]) -> None:
@@ -138,6 +140,8 @@ class VllmEngine(Engine[VllmSequence]):
                 tasks.create_task(self._events.keep_receiving())
         finally:
             self._health.lease.stop()
+            for task in self._watching:
+                task.cancel()
             for sequence in self._sequences:
                 sequence.abort()
             await self._client.aclose()
@@ -151,9 +155,23 @@ class VllmEngine(Engine[VllmSequence]):
 
         Those that stay silent now are failed. TCP may take as long to deliver again as the engine was away.
         """
-        for sequence in self._sequences:
-            at_s = self._io.now_s() + max(away_s, MIN_REVIVAL_S)
-            self._io.call_at(at_s, self._fail_if_silent, sequence, sequence.task, sequence.outputs)
+        self._watch_for_silence(list(self._sequences), max(away_s, MIN_REVIVAL_S))
+
+    def _watch_for_silence(self, sequences: list[VllmSequence], wait_s: float) -> None:
+        """The wait begins once the engine has taken a step, since one step may take longer than that."""
+
+        async def watch() -> None:
+            while any(task and not task.done() for _, task, _ in watched):
+                with suppress(EngineError):
+                    await self._client.probe(ask_for_handoff=False)
+                    break
+                await asyncio.sleep(MIN_REVIVAL_S)
+            for each in watched:
+                self._io.call_at(self._io.now_s() + wait_s, self._fail_if_silent, *each)
+
+        watched = [(sequence, sequence.task, sequence.outputs) for sequence in sequences]
+        self._watching.add(watching := asyncio.create_task(watch()))
+        watching.add_done_callback(self._watching.discard)
 
     def _fail_if_silent(self, sequence: VllmSequence, task: asyncio.Task[None] | None, outputs: int) -> None:
         is_silent = task and task is sequence.task and sequence.outputs == outputs and not task.done()
@@ -164,8 +182,7 @@ class VllmEngine(Engine[VllmSequence]):
             log.warning("a request has been silent since before its engine was away")
             sequence.give_up(DeclineReason.BROKEN, EngineError("it is silent").failure)
         elif not outputs and sequence.outputs:  # Those may be old, and have waited for its examination.
-            at_s = self._io.now_s() + MIN_REVIVAL_S
-            self._io.call_at(at_s, self._fail_if_silent, sequence, task, sequence.outputs)
+            self._watch_for_silence([sequence], MIN_REVIVAL_S)
 
     def is_starting(self) -> bool:
         return self._health.is_starting
@@ -399,10 +416,10 @@ class VllmEngine(Engine[VllmSequence]):
         self, sequence: VllmSequence, work: Callable[[], Awaitable[None]], on_output: Callable[[], None]
     ) -> None:
         self._index.note_prompt(sequence.offer.root, sequence.tokens)
-        sequence.task, sequence.on_output = asyncio.create_task(self._run(work)), on_output
+        sequence.task, sequence.on_output = asyncio.create_task(self._run(sequence, work)), on_output
         sequence.task.add_done_callback(partial(self._on_request_ended, sequence))
 
-    async def _run(self, work: Callable[[], Awaitable[None]]) -> None:
+    async def _run(self, sequence: VllmSequence, work: Callable[[], Awaitable[None]]) -> None:
         """Tells a failure that the engine survived from one that it did not, since the request may be the cause."""
         try:
             await work()
@@ -411,7 +428,9 @@ class VllmEngine(Engine[VllmSequence]):
                 raise
             self._health.note_failure(error)
             if not isinstance(error, EngineUnreached) and await self._client.has_died():
-                self._health.note_failure(death := EngineAway(f"it died: {error}", ENGINE_DIED))
+                # An earlier engine came through this part of the reply, so the request is not the cause.
+                failure = error.failure if sequence.is_catching_up else ENGINE_DIED
+                self._health.note_failure(death := EngineAway(f"it died: {error}", failure))
                 raise death from None
             raise
 
@@ -457,7 +476,7 @@ class VllmEngine(Engine[VllmSequence]):
             if sequence.outputs or not sequence.inbound:
                 raise
             await self._go_without_fetch(error)
-            sequence.inbound = None
+            sequence.inbound, sequence.went_without_hand_off = None, True
             await self._ask_for_reply(sequence)
 
     async def _ask_for_reply(self, sequence: VllmSequence) -> None:
@@ -467,13 +486,14 @@ class VllmEngine(Engine[VllmSequence]):
         prompt_tokens, passthrough = len(sequence.prompt) // TOKEN_BYTES, sampling_of(reply).passthrough
         if passthrough and may_have_grammar(passthrough):
             await self._compile(sequence, passthrough)
-        if not (
-            export
-            and export.end_tokens == offer.context_tokens
-            and sequence.handoff_of(export).is_worth_fetching
-        ):
+        if not (export and export.end_tokens == offer.context_tokens):
             await self._fetch(sequence)
             export = None
+        # Only a one-token request can show that a whole reply's fetch was in time, and that needs a cache.
+        elif not sequence.handoff_of(export).is_worth_fetching or (
+            sequence.is_whole and not self._client.caches_prefixes
+        ):
+            export, sequence.inbound, sequence.went_without_hand_off = None, None, True
         # The engine would count its own cap from here, and not from the reply's start.
         if given_in_context(reply):
             reply = replace(reply, max_tokens=min(reply.max_tokens, await self._client.max_reply_tokens()))
@@ -497,6 +517,7 @@ class VllmEngine(Engine[VllmSequence]):
                         )
                     if output.tokens or output.delta or output.ends_prefill or output.end != GOES_ON:
                         self._take(sequence, continuation.new_tokens(output), output)
+                        sequence.is_catching_up = continuation.is_catching_up and not sequence.is_whole
                     if output.end == GOES_ON:
                         length = prompt_tokens if output.ends_choice else length + len(output.tokens)
                         self._grow(sequence, length)
@@ -554,8 +575,10 @@ class VllmEngine(Engine[VllmSequence]):
     def poll(self, only: list[VllmSequence] | None = None) -> Progress[VllmSequence]:
         rows = defaultdict[int, list[bytes]](list)
         ended: list[tuple[VllmSequence, int]] = []
-        news: list[tuple[VllmSequence, CacheHit | Working | PassthroughDeltas]] = []
+        news: list[tuple[VllmSequence, CacheHit | Recomputed | Working | PassthroughDeltas]] = []
         for sequence in only or self._decoding:
+            if sequence.went_without_hand_off and (not sequence.polled_outputs or sequence.end != GOES_ON):
+                news.append((sequence, Recomputed(sequence.attempt)))
             if sequence.end != GOES_ON or sequence.has_given_up:
                 ended.append((sequence, sequence.end))
                 hit_tokens = sequence.hit_tokens(len(sequence.prompt) // TOKEN_BYTES)

@@ -24,7 +24,13 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.errors import EngineAway, EngineError
-from lanternfall.engine.vllm.identity import OtherModel, identify, identify_adapter, samples_plainly
+from lanternfall.engine.vllm.identity import (
+    OtherModel,
+    identify,
+    identify_adapter,
+    samples_plainly,
+    with_long_prompts,
+)
 from lanternfall.engine.vllm.lease_meter import SHORTEST_S, LeaseMeter
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.request import EngineModel
@@ -45,6 +51,7 @@ class CacheMetrics(NamedTuple):
     capacity_bytes: int | None = None  # Reported only if it was configured, as on the CPU build.
     used: float | None = None  # The share that requests hold, which leaves out what is only cached.
     caches_prefixes: bool = True
+    sliding_window: str = ""
 
 
 def cache_metrics(page: str) -> CacheMetrics:
@@ -67,6 +74,7 @@ def cache_metrics(page: str) -> CacheMetrics:
         None if number("num_gpu_blocks_override") else number("kv_cache_memory_bytes") or None,
         used,
         config.get("enable_prefix_caching") != "False",
+        config.get("sliding_window", ""),
     )
 
 
@@ -75,6 +83,7 @@ SCRAPE_INTERVAL_S = 2.0  # Each costs the engine's HTTP server over 10 ms, durin
 SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
+LONG_PROMPT_S = 60.0  # The same for each long prompt of an examination, whatever the profile says.
 _TRIES = 2  # An engine may be examined at every answer, so even the rarest rounding would be met in the end.
 _NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to hand over its work"
 _TIMING_LEASE = "it is finding out how long its engine keeps KV cache for a hand-off"
@@ -123,6 +132,8 @@ class EngineHealth:
         ] = {}  # When each adapter was first served, and with no name the model.
         self.reloads_adapters = self.reloads_weights = self._shows_start = False
         self._stamp: object = None
+        self._long_stamp: object = None  # The last under which it answered long prompts as it should.
+        self._sliding_window, self._long_wait_s = "", 0.0
         self._looking, self._looked_s = asyncio.Lock(), -inf
         self._examining, self._examined_s = asyncio.Lock(), dict[str, float]()
         self._is_pinned = False  # Whether `_model` is the fleet's, and so is kept whatever the engine does.
@@ -290,7 +301,7 @@ class EngineHealth:
         if not is_known or time.monotonic() - self._scraped_s > SCRAPE_INTERVAL_S:
             self._scraped_s = time.monotonic()
             self._on_metrics(cache := cache_metrics(metrics := await self._client.metrics()))
-            self._holds_requests = bool(cache.used)
+            self._holds_requests, self._sliding_window = bool(cache.used), cache.sliding_window
         if not is_known:
             self._is_known = True  # First, so that a failure during the probe asks for another.
             self._client.learn_device(metrics)
@@ -315,8 +326,13 @@ class EngineHealth:
         self.reloads_weights = await self._client.has_route(_DEVELOPMENT_ROUTE)
         if (self.reloads_adapters or self.reloads_weights) and not self._client.leases.era():
             self._client.leases.start_era()  # Under an earlier pod, other weights may have filled its cache.
-        model = await identify(self._client, self._alphabet)
+        stamp, model = self._stamp, await identify(self._client, self._alphabet)
+        model = replace(model, sliding_window=self._sliding_window)
         difference = model.difference_from(self._model) if self._model else ""
+        may_be_new = stamp != self._long_stamp or (self._doubt and not self._shows_start)
+        if (may_be_new or difference) and not (difference and self._is_pinned):
+            model = await self._with_long_prompts(model)
+            difference = model.difference_from(self._model) if self._model else ""
         if difference:  # A call that it took may still be answered, after the right engine is back.
             self._client.leases.start_era()
         if difference and self._is_pinned:
@@ -325,6 +341,16 @@ class EngineHealth:
             if model.defaults is None:
                 model = replace(model, samples_plainly=await samples_plainly(self._client, self._alphabet))
             self._model, self._since_s[""] = model, time.monotonic()
+        self._long_stamp = stamp
+
+    async def _with_long_prompts(self, model: EngineModel) -> EngineModel:
+        self._set_fault(self.fault or "its engine is being examined")
+        async with self._client.kept_clear():
+            self._long_wait_s = LONG_PROMPT_S
+            try:
+                return await with_long_prompts(self._client, self._alphabet, model)
+            finally:
+                self._long_wait_s = 0.0
 
     async def _examine_adapter(self, name: str) -> None:
         try:
@@ -343,13 +369,14 @@ class EngineHealth:
 
     async def _in_time(self, probe: Awaitable[object]) -> None:
         within_s = HUNG_S + 2 * self._queued_s()
-        task, answered = asyncio.ensure_future(probe), None
+        task, answered, waited_s = asyncio.ensure_future(probe), self._client.answered_posts, 0.0
         try:
-            while answered != self._client.answered_posts:
-                answered = self._client.answered_posts
+            while waited_s < max(within_s, self._long_wait_s):
                 if (await asyncio.wait([task], timeout=within_s))[0]:
                     task.result()
                     return
+                waited_s = waited_s + within_s if answered == self._client.answered_posts else 0.0
+                answered = self._client.answered_posts
         finally:
             task.cancel()
         if time.monotonic() - self._client.last_token_s > within_s:

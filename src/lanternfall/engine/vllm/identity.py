@@ -3,7 +3,7 @@
 Its name says little: operators give each new model the old name, so that clients need not change. So a model is
 known by what the engine was started with, by its logprobs after fixed prompts, and by its defaults for sampling.
 An engine that cannot show one of the last two is judged without it. Logprobs may differ by a few times the noise
-that the engine's own rounding makes.
+that the engine's own rounding makes. Most prompts are short. A few long ones show how positions are encoded.
 
 To ask for a logprob, the engine is made to choose that token. The two direct ways harm other requests in its
 batch: `logprob_token_ids` replaces their top logprobs, and `prompt_logprobs` kills a CPU engine with LoRA enabled.
@@ -17,6 +17,7 @@ from statistics import median
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lanternfall.engine.vllm.client import COMPLETIONS, PROBE_SALT, VllmClient
 from lanternfall.engine.vllm.errors import EngineError
@@ -27,6 +28,8 @@ T = TypeVar("T")
 
 _PROMPT_TOKENS, _TOP_LOGPROBS, _SURE_BIAS = 32, 5, 100.0
 _HALF_PRECISION_GRID, _HALF_PRECISION_NOISE = 2**-12, 0.015
+_PREFIXES, _PREFIX_TOKENS, _ENDINGS, _ENDING_TOKENS = 4, 1024, 3, 8
+_NUDGED_TOKENS, _LEAST_LONG_NOISE = slice(100, None, 256), 1e-3
 _NO_PENALTIES, _LEAST_PENALTY = {"presence_penalty": 0, "frequency_penalty": 0}, 1e-4
 _WORD = re.compile("[a-z]{3,}")  # What each token of the alphabet spells, after a space.
 
@@ -80,6 +83,34 @@ async def identify_adapter(client: VllmClient, alphabet: Tokens, name: str, nois
     return EngineModel(
         source, await _fingerprint(client, _prompt_in(alphabet), model=name), None, noise=noise
     )
+
+
+async def with_long_prompts(client: VllmClient, alphabet: Tokens, model: EngineModel) -> EngineModel:
+    """Adds what only long prompts show, such as RoPE scaling.
+
+    In half precision, rounding builds up over a long prompt, and in a mixture of experts it can move every logprob.
+    No call makes an engine round differently. But to change a few distant tokens disturbs it at least as much.
+    """
+    tokens, rng = _prompt_in(alphabet), Random(1)
+    if not model.logprobs or client.window_tokens <= _PREFIX_TOKENS + _ENDING_TOKENS:
+        return model
+    prefixes = [[int(token) for token in rng.choices(alphabet, k=_PREFIX_TOKENS)] for _ in range(_PREFIXES)]
+    endings = [rng.choices(tokens, k=_ENDING_TOKENS) for _ in range(_ENDINGS)]
+
+    async def score_all() -> tuple[float, ...]:
+        salt, scored = _new_salt(), list[_Choice]()
+        for prefix, ending in product(prefixes, endings):  # One by one, so that each prefix is computed once.
+            scored += await _score(client, [prefix + ending], tokens, cache_salt=salt)
+        return _last_logprobs(scored) if len(scored) == _PREFIXES * _ENDINGS else ()
+
+    logprobs, noise = await score_all(), _LEAST_LONG_NOISE
+    if logprobs and not model.repeats_itself:
+        for prefix in prefixes:
+            prefix[_NUDGED_TOKENS] = reversed(prefix[_NUDGED_TOKENS])
+        if not (nudged := await score_all()):
+            return model
+        noise = median([abs(one - other) for one, other in zip(logprobs, nudged, strict=True)])
+    return replace(model, long_logprobs=logprobs, long_noise=max(noise, model.noise))
 
 
 async def _fingerprint(client: VllmClient, tokens: list[int], **options: Any) -> tuple[float, ...]:
@@ -174,11 +205,15 @@ async def _draw(client: VllmClient, prompt: list[int], **options: Any) -> _Choic
 async def _draw_each(
     client: VllmClient, prompt: list[int] | list[list[int]], **options: Any
 ) -> list[_Choice]:
-    """Its salt is new, since what is cached may have come from other weights."""
-    body = {"prompt": prompt, "cache_salt": (PROBE_SALT + os.urandom(8)).hex(), "repetition_penalty": 1}
+    body = {"prompt": prompt, "cache_salt": _new_salt(), "repetition_penalty": 1}
     body |= {"return_token_ids": True, "return_tokens_as_token_ids": True} | options
     scored = await _if_offered(client, COMPLETIONS, body, _Scored)
     return scored.choices if scored else []
+
+
+def _new_salt() -> str:
+    """What is cached may have come from other weights."""
+    return (PROBE_SALT + os.urandom(8)).hex()
 
 
 async def _if_offered(client: VllmClient, path: str, body: dict[str, Any], kind: type[T]) -> T | None:

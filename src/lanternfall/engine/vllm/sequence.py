@@ -70,6 +70,8 @@ class VllmSequence(Sequence):
     end: int = GOES_ON
     has_given_up: bool = False
     is_compiling: bool = False  # The engine is taking long over its grammar.
+    is_catching_up: bool = False  # It has begun to make a reply again, and is short of what was delivered.
+    went_without_hand_off: bool = False  # Another engine prefilled for it, but this one did so again.
     outputs: int = 0  # How many times the engine has given it tokens.
     polled_outputs: int = 0  # How many of those outputs the agent has polled.
     on_output: Callable[[], None] | None = None  # Called once: at the next output, or when the request ends.
@@ -207,6 +209,10 @@ class Continuation:
             max_tokens = min(max_tokens, passthrough.max_tokens)
         sampling = replace(sampling, min_tokens=max(sampling.min_tokens - given_tokens, 0))
         self.generation = Generation(context, salt, max_tokens, reply.ignore_eos, sampling)
+
+    @property
+    def is_catching_up(self) -> bool:
+        return bool(self._unverified or self._resumed)
 
     def new_tokens(self, output: Output) -> bytes:
         """The output's tokens that the client does not have yet, packed."""
