@@ -29,6 +29,9 @@ The rest cannot be fixed. A scheduler that hears from nobody who knows cannot te
 client was told that it timed out, and it must still answer before the deadline. Nor can a reply be kept at every
 scheduler before it ends, since no ending may wait for one that is away.
 
+That reaches further back than 1.5 s for a long prompt or reply. A tester's client asked a cut-off region 2.2 s before its deadline, and a pod there took the work. But the prefill of
+9,620 tokens takes 0.9 s, and the 80 tokens had taken 1.9 s the first time.
+
 **Test.** In `tests/api/test_resume.py`: `test_the_end_of_a_reply_that_completed_can_be_fetched_until_its_deadline`,
 `test_a_late_resume_of_a_completed_reply_needs_neither_a_pod_nor_its_scheduler` and those after it, and
 `test_a_resume_adds_nothing_to_a_reply_that_was_given_up`. That replaces two tests which expected the timeout for a

@@ -888,3 +888,20 @@ async def test_a_stream_that_breaks_without_end_is_served_and_its_outcome_is_tru
     site.api_server.streams.records.flush()  # As the deadline does.
     records = unpack(site.api_server.streams.request_log.recall(first.id))
     assert len(records) == 4 and all_have_ended(records) and summarize(records).completion_tokens == 60
+
+
+async def test_without_the_store_a_failure_names_its_pods_though_its_acceptance_is_forgotten(rig, store):
+    first, other = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await first.open(completion(), x_resumable="0")
+    first.core.end(first.core.last, Ending.DEADLINE)
+    await heard.until()
+    await shipped(first)
+    final = (await first.look_up(heard.response.headers["x-request-id"])).json()
+    assert (final["status"], final["final"]) == ("failed", True)
+    await store.kill()
+    log = first.api_server.streams.request_log
+    ending = pack(unpack(log.recall(final["id"]))[-1])
+    log.recall = lambda _: ending  # As after a restart, when only that was left to ship.
+    answer = (await other.look_up(final["id"])).json()
+    facts = ("status", "error", "usage", "prefill_pod", "decode_pod", "transport", "reason")
+    assert [answer[name] for name in facts] == [final[name] for name in facts]

@@ -481,3 +481,33 @@ async def test_going_back_to_an_event_before_a_partition_gives_no_tokens_of_the_
         await asyncio.wait_for(again.until(), 2 if is_on_record else 20)
     heal()
     assert not again.tokens
+
+
+@pytest.mark.parametrize(
+    ("is_latest", "tries_before"),
+    [
+        ("0", "1"),
+        ("1", "1"),
+        pytest.param("1", "0", marks=pytest.mark.xfail(strict=True, raises=AssertionError)),
+    ],
+)
+async def test_a_try_that_arrives_after_its_client_was_told_of_an_error_completes_nothing(
+    rig, monkeypatch, is_latest, tries_before
+):
+    monkeypatch.setattr(OutputProcessor, "engines_repeat_themselves", lambda _: False)
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    second = await west.open(
+        STREAMED, last_event_id=event_id, x_sent_before=tries_before, x_is_latest=is_latest
+    )
+    await eventually(lambda: west.core.jobs)
+    west.core.end(west.core.last, Ending.MISMATCH)
+    await second.until()
+    late = await east.open(STREAMED, last_event_id=event_id, x_is_latest=is_latest)
+    await eventually(lambda: east.core.jobs or not east.api_server.streams.open)
+    if east.core.jobs:
+        await finish(east, late, 40)
+    await let_deadlines_pass(monkeypatch, east, west)
+    assert await outcome(east, first) == ("failed", True, 5)
+    assert not (await late.until()).tokens

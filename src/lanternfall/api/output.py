@@ -20,7 +20,7 @@ from lanternfall.api.ids import IdSigner, RequestId
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.passthrough import PassthroughStream
 from lanternfall.api.preprocessor import ParsedRequest
-from lanternfall.api.request_log.records import SOLE, Event, Known, Record, may_have_parted
+from lanternfall.api.request_log.records import SOLE, Event, Known, Record, may_have_parted, was_given_up
 from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.stream import LATE_MARGIN_S, ResponseStream, escape_vocabulary
@@ -303,6 +303,9 @@ class OutputProcessor:
             stream.parsed.signed_id, within_s, needs_moves, stream.reply_turn, stream.is_latest
         )
         if stream.closed or stream.end:
+            return
+        if was_given_up(records, stream.connection_number):  # Its tokens would be on record, or else be free.
+            stream.fail(errors.MISMATCH)
             return
         if needs_moves and known is Known.SOME:  # Its pod might be one that the stream has left.
             if may_have_parted(records, stream.reply_turn) and (

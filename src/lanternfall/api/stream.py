@@ -519,8 +519,7 @@ class ResponseStream:
         first_token_s = 0.0 if resumed else self.first_token_s
         is_ending = event in ENDINGS
         # So that an answer names the right pods even if the record of a move, or of the acceptance, is lost.
-        shows_plan = event in ("resumed", "completed") or (is_ending and (resumed or len(self.plans) > 1))
-        outline, request = self._outline if shows_plan else None, self.parsed.request
+        outline, request = self._outline if is_ending or event == "resumed" else None, self.parsed.request
         if is_ending and request.sampling and self.parsed.is_resumable:
             own = self.sse_encoder.position, self.sse_encoder.digest
             outline = replace(

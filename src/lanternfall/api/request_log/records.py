@@ -81,7 +81,7 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     reason: str = ""
     placement: Placement | None = None
     verdict: Status | None = None  # The final status. It is also set on an ending that no resume can follow.
-    # The plan that a resume's event id carried, or that an ending came under if it was not the first.
+    # The plan that a resume's event id carried, or that an ending came under.
     inherited: Outline | None = None
     # Unique in its scheduler, whereas two resumes from one event have the same `connection_number`.
     connection: int = 0
@@ -180,6 +180,13 @@ def may_have_parted(records: list[Record], reply_turn: int) -> bool:
     ended = {(record.scheduler, record.connection) for record in records if record.event in ENDINGS}
     return any(
         r.is_latest and r.turn > reply_turn and (r.scheduler, r.connection) not in ended for r in records
+    )
+
+
+def was_given_up(records: list[Record], connection_number: int) -> bool:
+    """Whether a later try than that one ended its client's call with an error, and no completion stands."""
+    return not any(r.event == "completed" for r in records) and any(
+        r.reason in LAST_WORDS and r.connection_number > connection_number for r in records
     )
 
 

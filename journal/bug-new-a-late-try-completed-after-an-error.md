@@ -1,0 +1,21 @@
+# New: A late try completed a reply whose client had been told of an error
+
+**Status:** partly fixed
+
+**Found by:** a developer, while fixing [rival replies](bug-new-a-first-connection-moves-in-a-partition.md)
+
+**How it showed.** In a staged test, a client gave up a resume, and its next one ended in `resume_mismatch`. The first then arrived, as from a slow proxy, and was served to the end.
+The final record said `completed`.
+
+**Cause.** The late try knew of the failure, so it was no rival to it. Leaving it out of the record would let a client read that try and not be billed.
+
+**Fix.** It is not served. A resume that finds such an error under a higher number than its own, and no completion, gets `resume_mismatch` too. So there are no tokens to bill.
+
+Two tries from one event have the same number unless the client counts them. In one run the try that arrives second was sent first, and nobody reads it. In another the client sent it after
+the error, as the error may advise, and reads it to the end. Every node sees the same in both, and refusing it would take away that advice.
+
+**Test.** `test_a_try_that_arrives_after_its_client_was_told_of_an_error_completes_nothing`, in `tests/api/test_two_completions.py`. The case with no count is expected to fail.
+
+**Cost.** On real engines, a client that was told of such an error cannot go back to an event of a connection before the one that it had resumed from.
+
+**Known issue.** On real engines, a resume that a proxy delivers only after the client's next one has ended in an error can still complete the reply, which is then billed, so count your resumes in `X-Sent-Before`, as our client does.
