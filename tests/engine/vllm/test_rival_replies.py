@@ -322,6 +322,8 @@ async def read_from(
 ) -> None:
     """One connection, from the event of that mark, which is closed after so long."""
     headers, position = {"X-Resumable": 1, "X-Deadline-Ms": 120_000, "X-Sent-Before": tries}, 0
+    if client.habit == OURS:
+        headers["X-Call-Key"] = "key"
     if mark is not None:
         event_id, position = client.marks[mark]
         text = b64encode(array("I", client.tokens[:position]).tobytes()).decode()
@@ -333,10 +335,10 @@ async def read_from(
     await asyncio.sleep(0.1)
 
 
-def slow_client(world: World) -> Client:
+def slow_client(world: World, habit: str = LIES) -> Client:
     for engine in world.engines:
         engine.token_s = TOKEN_S
-    return Client(world, Random(0), LIES, BODY | {"prompt": [int(TOKENIZER.alphabet[0])]})
+    return Client(world, Random(0), habit, BODY | {"prompt": [int(TOKENIZER.alphabet[0])]})
 
 
 async def last_answer(client: Client) -> tuple[str, bool, int]:
@@ -434,3 +436,30 @@ def test_a_try_that_arrives_after_the_one_that_its_client_reads_begins_no_rival(
         True,
         [],
     )
+
+
+@pytest.mark.parametrize("late_tries", [1, 2, 3])
+def test_late_tries_that_know_only_of_each_other_are_no_part_of_the_reply(late_tries, tmp_path):
+    async def story(world: World) -> None:
+        client, (near, far, _) = slow_client(world, OURS), world.schedulers
+        await read_from(client, far, None, 1.5 * TOKEN_S)
+        proxy = Client(
+            world, Random(0), OURS, client.body, tokens=list(client.tokens), marks=list(client.marks)
+        )
+        await asyncio.sleep(40)
+        world.far_side = {far, world.pods[0]}
+        world.break_cut_links()
+        await asyncio.sleep(5)
+        await read_from(client, near, -1, 5, tries=late_tries)
+        mark = len(proxy.marks) - 1
+        for tries in range(late_tries):
+            await read_from(proxy, far, mark, 30 if tries == late_tries - 1 else 2, tries=tries)
+        assert (client.ending, proxy.ending) == ("", "completed")
+        assert client.tokens != proxy.tokens[: len(client.tokens)]
+        world.far_side = set()
+        await asyncio.sleep(5)
+        await read_from(client, near, -1, 30)
+        assert (client.ending, client.wrongs) == ("completed", [])
+        assert await last_answer(client) == ("completed", True, len(client.tokens))
+
+    run_in_virtual_time(0, tmp_path, story)

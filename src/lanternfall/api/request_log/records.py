@@ -137,11 +137,22 @@ def _rivals(completion: Record, records: list[Record]) -> list[Record]:
     ]
 
 
-def _is_apart_from(reply_turn: int, ending: Record) -> bool:
-    """Whether that connection came before the reply of that turn, or was a late try that knew nothing of it."""
+def _is_apart_from(reply_turn: int, ending: Record, known_turns: dict[int, int]) -> bool:
+    """Whether that connection came before the reply of that turn, or was a late try that knew nothing of it.
+
+    It may have known a later reply, of a try that knew nothing of it either. `known_turns` leads back from each to
+    the one before. The way is shortened as it is walked, so later calls must not be for later replies.
+    """
     if not ending.inherited or reply_turn in (ending.turn, ending.reply_turn):
         return False
-    return (ending.inherited.known_turn if ending.is_latest else ending.turn) < reply_turn
+    if not ending.is_latest:
+        return ending.turn < reply_turn
+    turn, passed = ending.inherited.known_turn, []
+    while turn > reply_turn and turn in known_turns:
+        passed.append(turn)
+        turn = known_turns[turn]
+    known_turns.update(dict.fromkeys(passed, turn))
+    return turn < reply_turn
 
 
 def without_left(records: list[Record], reply_turn: int = 0) -> list[Record]:
@@ -153,14 +164,18 @@ def without_left(records: list[Record], reply_turn: int = 0) -> list[Record]:
     endings = [record for record in records if record.sent and record.event in ENDINGS]
     if not endings or any(record.verdict for record in records):
         return records
-    left = set()
+    judged: list[tuple[int, Record]] = []  # Each with the latest reply that its client is known to have had.
     for _, tries in groupby(sorted(endings, key=_NUMBER, reverse=True), _NUMBER):
         since = reply_turn
         for ending in tries:
-            if _is_apart_from(since, ending):
-                left.add((ending.scheduler, ending.connection))
+            judged.append((since, ending))
             if ending.is_latest:
                 reply_turn = max(reply_turn, ending.reply_turn)
+    owners = [r.inherited for r in endings if r.inherited and r.is_latest and r.reply_turn == r.turn]
+    known_turns = {each.turn: each.known_turn for each in owners if each.known_turn < each.turn}
+    left = {
+        (r.scheduler, r.connection) for since, r in reversed(judged) if _is_apart_from(since, r, known_turns)
+    }
     return [record for record in records if (record.scheduler, record.connection) not in left]
 
 
