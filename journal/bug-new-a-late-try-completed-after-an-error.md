@@ -18,4 +18,4 @@ the error, as the error may advise, and reads it to the end. Every node sees the
 
 **Cost.** On real engines, a client that was told of such an error cannot go back to an event of a connection before the one that it had resumed from.
 
-**Known issue.** On real engines, a resume that a proxy delivers only after the client's next one has ended in an error can still complete the reply, which is then billed, so count your resumes in `X-Sent-Before`, as our client does.
+**Known issue.** On real engines, a resume that its client gave up, and that is served only after a later one has ended in an error, can still complete the reply, which is then billed, so count your resumes in `X-Sent-Before`, as our client does.
