@@ -158,9 +158,10 @@ class OutputProcessor:
     that none needs a timer.
     """
 
-    # The request log's `Reader` has these two. It is built later, since it needs these streams.
+    # The request log's `Reader` has these three. It is built later, since it needs these streams.
     find_completion: Callable[[RequestId, Record | None], Awaitable[Record | None]]
     take_over: Callable[[RequestId, float, bool, int, bool], Awaitable[tuple[list[Record], Known]]]
+    hearing_s: Callable[[], float]
 
     def __init__(
         self,
@@ -298,7 +299,9 @@ class OutputProcessor:
         assert request.resume is not None
         self.end_connections(request.id, but=stream)
         needs_moves = not (request.resume.is_sure or self.engines_repeat_themselves())
-        within_s = (request.give_up_s - time.monotonic()) * _TAKE_OVER_SHARE
+        # One that may go on without an answer must first have waited for so long that only a fault explains that.
+        left_s, least_s = request.give_up_s - time.monotonic(), 0.0 if needs_moves else self.hearing_s()
+        within_s = min(max(left_s * _TAKE_OVER_SHARE, least_s), left_s)
         records, known = await self.take_over(
             stream.parsed.signed_id, within_s, needs_moves, stream.reply_turn, stream.is_latest
         )
@@ -306,6 +309,9 @@ class OutputProcessor:
             return
         if was_given_up(records, stream.connection_number):  # Its tokens would be on record, or else be free.
             stream.fail(errors.MISMATCH)
+            return
+        if within_s < least_s and known is Known.SOME:
+            self._take_over_later(stream)
             return
         if needs_moves and known is Known.SOME:  # Its pod might be one that the stream has left.
             if may_have_parted(records, stream.reply_turn) and (

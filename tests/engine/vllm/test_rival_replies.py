@@ -19,6 +19,7 @@ from typing import Any
 import httptools
 import pytest
 
+from lanternfall.api.replies import CompletedReplies
 from lanternfall.api.request_log import resumes
 from lanternfall.protocol.request import GOES_ON
 from tests.api.rig import TOKENIZER
@@ -462,4 +463,32 @@ def test_late_tries_that_know_only_of_each_other_are_no_part_of_the_reply(late_t
         assert (client.ending, client.wrongs) == ("completed", [])
         assert await last_answer(client) == ("completed", True, len(client.tokens))
 
+    run_in_virtual_time(0, tmp_path, story)
+
+
+@pytest.mark.parametrize("left_s", [1.5, 1.6, 2.1])
+def test_a_resume_with_little_time_to_hear_of_a_completion_cannot_undo_it(left_s, tmp_path, monkeypatch):
+    async def story(world: World) -> None:
+        client, (near, far, _) = slow_client(world, OURS), world.schedulers
+        deadline_s = time.monotonic() + 120
+        await read_from(client, far, None, 1.5 * TOKEN_S)
+        mark = len(client.marks) - 1
+        await read_from(client, near, mark, 30)
+        whole = list(client.tokens)
+        assert client.ending == "completed"
+        await asyncio.sleep(deadline_s - left_s - time.monotonic())
+        for engine in world.engines:
+            engine.token_s = 0.01
+        for name in world.schedulers:  # They are 250 ms apart from now on, as is the store.
+            io = world.nodes[name].io
+            io.send = partial(send_slowly, io.send, world.schedulers)
+        world.store_trip_s = 0.125
+        await read_from(client, far, mark, 3, tries=9)
+        assert await last_answer(client) == ("completed", True, len(whole))
+        assert not client.wrongs
+
+    def send_slowly(send: Any, far_names: list[str], to: str, message: Any) -> None:
+        asyncio.get_running_loop().call_later(0.125 * (to in far_names), send, to, message)
+
+    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
     run_in_virtual_time(0, tmp_path, story)

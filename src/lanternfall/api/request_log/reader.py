@@ -59,6 +59,7 @@ from lanternfall.runtime.store import StoreAway
 GRACE_S = 5.0  # After the deadline. A scheduler whose clock is then set back might otherwise serve a resume.
 ASK_S, STORE_S = 0.75, 2.5
 _STORE_TRIPS = 24  # To make an outcome final, one after another. Each call has a shorter limit of its own.
+_READ_TRIPS, _MIN_HEARING_S = 4, 0.3
 # After a tentative completion. A scheduler that has been silent for so long may never be back, and a bill is due.
 MAX_DOUBT_S = 6 * 3600.0
 _MAX_SHOWN = 65_536
@@ -129,12 +130,18 @@ class Reader:
             prefix := final_prefix(self._archive.known(signed_id.page, signed_id.id, max_records))
         ):
             return _response(signed_id, prefix, is_final=True)
-        longest_rtt_s = max((link.rtt_ms for link in self._node.config.fleet.links), default=0) / 1000
         try:
-            async with asyncio.timeout(2 * ASK_S + STORE_S + _STORE_TRIPS * longest_rtt_s):
+            async with asyncio.timeout(2 * ASK_S + STORE_S + _STORE_TRIPS * self._longest_rtt_s()):
                 return await self._settle(signed_id, max_records)
         except (StoreAway, TimeoutError):
             return await self._without_store(signed_id)
+
+    def _longest_rtt_s(self) -> float:
+        return max((link.rtt_ms for link in self._node.config.fleet.links), default=0) / 1000
+
+    def hearing_s(self) -> float:
+        """How long it can take, with no fault, to hear from every scheduler and read the store."""
+        return max(_MIN_HEARING_S, _READ_TRIPS * self._longest_rtt_s())
 
     async def find_completion(self, signed_id: RequestId, before: Record | None = None) -> Record | None:
         """A record that the reply was written whole, from the store or a scheduler, whichever shows one first."""
@@ -162,7 +169,7 @@ class Reader:
         self, signed_id: RequestId, within_s: float, needs_moves: bool, reply_turn: int, is_latest: bool
     ) -> tuple[list[Record], Known]:
         """Ends its connections to other schedulers, and gives the records that come in time and bind its resume."""
-        within_s, records = min(within_s, ASK_S), list[Record]()
+        within_s, records = min(within_s, max(ASK_S, self.hearing_s())), list[Record]()
         in_fleet = sum(region.schedulers for region in self._node.config.fleet.regions)
 
         async def read() -> None:
