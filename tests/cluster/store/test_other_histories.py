@@ -7,14 +7,17 @@ from pathlib import Path
 import pytest
 
 from lanternfall.cluster.store import disk
-from lanternfall.cluster.store.disk import META_GROUP, LogPosition
+from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition
 from lanternfall.cluster.store.keeper import Report, has_what_they_never_had
-from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, groups_to_join
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, groups_gone_on, groups_to_join
 from lanternfall.cluster.store.replicas import Reader
+from lanternfall.runtime.store import Table
 from tests.cluster.live import eventually
 from tests.cluster.store import test_last_copies
 from tests.cluster.store.test_last_copies import Store
+from tests.cluster.store.test_rejoin import greeting, stored_at
 from tests.cluster.store.test_replicas import ROOMY, TABLE, keys, span, write
+from tests.cluster.store.test_store import patiently
 
 store = test_last_copies.store
 
@@ -74,10 +77,97 @@ async def test_one_disk_of_a_later_backup_takes_nothing_from_the_two_that_run(st
     assert not await store.denied(range(8))
 
 
+async def leave_a_history(store: Store, tmp_path: Path, fate: str) -> None:
+    """Node 2's backup, `tuesday`, has more elections and writes than the store, and a key that it never had."""
+
+    async def put(key: str, value: bytes) -> None:
+        async with store.at(0) as connection:
+            await patiently(Table(connection, "control").put, key, value)
+        eventually(lambda: all(value in stored_at(each, "control") for each in store.disks))
+
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    if fate == "restored":
+        await store.freeze(0, 1, 2)
+        for node in range(3):
+            shutil.copytree(store.disks[node], tmp_path / f"monday-{node}")
+        store.signal(signal.SIGCONT, 0, 1, 2)
+    await put("only-tuesday", b"<left>")
+    for _ in range(4):
+        for stream in ("log", "control"):
+            async with store.at(0) as connection:
+                await patiently(connection.ask, f"$JS.API.STREAM.LEADER.STEPDOWN.{stream}", b"")
+        await store.append(range(1, 4))
+    await put("both", b"<tuesday>")
+    store.until_all_hold(range(4))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        shutil.copytree(store.disks[2], tmp_path / "tuesday")
+        for node in range(3):
+            restore(store, node, tmp_path / f"monday-{node}")
+    await store.append(range(4, 8))
+    for value in (b"<first>", b"<second>", b"<wednesday>"):
+        await put("both", value)
+    store.until_all_hold(range(4, 8))
+
+
+@pytest.mark.live
+@pytest.mark.parametrize(
+    ("fate", "restarted"),
+    [("restored", (1, 2)), ("restored", (0, 1, 2)), ("made anew", (0, 1, 2))],
+    ids=["with one", "with both", "in a new store"],
+)
+async def test_nor_does_it_if_the_others_restart_with_it(store, tmp_path, fate, restarted):
+    await leave_a_history(store, tmp_path, fate)
+    with store.stopped(signal.SIGKILL, *restarted):
+        restore(store, 2, tmp_path / "tuesday")
+    assert not await store.denied(range(4, 8))
+    store.until_all_hold(range(8))
+    async with store.at(2) as connection:
+        assert (await patiently(Table(connection, "control").get, "both")).value == b"<wednesday>"
+    for name in store.names[:2]:
+        assert "this disk is damaged" not in (store.cluster.state / "logs" / f"{name}.log").read_text()
+
+
+@pytest.mark.live
+async def test_nor_if_it_is_vouched_for(store, tmp_path):
+    await leave_a_history(store, tmp_path, "restored")
+    await store.freeze(1)
+    with store.stopped(signal.SIGKILL, 2):
+        restore(store, 2, tmp_path / "tuesday")
+    eventually(lambda: greeting(store.cluster, 2) == b"old")
+    (store.disks[2] / "vouched").touch()
+    eventually(lambda: not disk.is_vouched_for(store.disks[2]))
+    store.signal(signal.SIGCONT, 1)
+    assert "is refused" in (store.cluster.state / "logs" / f"{store.names[2]}.log").read_text()
+    store.until_all_hold(range(8))
+
+
+def logs_in(meta_era: int, era: int | None, *, looks_whole: bool = True) -> dict[str, LogPosition]:
+    logs = {META_GROUP: LogPosition(True, meta_era * ERA_TERMS + 1, 9)}
+    return logs if era is None else logs | {"group": LogPosition(looks_whole, era * ERA_TERMS + 1, 9)}
+
+
+# Its logs, the third node's where the second's are of era 2, and whether its messages are no longer owed.
+ERAS = {
+    "both have gone on": (logs_in(1, 1), logs_in(2, 2), True),
+    "its stream is of another store": (logs_in(1, None), logs_in(2, 0), True),
+    "it is of their era": (logs_in(2, 2), logs_in(2, 2), False),
+    "it has only lost that log": (logs_in(2, None), logs_in(2, 2), False),
+    "the third has yet to go on in that group": (logs_in(1, 1), logs_in(2, 1), False),
+    "the third is still copying": (logs_in(1, 1), logs_in(2, 2, looks_whole=False), False),
+    "the third is empty": (logs_in(1, 1), {}, False),
+}
+
+
+@pytest.mark.parametrize(("its", "third", "expected"), ERAS.values(), ids=ERAS)
+def test_whose_messages_are_no_sign_of_damage(its, third, expected):
+    assert ("group" in groups_gone_on(its, [its, logs_in(2, 2), third])) == expected
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="Its log looks like the last copy of later writes."
 )
-def test_nor_does_it_go_first_if_the_others_restart_with_it():
+def test_nor_does_it_go_first_if_the_clocks_were_behind_it_at_the_restore():
     tuesday, *others = (
         PeerStatus(DiskStatus.OLD, rank, {META_GROUP: LogPosition(True, term, 9)}, has_compared=True)
         for rank, term in enumerate((3, 2, 2))

@@ -65,6 +65,7 @@ _STREAM_STATE = b"\x2a\x01"  # Then varints: the count of messages, their bytes,
 
 _POLL_S = 0.5
 LONG_TAIL = 8  # Entries of a log. NATS undoes so many in about the time that a restart takes.
+ERA_TERMS = 2**30  # A store that starts from cold passes so many terms for each second since 1970.
 
 
 class LogPosition(NamedTuple):
@@ -76,6 +77,10 @@ class LogPosition(NamedTuple):
 
     def is_past(self, other: "LogPosition") -> bool:
         return self[1:] > other[1:]
+
+    @property
+    def era(self) -> int:
+        return self.term // ERA_TERMS
 
 
 class Record(NamedTuple):
@@ -156,6 +161,27 @@ def pass_terms(disk: Path, terms: Mapping[str, int]) -> None:
         if term < terms.get(group, 0):
             content = (terms[group] + 1).to_bytes(8, "little")
             write_atomically(disk / _DATA / _GROUPS / group / _TERM, content, durably=True)
+
+
+def current_era() -> int:
+    """Raft is safe with any term, so a wrong clock only fails to put a restored store ahead of its old backups."""
+    return min(int(time.time()), 2**32)
+
+
+def found_in(disk: Path, era: int) -> None:
+    """Before the first server of a new store runs, so that no disk of an earlier one has a later list of streams."""
+    (disk / _DATA).mkdir(mode=0o700, exist_ok=True)
+    (disk / _DATA / _GROUPS / META_GROUP).mkdir(parents=True, exist_ok=True)
+    pass_terms(disk, {META_GROUP: era * ERA_TERMS})
+
+
+def committed_indexes(disk: Path) -> dict[str, int]:
+    """By Raft group: how far its log is known to have been confirmed."""
+    indexes = {}
+    for folder in groups_in(disk):
+        commits = (_COMMITTED.unpack_from(entry)[0] for entry in _log_entries(folder).values())
+        indexes[folder.name] = max([_read_snapshot(folder)[1], *commits])
+    return indexes
 
 
 def long_tails(disk: Path) -> dict[str, LogPosition]:
@@ -414,8 +440,14 @@ def drop_old_voucher(disk: Path) -> None:
 def vouch_if_all_new(disks: list[Path]) -> None:
     """Whoever sees every disk of a new store can spare its nodes the seconds that it takes them to agree."""
     if not any(has_data(disk) or leftovers(disk) for disk in disks):
+        era = current_era()
         for disk in disks:
-            (disk / _VOUCHER).touch()
+            (disk / _VOUCHER).write_text(str(era))
+
+
+def found_if_vouched_for(disk: Path) -> None:
+    if (era := read_if_present(disk / _VOUCHER) or b"").isdigit():
+        found_in(disk, min(int(era), current_era()))
 
 
 def note_learning(disk: Path) -> None:

@@ -116,6 +116,16 @@ def has_what_they_never_had(
     )
 
 
+def has_replaced_commits(root: Path, logs: dict[str, disk.LogPosition], reports: Sequence[Report]) -> bool:
+    """Whether a peer has a later term where this disk has a confirmed entry. No one history has both."""
+    committed = disk.committed_indexes(root)
+    return any(
+        (index := superseded_from(position, [report.term_starts.get(group, {}) for report in reports]))
+        and index <= committed.get(group, 0)
+        for group, position in logs.items()
+    )
+
+
 async def superseded_tails(site: StoreSite) -> dict[str, int]:
     """By Raft group, where a long run of entries begins that a later leader has replaced. Open peers say so."""
     tails = disk.long_tails(site.disk)

@@ -43,6 +43,7 @@ class PeerStatus(Struct):
     server_name: str = ""  # Only from a server that is open to clients.
     roster: Roster = Roster()  # As it was when it started.
     name: str = ""  # Only from one that waits.
+    era: int = 0  # The same: by its clock, when it started.
 
     def __bytes__(self) -> bytes:
         return b"%s %s\r\n" % (self.disk_status.encode(), msgspec.json.encode(self))
@@ -274,6 +275,31 @@ def terms_of_learners(peers: Sequence[PeerStatus], groups: Collection[str]) -> d
     """The latest in each group. Disks that were restored must not use them again, or logs could not be compared."""
     logs = [peer.positions for peer in peers if peer.disk_status == DiskStatus.BLANK]
     return {group: max((each.get(group, LogPosition()).term for each in logs), default=0) for group in groups}
+
+
+def cold_era(me: PeerStatus, peers: Sequence[PeerStatus]) -> int:
+    """The one that a store begins if no node runs, and otherwise 0. All take the same, or an election would be wasted.
+
+    It may have been restored. What it then confirms must outrank the history that it has left.
+    """
+    are_cold = all(peer.disk_status != DiskStatus.RUNNING for peer in peers)
+    return max(each.era for each in (me, *peers)) if are_cold else 0
+
+
+def groups_gone_on(theirs: dict[str, LogPosition], everyone: Sequence[dict[str, LogPosition]]) -> set[str]:
+    """Where most nodes have whole logs of a later era than that one, which so has nothing that they are owed.
+
+    What it has and they lack is no sign of damage, since the store may have been restored or made anew.
+    """
+
+    def has_gone_on(group: str) -> bool:
+        era = theirs[group].era if group in theirs else -1
+        held = [logs[group] for logs in everyone if group in logs]
+        return 2 * sum(each.looks_whole and each.era > era for each in held) > len(everyone)
+
+    if META_GROUP not in theirs or not has_gone_on(META_GROUP):
+        return set()
+    return set(filter(has_gone_on, set().union(*everyone)))
 
 
 def awaits_leftovers(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:

@@ -13,7 +13,9 @@ Raft group, a node stays out until one of two things is true:
 The second rule lets in all but one node of each group, so the first soon holds for that one. Five nodes work alike,
 with two left out. A node that is in only some groups runs a restricted server, which is deaf to the rest (its
 routes drop their messages), and which no client can find. A node with a blank disk, or with one that lacks messages
-which another has, copies everything before it counts as in. `docs/guarantees.md` has the whole argument.
+which another has, copies everything before it counts as in. A store that starts from cold takes its terms from
+the clock, so that if it was restored, no disk of the history that it has left has a later log.
+`docs/guarantees.md` has the whole argument.
 """
 
 import asyncio
@@ -36,7 +38,7 @@ from nats.errors import Error as NatsError
 from lanternfall.api.request_log.archive import MIN_RETAINED_BYTES, SLACK_BYTES_PER_SHARD
 from lanternfall.cluster.layout import bind_host_for, lock
 from lanternfall.cluster.store import disk, keeper, salvage
-from lanternfall.cluster.store.disk import META_GROUP, LogPosition, require_capacity, wait_for_room
+from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition, require_capacity, wait_for_room
 from lanternfall.cluster.store.monitor import hang_up
 from lanternfall.cluster.store.peers import (
     DiskStatus,
@@ -46,6 +48,8 @@ from lanternfall.cluster.store.peers import (
     ask_status,
     awaits_leftovers,
     choose_loan,
+    cold_era,
+    groups_gone_on,
     groups_that_need,
     groups_to_join,
     holds_all,
@@ -98,6 +102,8 @@ def become_store(site: StoreSite) -> NoReturn:
     admission = Admission(site)
     if site.peers and not disk.is_vouched_for(site.disk):
         asyncio.run(admission.run())
+    elif site.peers:
+        disk.found_if_vouched_for(site.disk)
     disk.seal(site.disk)
     site = behind_our_monitor(site)
     if site.peers:
@@ -121,10 +127,12 @@ class Admission:
         self.site, self.reader = site, Reader(site.disk)
         self.me = PeerStatus(DiskStatus.OLD if disk.has_data(site.disk) else DiskStatus.BLANK, site.rank)
         self.me.name, self.me.roster = site.name, read_roster(site.disk, site.client_addresses)
+        self.me.era, self._cold_era = disk.current_era(), 0
         self.replicas: Replicas | None = None  # As they were at the start, once they have been read.
         self.may_be_behind = False  # When it is let in.
         self._has_lost = False  # Something that a peer has, and that its own Raft logs cannot give it again.
         self._peers: list[PeerStatus] = []  # As all last answered.
+        self._logs_seen: dict[str, dict[str, LogPosition]] = {}  # By address: the last that each has shown.
         self._callers: list[asyncio.StreamWriter] = []  # Oldest first.
         self._replicas_request = f"{key_for('store-replicas', site.secret)}\r\n".encode()
 
@@ -137,7 +145,8 @@ class Admission:
             if await _first_of(self._rejoin_or_copy(), self._until_vouched_for()):
                 # The operator may be wrong, and a peer that is away may have used the terms that come next.
                 terms, leap = disk.terms_heard_of(site.disk), _LEAP_TERMS + secrets.randbelow(_LEAP_TERMS)
-                disk.pass_terms(site.disk, {group: term + leap for group, term in terms.items()})
+                floor = self.me.era * ERA_TERMS
+                disk.pass_terms(site.disk, {group: max(term, floor) + leap for group, term in terms.items()})
             self.reader.accept(await asyncio.to_thread(self.reader.read))
             disk.seal(site.disk)
         log.info("admitted")
@@ -184,9 +193,29 @@ class Admission:
         self._callers = [each for each in self._callers if each is not writer]
 
     async def _until_vouched_for(self) -> None:
-        while not disk.is_vouched_for(self.site.disk):
+        while not (disk.is_vouched_for(self.site.disk) and await self._may_take_the_word()):
             await rest(_POLL_S)
         self.may_be_behind = True
+
+    async def _may_take_the_word(self) -> bool:
+        """Not if a peer shows that the operator is wrong, or will be able to tell once it is open."""
+        site, me = self.site, self.me
+        if META_GROUP not in me.logs or me.disk_status != DiskStatus.OLD:
+            return True
+        if reports := await keeper.reports_with_logs(site):
+            logs = {group: position for group, position in me.logs.items() if group not in me.joined}
+            if is_wrong := keeper.has_replaced_commits(site.disk, logs, reports):
+                log.error(
+                    "`vouched` is refused: the store was restored or made anew since this disk was in it"
+                )
+                disk.drop_old_voucher(site.disk)
+            return not is_wrong
+        for peer in (await self._ask_peers()).values():
+            theirs = peer.logs.get(META_GROUP, LogPosition())
+            if peer.disk_status == DiskStatus.OLD and theirs.era > me.logs[META_GROUP].era:
+                me.wait_for(f"{peer.name} to open or be vouched for too, since its disk is later")
+                return False
+        return True
 
     async def _require_a_place(self) -> None:
         """It could get no further without most of its peers, so it costs nothing to wait for their word."""
@@ -265,7 +294,8 @@ class Admission:
                         makes_way = True
                         return
                     groups.update(heard_of)
-                    used_terms.update(terms_of_learners(peers, more))
+                    for group, term in terms_of_learners(peers, more).items():
+                        used_terms[group] = max(term, self._cold_era * ERA_TERMS)
                     me.joined |= more
                     log.info("joining these Raft groups first", extra={"groups": sorted(me.joined)})
                     return
@@ -349,7 +379,8 @@ class Admission:
             if all(group not in each.logs for each in reports)
         }
         logs |= {group: me.logs[group] for group in strays}
-        if is_other := keeper.has_what_they_never_had(replicas, logs, self.reader, reports, len(site.peers)):
+        is_other = keeper.has_what_they_never_had(replicas, logs, self.reader, reports, len(site.peers))
+        if is_other := is_other or keeper.has_replaced_commits(site.disk, logs, reports):
             log.error("this disk has writes that the others do not know, as if they had been restored")
         return is_other
 
@@ -389,15 +420,25 @@ class Admission:
 
     async def _compare(self, peers: dict[str, PeerStatus]) -> bool:
         """False if one of them could not be asked yet."""
-        asked = [
-            self._replicas_of(address, peer)
+        asked = {
+            address: self._replicas_of(address, peer)
             for address, peer in peers.items()
             if self.replicas and peer.disk_status in (DiskStatus.RUNNING, DiskStatus.OLD)
-        ]
-        answers = await asyncio.gather(*asked)
-        for theirs in filter(None, answers):
-            self.compare_with(theirs)
-        return None not in answers
+        }
+        answers = dict(zip(asked, await asyncio.gather(*asked.values()), strict=True))
+        if None in answers.values():  # That one may be needed to tell which of the rest count.
+            return False
+        logs = self._logs_seen
+        if any(streams_lacking(self.replicas or {}, theirs or {}) for theirs in answers.values()):
+            logs.update(await self._logs_of_open_peers())
+        everyone = [self.me.logs, *(logs.get(address, {}) for address in self.site.peers)]
+        for address, theirs in answers.items():
+            gone_on = groups_gone_on(logs.get(address, {}), everyone)
+            left = {
+                stream for group, stream in disk.groups_in(self.site.disk).items() if group.name in gone_on
+            }
+            self.compare_with({name: each for name, each in (theirs or {}).items() if name not in left})
+        return True
 
     def compare_with(self, theirs: Replicas) -> None:
         """Lowers the rank of each replica that lacks something of theirs."""
@@ -479,6 +520,8 @@ class Admission:
                 self._set_aside("half-learned")
         if not (founds := all_are_blank(peers)):
             disk.note_learning(site.disk)
+        else:
+            disk.found_in(site.disk, cold_era(me, peers))
         me.positions = {}
         async with restricted_server(site, can_be_dialled=founds) as server:
             ending = await _first_of(self._settle(server), until_overtaken(), server.raise_on_exit())
@@ -600,9 +643,11 @@ class Admission:
                     f"the node at {address} is named {self.site.name} too; "
                     "give a replacement the --name of the node that it replaces"
                 )
+        self._logs_seen |= {address: peer.logs for address, peer in peers.items() if peer.logs}
         self.me.note_absent([address for address in addresses if address not in peers])
         if len(peers) == len(addresses):
             self._peers = list(peers.values())
+            self._cold_era = max(self._cold_era, cold_era(self.me, self._peers))
         return peers
 
 
