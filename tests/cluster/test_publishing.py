@@ -12,17 +12,20 @@ from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
+import typer
 from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import text_digest
+from lanternfall.cli import serve
 from lanternfall.cli.options import find_cluster
 from lanternfall.cluster import config_sync
-from lanternfall.cluster.manifest import StoreAccess, read_manifest, retry_in_store
+from lanternfall.cluster.manifest import BOOTSTRAP_KEY, StoreAccess, read_manifest, retry_in_store
 from lanternfall.cluster.store import server
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.config.fleet import InputError
 from lanternfall.config.loader import SettingsStatus
 from lanternfall.protocol.node import Member
+from lanternfall.runtime.store import Table
 from tests.api.rig import tenant
 from tests.cluster.bare import API_KEY, SECRET, BareCluster
 from tests.cluster.live import eventually, small_fleet
@@ -105,6 +108,31 @@ async def test_a_fleet_of_one_store_that_a_store_of_three_has_already_keeps_its_
     await config_sync._require_store_of(1, table, published_count=1)
     with pytest.raises(InputError, match="must stay 1"):
         await config_sync._require_store_of(3, table, published_count=1)
+
+
+@pytest.mark.live
+def test_and_keeps_them_though_the_published_fleet_is_unreadable_and_is_replaced_by_force(start_cluster):
+    cluster = start_cluster(fleet := small_fleet(1))
+    access = StoreAccess(read_manifest(cluster.path).stores, (cluster.state / "secret").read_bytes(), None)
+    old = msgspec.msgpack.encode({"layout": {"fleet": {"stores": 1}}})
+    assert asyncio.run(retry_in_store(access.connection(), lambda table: table.put(BOOTSTRAP_KEY, old), 60))
+    with pytest.raises(InputError, match="must stay 1"):
+        config_sync.publish(fleet, access, force=True, check=True)
+
+
+@pytest.mark.live
+def test_a_publication_that_is_cut_short_does_not_pass_for_one_that_wrote_nothing(bare, monkeypatch, capsys):
+    async def lose_the_second(table, key, value, **options):
+        if key != BOOTSTRAP_KEY:
+            raise TimeoutError  # As when its minute is up.
+        return await put(table, key, value, **options)
+
+    bare.publish(FLEET)
+    put, (store, secret) = Table.put, (each.partition("=")[2] for each in bare.access[:2])
+    monkeypatch.setattr(Table, "put", lose_the_second)
+    with pytest.raises(typer.Exit) as ending:
+        serve.publish(str(bare.folder / "fleet.json"), store=store, secret_file=Path(secret))
+    assert (ending.value.exit_code, "publish again" in capsys.readouterr().err) == (1, True)
 
 
 @pytest.mark.live

@@ -347,7 +347,10 @@ def publish(
     chosen, access = load_fleet(fleet, scale), find_cluster(state, store, secret_file, tls)
     if isinstance(access, Path):
         access = _store_of(access, secret_file)
-    done = config_sync.publish(chosen, access, force=force, check=check)
+    try:
+        done = config_sync.publish(chosen, access, force=force, check=check)
+    except config_sync.MayBePublishedError as error:
+        raise failure(str(error)) from None
     changes = f", which changes {', '.join(done.changed_keys)}" if done.changed_keys else ""
     print(f"{'Would publish' if check else 'Published'} {chosen.name}{changes}.")
     if done.members and not check:

@@ -432,6 +432,10 @@ class Publication:
         )
 
 
+class MayBePublishedError(Exception):
+    """A write was sent, so unlike an `InputError` this does not say that nothing has changed."""
+
+
 def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bool = False) -> Publication:
     """Writes a fleet to the store, if the running cluster can take it, and waits for the nodes to confirm it.
 
@@ -445,12 +449,20 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
     alphabet = load_tokenizer(fleet.tokenizer).alphabet.tobytes()
     wanted = BootstrapConfig(Layout(fleet, (), (), (), {}), alphabet, 0, text_digest(fleet))
 
+    has_written = False
+
+    async def put(table: Table, key: str, value: bytes, revision: int) -> bool:
+        nonlocal has_written
+        had_written, has_written = has_written, True  # One that is not answered may still land.
+        is_written = await table.put(key, value, revision=revision)
+        has_written = had_written or is_written
+        return is_written
+
     async def write(table: Table) -> Publication | None:
         stored_bootstrap, stored_settings = await table.get(BOOTSTRAP_KEY), await table.get(SETTINGS_KEY)
         records = await _read_all_members(Table(table.connection, MEMBERS_TABLE))
         members = [record.member for record in records if record.state == "joined"]
-        published = _published(stored_bootstrap.value, force)
-        before = published or wanted
+        before = _published(stored_bootstrap.value, force) or wanted
         layout = before.layout if before.layout.nodes else wanted.layout
         old_fleet, old_serial, revoked = before.layout.fleet, before.serial, frozenset[str]()
         history: tuple[int, ...] = ()
@@ -467,7 +479,7 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         if layout.nodes:
             _require_only_live_changes(changes)
         else:
-            await _require_store_of(fleet.stores, table, published.layout.fleet.stores if published else 0)
+            await _require_store_of(fleet.stores, table, _stores_in(stored_bootstrap.value))
             if not force:
                 _require_compatible(old_fleet, wanted, members, is_same_model)
         outdated = [member.name for member in members if member.fleet_digest != startup_digest(fleet)]
@@ -484,9 +496,7 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
             now_ms = max(now_ms, time.time_ns() // 1_000_000)
         serial = publication.serial = max(newest + 1, now_ms)
         bootstrap = msgspec.msgpack.encode(replace(wanted, serial=serial))
-        if not layout.nodes and not await table.put(
-            BOOTSTRAP_KEY, bootstrap, revision=stored_bootstrap.revision
-        ):
+        if not layout.nodes and not await put(table, BOOTSTRAP_KEY, bootstrap, stored_bootstrap.revision):
             return None
         settings = Settings(
             serial,
@@ -501,8 +511,8 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
             fleets = (layout.fleet, old_fleet, fleet)
             file_keys, old_keys, keys = (_keys_of(with_cluster_key(each, access.secret)) for each in fleets)
             settings = replace(settings, revoked_sha256=(revoked | file_keys | old_keys) - keys)
-        is_written = await table.put(
-            SETTINGS_KEY, msgspec.msgpack.encode(settings), revision=stored_settings.revision
+        is_written = await put(
+            table, SETTINGS_KEY, msgspec.msgpack.encode(settings), stored_settings.revision
         )
         return publication if is_written else None
 
@@ -514,7 +524,14 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
             await _await_nodes(publication, access)
         return publication
 
-    return asyncio.run(run())
+    try:
+        return asyncio.run(run())
+    except InputError as error:
+        if has_written:
+            raise MayBePublishedError(
+                f"it may be published in part or whole, so publish again: {error}"
+            ) from None
+        raise
 
 
 async def _read_all_members(table: Table) -> list[MemberRecord]:
@@ -542,6 +559,13 @@ def _published(content: bytes, force: bool) -> BootstrapConfig | None:
         if force:
             return None
         raise InputError(f"{error}; --force replaces it") from None
+
+
+def _stores_in(bootstrap: bytes) -> int:
+    """Even if the rest of it is no longer a valid fleet. 0 if it does not say."""
+    with suppress(msgspec.DecodeError, LookupError, TypeError, ValueError):
+        return int(msgspec.msgpack.decode(bootstrap)["layout"]["fleet"]["stores"])
+    return 0
 
 
 def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
