@@ -2,6 +2,7 @@
 
 import os
 import time
+import zlib
 
 import pytest
 from msgspec.structs import replace
@@ -111,3 +112,15 @@ async def test_nothing_follows_from_the_absence_of_records_where_the_log_has_a_h
         assert (await pages._api("MSG.DELETE", 0, {"seq": sequences[lost], "no_erase": True}))["success"]
         assert await pages.may_have_discarded(0, unaffected_s - 600)
         assert not await pages.may_have_discarded(0, unaffected_s)
+
+
+async def test_messages_that_several_disks_gave_back_are_read_in_the_order_that_they_first_had(rig):
+    pages = Archive(rig.store, FLEET)
+    await pages.prepare()
+    for numbers in ((1, 4), (3, 2, 5)):
+        for n in numbers:
+            await rig.store.ask(pages._subject(0), zlib.compress(b"%d" % n * n), {"Nats-Msg-Id": f"{n}-9"})
+        await pages.read(0, "req_")
+    await pages.append(0, b"new")
+    await pages.read(0, "req_")
+    assert pages._pages[0].packed == b"122333444455555new"

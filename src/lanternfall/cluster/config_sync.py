@@ -454,7 +454,7 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
     async def put(table: Table, key: str, value: bytes, revision: int) -> bool:
         nonlocal has_written
         had_written, has_written = has_written, True  # One that is not answered may still land.
-        is_written = await table.put(key, value, revision=revision)
+        is_written = bool(await table.put(key, value, revision=revision))
         has_written = had_written or is_written
         return is_written
 

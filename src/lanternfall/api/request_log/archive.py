@@ -14,6 +14,7 @@ import os
 import re
 import time
 import zlib
+from bisect import bisect
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -74,6 +75,18 @@ class Page:
     read_s: float = 0.0
     packed: bytearray = field(default_factory=bytearray)
     reading: asyncio.Lock = field(default_factory=asyncio.Lock)
+    given_back: list[tuple[int, int]] = field(default_factory=list)  # First numbers, and offsets in `packed`.
+
+    def add(self, records: bytes, first_sequence: int) -> None:
+        """Several disks may each give back a part, so such messages go by the numbers that they first had."""
+        if not first_sequence:
+            self.packed += records
+            return
+        place = bisect(self.given_back, (first_sequence, inf))
+        later = self.given_back[place:]
+        at = later[0][1] if later else len(self.packed)
+        self.packed[at:at] = records
+        self.given_back[place:] = [(first_sequence, at), *((n, start + len(records)) for n, start in later)]
 
 
 class Confirmed(NamedTuple):
@@ -269,7 +282,7 @@ class Archive:
                 return
             cached_bytes -= len(self._pages.pop(number).packed)
             if not page.reading.locked():  # A cancelled read's traceback keeps the page, in a cycle.
-                page.through, page.packed = 0, bytearray()
+                page.through, page.packed, page.given_back = 0, bytearray(), []
 
     async def _last_sequence(self, page: int, may_create: bool = True) -> int:
         reply = await self.connection.ask_for_last(self._stream(self.shard_of(page)), self._subject(page))
@@ -284,12 +297,14 @@ class Archive:
 
     async def _read_on(self, number: int, page: Page) -> None:
         """A replica skips a message that it cannot read, but still counts it among those to come."""
-        through, bodies, to_come = await self._read_batch(number, page.through)
+        firsts: dict[int, int] = {}
+        through, bodies, to_come = await self._read_batch(number, page.through, firsts)
         while bodies:
-            following = await self._read_batch(number, through) if to_come else (through, [], 0)
+            following = await self._read_batch(number, through, firsts) if to_come else (through, [], 0)
             if len(following[1]) + following[2] < to_come:
                 return  # Another replica may answer next time.
-            page.packed += b"".join([await self._records_in(number, *each) for each in bodies])
+            for sequence, records in [(each[0], await self._records_in(number, *each)) for each in bodies]:
+                page.add(records, firsts.get(sequence, 0))
             page.through = through
             through, bodies, to_come = following
 
@@ -307,8 +322,13 @@ class Archive:
         self._garbled.discard((number, sequence))
         return packed
 
-    async def _read_batch(self, number: int, through: int) -> tuple[int, list[tuple[int, bytes]], int]:
-        """The last sequence number read, each message with its own, and how many more are said to follow."""
+    async def _read_batch(
+        self, number: int, through: int, firsts: dict[int, int]
+    ) -> tuple[int, list[tuple[int, bytes]], int]:
+        """The last sequence number read, each message with its own, and how many more are said to follow.
+
+        `firsts` gets the earlier number of each that was given back.
+        """
         query = {"seq": through + 1, "next_by_subj": self._subject(number), "batch": _READ_MESSAGES}
         subject = f"$JS.API.DIRECT.GET.{self._stream(self.shard_of(number))}"
         bodies: list[tuple[int, bytes]] = []
@@ -318,6 +338,8 @@ class Archive:
                     return through, bodies, 0  # The client library dropped a message.
                 through = int(headers["Nats-Sequence"])
                 bodies.append((through, message.data))
+                if (first := headers.get("Nats-Msg-Id", "").partition("-")[0]).isdecimal():
+                    firsts[through] = int(first)
         return through, bodies, int(headers.get("Nats-Num-Pending", 0))
 
     async def _create(self, shard: int) -> bool:

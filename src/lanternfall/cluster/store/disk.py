@@ -23,7 +23,7 @@ import zlib
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
-from itertools import accumulate, takewhile
+from itertools import accumulate, pairwise, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -460,11 +460,18 @@ def is_half_learned(disk: Path) -> bool:
     return read_if_present(disk / _SEAL) == _LEARNING and has_data(disk)
 
 
-def set_aside(disk: Path, label: str) -> None:
+def set_aside(disk: Path, label: str, held_seqs: Mapping[str, int] | None = None) -> None:
+    """A disk has no room for two full logs, so files go that end before what the peers hold of each stream."""
+    data = f"{label}-{time.time_ns()}"
     with suppress(FileNotFoundError):
-        (disk / _DATA).rename(disk / f"{label}-{time.time_ns()}")
+        (disk / _DATA).rename(disk / data)
     (disk / _SEAL).unlink(missing_ok=True)
     damage_note(disk).unlink(missing_ok=True)
+    for stream, seq in (held_seqs or {}).items():
+        for path, following in pairwise(blocks_in(disk / data / _STREAMS / stream)):
+            first = next(records_in(memoryview(following.read_bytes())), None)
+            if first and first.seq <= seq and _is_intact(checksum_key(following), first):
+                path.unlink()
 
 
 def leftovers(disk: Path) -> list[str]:

@@ -313,6 +313,13 @@ def awaits_leftovers(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
     )
 
 
+def keep_clients_out(answers: Collection[PeerStatus], peers: int) -> bool:
+    """Whether a majority of the store runs, but none of it is open, since some have yet to give back."""
+    running = [peer for peer in answers if peer.disk_status == DiskStatus.RUNNING]
+    is_shut = not any(peer.server_name for peer in running)
+    return 2 * len(running) > peers and is_shut and any(peer.has_leftovers for peer in running)
+
+
 async def ask_status(address: str, within_s: float = TIMEOUT_S) -> PeerStatus | None:
     """`None` if that node is down, frozen or cut off."""
     host, _, port = address.rpartition(":")

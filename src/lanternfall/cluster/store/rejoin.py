@@ -26,7 +26,7 @@ import secrets
 import signal
 import sys
 import time
-from collections.abc import Collection, Coroutine, Sequence
+from collections.abc import Callable, Collection, Coroutine, Sequence
 from contextlib import closing, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -53,6 +53,7 @@ from lanternfall.cluster.store.peers import (
     groups_that_need,
     groups_to_join,
     holds_all,
+    keep_clients_out,
     known_groups,
     may_have_to_lend,
     may_learn_first,
@@ -71,6 +72,7 @@ from lanternfall.cluster.store.server import (
     become_server,
     behind_our_monitor,
     catch_up_bytes_in,
+    relay,
     restricted_server,
     stores_served_by,
     verify_checksums,
@@ -253,7 +255,7 @@ class Admission:
                 self.replicas = await asyncio.to_thread(self.reader.read_with_logs)
                 me.positions = await asyncio.to_thread(self._read_positions, self.replicas)
         if me.disk_status == DiskStatus.DAMAGED:
-            self._set_aside("damaged")
+            await self._set_aside("damaged")
             me.disk_status = DiskStatus.BLANK
         while True:
             await _first_of(self._commit_through_peers(), self._until_needed(), self._rescue_stranded())
@@ -338,7 +340,11 @@ class Admission:
         lends = False
         while not makes_way and (groups - me.joined or self._has_lost):
             if lends or not me.joined:
-                waits = [commit_and_compare(None), until_more_to_join(), self._rescue_stranded()]
+                waits = [
+                    self._through_peers(commit_and_compare),
+                    until_more_to_join(),
+                    self._rescue_stranded(),
+                ]
                 if lends:  # For one turn, since its own groups may need it again.
                     waits.append(rest(_LENDING_S))
                 if await _first_of(*waits) == 0:
@@ -517,7 +523,7 @@ class Admission:
                 log.error(
                     "the disks that this one was copying may have gone back; it starts again, and keeps what it had"
                 )
-                self._set_aside("half-learned")
+                await self._set_aside("half-learned")
         if not (founds := all_are_blank(peers)):
             disk.note_learning(site.disk)
         else:
@@ -613,8 +619,20 @@ class Admission:
                         logs[address] = report.logs
         return {address: each for address, each in logs.items() if each}
 
-    def _set_aside(self, label: str) -> None:
-        disk.set_aside(self.site.disk, label)
+    async def _set_aside(self, label: str) -> None:
+        site, reader, held_seqs = self.site, Reader(self.site.disk), {}
+        replicas = await asyncio.to_thread(reader.read)
+        dates = reader.dates_up_to({name: each.last_seq for name, each in replicas.items()})
+        reports = await keeper.reports_with_logs(site, {name: seq for name, (seq, _) in dates.items()})
+        for name, last in dates.items():
+            holders = sum(
+                salvage.is_held_by(replicas[name], last, each.replicas[name], each.dates.get(name))
+                for each in reports
+                if name in each.replicas
+            )
+            if 2 * holders > len(site.client_addresses):
+                held_seqs[name] = last[0]
+        disk.set_aside(site.disk, label, held_seqs)
         self._note_what_is_left()
 
     def _note_what_is_left(self) -> None:
@@ -623,9 +641,28 @@ class Admission:
             self.me.positions = disk.read_positions(self.site.disk, {})
 
     async def _commit_through_peers(self) -> None:
-        connection = self.site.connection_to(self.site.peers)
-        async with connection.kept():
-            await commit_to_all(connection, self.me.wait_for)
+        async def commit(server: RestrictedServer | None) -> None:
+            connection = server.connection() if server else self.site.connection_to(self.site.peers)
+            async with connection.kept():
+                await commit_to_all(connection, self.me.wait_for)
+
+        await self._through_peers(commit)
+
+    async def _through_peers(
+        self, act: Callable[[RestrictedServer | None], Coroutine[None, None, None]]
+    ) -> None:
+        """By their ports, or by a relay while they keep those shut to give back. They may need every node for that."""
+
+        async def until_shut_out(wanted: bool) -> None:
+            while True:
+                await rest(_STRANDED_S if wanted else _POLL_S)
+                if keep_clients_out((await self._ask_peers()).values(), len(self.site.peers)) == wanted:
+                    return
+
+        while await _first_of(act(None), until_shut_out(True)):
+            async with relay(self.site) as server:
+                if await _first_of(act(server), until_shut_out(False), server.raise_on_exit()) == 0:
+                    return
 
     async def _hear_all(self) -> list[PeerStatus]:
         while len(peers := await self._ask_peers()) < len(self.site.peers):

@@ -55,6 +55,7 @@ class Limits(Struct):
     max_bytes: int = -1
     max_age: int = 0  # In nanoseconds.
     num_replicas: int = 0
+    first_seq: int = 0  # The number that it began with.
 
     @property
     def is_table(self) -> bool:

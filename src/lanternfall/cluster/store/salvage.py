@@ -32,6 +32,7 @@ log = logging.getLogger(__name__)
 
 _RETRY_S = 0.2
 _AT_ONCE = 16
+_ID_BYTES = 80  # At most, what the header below adds to a message.
 # Several nodes may give back one message. NATS knows its id for two minutes, and `_missing` after that.
 _ID, _GIVEN_BACK = "Nats-Msg-Id", re.compile(rb"\r\nNats-Msg-Id: (\d+-\d+)\r")
 
@@ -64,7 +65,7 @@ async def give_back(connection: StoreConnection, root: Path, replicas: Replicas)
                 in_doubt = logged.keys() - {each.at_ns for each in applied}
                 count = await _restore_keys(connection, name, records, in_doubt)
             else:
-                missing = _missing(folder, logged, current.get(name), replicas.get(name, Replica()))
+                missing = _owed(folder, logged, current.get(name), replicas.get(name, Replica()))
                 count = await _append_all(connection, _addressed_to(name, missing))
             if count:
                 log.warning("gave back what the store had lost", extra={"stream": name, "messages": count})
@@ -84,6 +85,50 @@ def _addressed_to(stream: str, records: Iterable[Record]) -> Iterator[Record]:
     return (record for record in records if subject.fullmatch(record.subject))
 
 
+def _owed(old: Path, logged: dict[int, Record], new: Path | None, replica: Replica) -> Iterator[Record]:
+    """The newest of what is missing, as far as there is room."""
+    since_ns = 0
+    if new and (max_bytes := replica.limits.max_bytes) > 0:
+        missing = [(_origin_ns(each), each.size_bytes) for each in _missing(old, logged, new, replica)]
+        if not missing:
+            return
+        since_ns = _fitting_since_ns(missing, _messages(new), max_bytes - replica.size_bytes, max_bytes)
+    yield from (each for each in _missing(old, logged, new, replica) if _origin_ns(each) >= since_ns)
+
+
+def _fitting_since_ns(
+    missing: list[tuple[int, int]], stored: Iterator[Record], free_bytes: int, max_bytes: int
+) -> int:
+    """A stream drops by position, not by age, so what is given back must push out nothing later than itself.
+
+    Nor may it leave a later message that a client wrote to be dropped next. That one keeps as much room ahead of
+    it as was taken, up to a quarter of the stream.
+    """
+    front, given_bytes = next(stored, None), 0
+    for at_ns, size_bytes in sorted(missing, reverse=True):
+        given_bytes += size_bytes + _ID_BYTES
+        needed_bytes = given_bytes + min(given_bytes, max_bytes // 4)
+        while front and free_bytes < needed_bytes and _origin_ns(front) < at_ns:
+            free_bytes, front = free_bytes + front.size_bytes, next(stored, None)
+        if front and free_bytes < (given_bytes if _GIVEN_BACK.search(front.headers) else needed_bytes):
+            return at_ns + 1
+    return 0
+
+
+def _origin_ns(record: Record) -> int:
+    return int(_id_of(record).partition("-")[2])
+
+
+def is_held_by(
+    replica: Replica, dates: tuple[int, int], theirs: Replica, their_dates: tuple[int, int] | None
+) -> bool:
+    """Whether a peer has all that is still kept of a log. The dates are `Reader.dates_up_to` its last message."""
+    if replica.limits.is_table or replica.limits.first_seq != theirs.limits.first_seq or not theirs.runs:
+        return False
+    is_whole = all(gap.start == 1 for gap in theirs.gaps) and not theirs.lacks_any(replica)
+    return is_whole and (dates == their_dates or dates[0] < theirs.first_seq)
+
+
 def _missing(old: Path, logged: dict[int, Record], new: Path | None, replica: Replica) -> Iterator[Record]:
     """A store that has gone back uses sequence numbers again, so a message is known by its date too."""
     limits = replica.limits
@@ -95,7 +140,7 @@ def _missing(old: Path, logged: dict[int, Record], new: Path | None, replica: Re
         if _id_of(record) in given:
             return False
         has_expired = 0 < limits.max_age < time.time_ns() - record.at_ns
-        return not has_expired and not (is_full and record.seq < replica.first_seq)
+        return not has_expired and not (is_full and limits.first_seq <= record.seq < replica.first_seq)
 
     def passing(records: Iterator[Record]) -> Iterator[Record]:
         for record in records:

@@ -224,6 +224,21 @@ async def restricted_server(
             yield server
 
 
+@asynccontextmanager
+async def relay(site: StoreSite) -> AsyncIterator[RestrictedServer]:
+    """A way to the peers' routes. It is deaf to every Raft group, and has none of the node's data."""
+    folder = site.disk / "relay"
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir(mode=0o700)
+    try:
+        async with restricted_server(
+            replace(site, disk=folder), can_be_dialled=False, deaf_to=["*"]
+        ) as server:
+            yield server
+    finally:
+        shutil.rmtree(folder, ignore_errors=True)
+
+
 async def verify_checksums(site: StoreSite) -> None:
     """Lets a server with no peers recover the disk, which cuts each file short at its first bad record."""
     settings = _settings(replace(site, rank=len(site.route_addresses)))  # The last in rank dials nobody.

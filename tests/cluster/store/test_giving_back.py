@@ -1,0 +1,127 @@
+"""What is set aside and given back where there is little room, or when that is interrupted."""
+
+import shutil
+import signal
+import struct
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from lanternfall.cluster.store import disk, keeper
+from lanternfall.cluster.store.keeper import Report
+from lanternfall.cluster.store.rejoin import Admission
+from lanternfall.cluster.store.replicas import Reader
+from lanternfall.cluster.store.salvage import give_back
+from lanternfall.cluster.store.server import StoreSite
+from tests.cluster.live import eventually
+from tests.cluster.store import test_last_copies
+from tests.cluster.store.test_replicas import (
+    FULL,
+    HOUR_NS,
+    NOW_NS,
+    RECORD_BYTES,
+    ROOMY,
+    Message,
+    span,
+    write,
+)
+from tests.cluster.store.test_store import patiently
+
+store = test_last_copies.store
+
+
+class GivenBack(Message):
+    """The copy of the message that `history` numbers 1000 lower."""
+
+    def __bytes__(self) -> bytes:
+        first = self.seq - 1000
+        headers = b"NATS/1.0\r\nNats-Msg-Id: %d-%d\r\n\r\n" % (first, NOW_NS - (200 - first) * HOUR_NS)
+        start = struct.pack("<IQqH", RECORD_BYTES | 1 << 31, self.seq, NOW_NS, 5) + b"log.0"
+        return (start + struct.pack("<I", len(headers)) + headers).ljust(RECORD_BYTES, b".")
+
+
+def history(first: int, last: int) -> list[Message]:
+    return [Message(seq, f"log.{seq}", age_h=200 - seq) for seq in range(first, last + 1)]
+
+
+ANEW = ROOMY | {"first_seq": 1001}
+# What was set aside, what the store has, its limits, and what is given back. It has room for 100, or 20 if full.
+CASES = {
+    "an interrupted one is finished": (
+        history(1, 100),
+        [*map(GivenBack, range(1001, 1096))],
+        ANEW,
+        range(96, 101),
+    ),
+    "what it pushed out stays out": (history(1, 110), [*map(GivenBack, range(1011, 1111))], ANEW, []),
+    "later records are not pushed out, or left to go next": (
+        history(1, 100),
+        span(1001, 1005),
+        ANEW,
+        range(37, 101),
+    ),
+    "nor after a restore": (history(1, 100), history(1, 2) + span(3, 5), ROOMY, range(35, 101)),
+    "the newest take the place of the oldest": (history(1, 23), history(1, 20), FULL, range(21, 24)),
+    "all, if there is room": (history(1, 20), span(1001, 1005), ANEW, range(1, 21)),
+}
+
+
+@pytest.mark.parametrize(("old", "new", "limits", "expected"), CASES.values(), ids=CASES)
+async def test_what_is_given_back_to_a_log_with_little_room(tmp_path, old, new, limits, expected):
+    write(tmp_path, old, ROOMY)
+    disk.set_aside(tmp_path, "damaged")
+    write(tmp_path, new, limits)
+    ask = AsyncMock(return_value={"seq": 1})
+    await give_back(SimpleNamespace(ask=ask), tmp_path, Reader(tmp_path).read())
+    assert [call.args[0] for call in ask.call_args_list] == [f"log.{n}" for n in expected]
+
+
+# What two peers have of its 35 messages, and the first that it keeps.
+PEERS = {
+    "both have them": (span(1, 50), span(1, 50), 30),
+    "one is behind": (span(1, 50), span(1, 20), 1),
+    "one has a hole": (span(1, 50), span(1, 9) + span(20, 50), 1),
+    "they have written over the last": (*[span(1, 30) + span(31, 50, age_h=1)] * 2, 1),
+}
+
+
+@pytest.mark.parametrize(("second", "third", "first_kept"), PEERS.values(), ids=PEERS)
+async def test_a_disk_needs_no_room_for_a_second_copy_of_what_its_peers_have(
+    tmp_path, monkeypatch, second, third, first_kept
+):
+    async def reports_with_logs(_, seqs):
+        readers = [Reader(tmp_path / name) for name in "bc"]
+        return [Report("peer", each.read(), dates=each.dates_up_to(seqs)) for each in readers]
+
+    for name, messages in zip("abc", (span(1, 35), second, third), strict=True):
+        write(tmp_path / name, messages, ROOMY)
+    monkeypatch.setattr(keeper, "reports_with_logs", reports_with_logs)
+    site = StoreSite("a", 0, "abc", "abc", "", 0, 0, tmp_path / "a", b"secret")
+    await Admission(site)._set_aside("half-learned")
+    (stream,) = disk.streams_in(site.disk, *disk.leftovers(site.disk))
+    assert [each.seq for each in disk.records_of(stream)] == list(range(first_kept, 36))
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("third_is_empty", [False, True])
+async def test_two_that_have_a_stream_to_make_again_let_the_third_in(store, tmp_path, third_is_empty):
+    """NATS makes none while a node is missing, and they keep their ports shut until it is made."""
+    await store.append(range(3))
+    store.until_all_hold(range(3))
+    await store.freeze(0)
+    shutil.copytree(store.disks[0] / "jetstream", tmp_path / "old")
+    store.signal(signal.SIGCONT, 0)
+    async with store.at(0) as connection:
+        await patiently(connection.ask, "$JS.API.STREAM.DELETE.log", b"")
+    eventually(lambda: not any(map(store.files, range(3))))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        for node in (1, 2):
+            shutil.copytree(tmp_path / "old", store.disks[node] / "damaged-1")
+        if third_is_empty:
+            store.erase(0)
+        else:  # So that it is the one left out, in every group.
+            for group in disk.groups_in(store.disks[0]):
+                if group.name != disk.META_GROUP:
+                    shutil.rmtree(group)
+    store.until_all_hold(range(3))
