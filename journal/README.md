@@ -403,6 +403,13 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After the fleet grew, a store node with a smaller disk never came back](bug-new-a-small-disk-never-came-back.md)
 - [After a restore of the store, one disk from a later backup outvoted the other two](bug-new-a-later-backup-outvoted-the-store.md) (**partly fixed**)
 - [A disk of the documented size could not hold a full request log](bug-new-the-documented-disk-was-too-small.md)
+- [A restart near the end of a give-back lost the newest records](bug-new-an-interrupted-give-back-lost-the-newest-records.md)
+- [Records that an old disk gave back pushed out all later ones](bug-new-old-records-pushed-out-new-ones.md)
+- [A restart during a give-back stopped the store for good](bug-new-a-restart-during-a-give-back-stopped-the-store.md)
+- [A replacement that began its copy again filled its disk](bug-new-a-second-copy-filled-the-disk.md)
+- [Records that several disks gave back changed their order](bug-new-given-back-records-changed-their-order.md)
+- [`publish --force` over an unreadable fleet could change `stores`](bug-new-force-skipped-the-guard-on-stores.md)
+- [`publish` exited with 2 after it had written](bug-new-publish-said-that-it-wrote-nothing.md)
 - [Three nodes gave back the same records, and pushed the first copies out](bug-new-records-were-given-back-three-times.md)
 - [With a store of one, a flipped bit and a crash made completed replies final as `cancelled`](bug-new-a-hole-in-the-log-made-a-false-ending.md)
 - [Data that was set aside on every disk was not given back under `up`](bug-new-set-aside-data-was-not-given-back.md)

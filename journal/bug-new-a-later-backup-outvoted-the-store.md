@@ -12,10 +12,16 @@ led, so that up to 15 final answers became `unknown`, or had the others end them
 **Fix.** After that commit, the node asks its open peers. It counts as damaged if its log is past all of theirs, if a message has another date there, or if it has a message that
 all of them lack. It then copies everything, and gives back what only it had.
 
+That left the disk that starts together with another node, with no commit to go by. So a store that starts from cold, as every restored or new one does, takes its Raft terms
+from its nodes' latest clock. What it then confirms outranks the history that it has left, whose disk is the one left out. Raft is safe with any term. Once most nodes
+have whole logs of such a later era, what that disk has is no sign that they are damaged. It is known by a confirmed entry where they have a later term, and `vouched` is refused
+for it if an open peer shows that.
+
 **Test.** `tests/cluster/store/test_other_histories.py`, whose last test is expected to fail. The tester's script exits with 0.
 
 **Cost.** A node that restarts has its peers read their Raft logs once more. Records and keys of the history that was left come back, unless the store has a later value.
+Terms have 19 digits. `vouched` takes 2 s longer for a silent peer, and waits while a peer with a later disk is waiting too.
 
-**Known issue.** After the whole store has been restored or made anew, a disk or backup from before that can still write over later records if it starts while another store node is starting too, or is vouched for, so discard those backups, or bring such a disk back only while the others are open.
-With no commit to go by, its log looks just like the last copy of confirmed writes beside two disks that were restored, and that must go first. To keep both histories, one
-side would have to be set aside before any vote, by a comparison of messages among nodes that wait. That was not tried.
+**Known issue.** After the whole store has been restored or made anew, a disk or backup from before that can still write over later records if every store node's clock was then behind the time of the last restart that it saw, or if you wrongly vouch for it while no other node answers, so set the clocks before a restore, and never vouch for a backup.
+Without clocks, nothing on the disks says which of two histories came later, and a later log beside two restored disks must go first, since it may be the last copy of confirmed writes.
+A node that hears no peer has only the operator's word.
