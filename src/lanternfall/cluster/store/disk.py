@@ -169,7 +169,7 @@ def current_era() -> int:
 
 
 def found_in(disk: Path, era: int) -> None:
-    """Before the first server of a new store runs, so that no disk of an earlier one has a later list of streams."""
+    """Before the first server of a new store runs, so that no older disk has a later list of streams."""
     (disk / _DATA).mkdir(mode=0o700, exist_ok=True)
     (disk / _DATA / _GROUPS / META_GROUP).mkdir(parents=True, exist_ok=True)
     pass_terms(disk, {META_GROUP: era * ERA_TERMS})

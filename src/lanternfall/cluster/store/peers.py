@@ -278,7 +278,7 @@ def terms_of_learners(peers: Sequence[PeerStatus], groups: Collection[str]) -> d
 
 
 def cold_era(me: PeerStatus, peers: Sequence[PeerStatus]) -> int:
-    """The one that a store begins if no node runs, and otherwise 0. All take the same, or an election would be wasted.
+    """The one that a store begins if no node runs, or else 0. All take the same, to waste no election.
 
     It may have been restored. What it then confirms must outrank the history that it has left.
     """

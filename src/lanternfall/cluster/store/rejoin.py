@@ -651,7 +651,7 @@ class Admission:
     async def _through_peers(
         self, act: Callable[[RestrictedServer | None], Coroutine[None, None, None]]
     ) -> None:
-        """By their ports, or by a relay while they keep those shut to give back. They may need every node for that."""
+        """By their ports, or by a relay while they keep those shut to give back. That may need every node."""
 
         async def until_shut_out(wanted: bool) -> None:
             while True:
