@@ -386,7 +386,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A final record had the usage of a reply that no client received](bug-new-two-completions-of-one-reply.md) (**partly fixed**)
 - [A stream that moved back to its first pod had a final record with no plan](bug-new-a-move-back-left-no-plan.md)
 - [The upgrade changed answers that were already final](bug-new-the-upgrade-changed-final-answers.md)
-- [Two resumes at once reported different cache hits](bug-new-two-resumes-report-two-hits.md) (**open**)
+- [Two resumes at once reported different cache hits](bug-new-two-resumes-report-two-hits.md) (**partly fixed**)
 - [Between far regions, a look-up said that the store was unavailable](bug-new-a-far-store-was-taken-for-away.md)
 - [A final record lacked a move, and showed a plan that never existed](bug-new-a-completion-overtook-its-move.md)
 - [A client could void its bill with one resume](bug-new-a-failed-resume-voided-a-bill.md)

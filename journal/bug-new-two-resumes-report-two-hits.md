@@ -1,6 +1,6 @@
 # New: Two resumes at once reported different cache hits
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** an independent tester of the core
 
@@ -9,11 +9,13 @@ Tokens, their counts and the status were right. A client with one connection at 
 
 **Cause.** Each prefills on its own pod, and reports that pod's true hit. A resume takes the record's figure only from a completion that is there when it begins.
 
-**Fix.** None. A scheduler that is cut off hears the same whether or not a twin of its resume runs elsewhere, and must end the reply with its usage in both cases. With no fault the two could agree, but only if
-every resume ended its request's other connections or waited for them, as on real engines. That was not tried.
+**Fix.** At its first token, such a resume asks every scheduler. It takes the hit of a completion, or else of the open connection whose first token was the earliest, and its ending waits for
+the answer. Until then its event ids and running usage show its own. On real engines each resume already ends the others.
 
-**Test.** `test_two_resumes_at_once_from_before_the_first_token_report_one_hit`, in `tests/api/test_cache_hits.py`, is expected to fail.
+The rest cannot be fixed. A scheduler that is cut off hears the same whether or not a twin of its resume runs elsewhere, and must end the reply with its usage in both cases.
 
-**Cost.** None.
+**Test.** `test_two_resumes_at_once_from_before_the_first_token_report_one_hit`, in `tests/api/test_cache_hits.py`. The case with a partition is expected to fail.
 
-**Known issue.** If two resumes from before the first token run at once, as with a client that hedges, each reports its own pod's `cached_tokens` and the record has only one of those, so bill from the record.
+**Cost.** One more question to every scheduler for each such resume. A very short reply ends a round trip later, and at most 0.3 s.
+
+**Known issue.** If two resumes from before the first token run at once, as with a client that hedges, and their schedulers do not hear each other within 0.3 s or have clocks that disagree, each reports its own pod's `cached_tokens` and the record has only one of those, so bill from the record.

@@ -130,8 +130,10 @@ async def test_its_ending_does_not_wait_long_for_a_scheduler_that_is_silent(rig,
         assert (await other.run(completion(), last_event_id=heard.marks[0][0])).ending == "length"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each reports its own pod's hit.")
-async def test_two_resumes_at_once_from_before_the_first_token_report_one_hit(rig):
+@pytest.mark.parametrize(
+    "is_cut_off", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
+)
+async def test_two_resumes_at_once_from_before_the_first_token_report_one_hit(rig, is_cut_off):
     sites = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
     body = completion(5, stream_options={"include_usage": True})
     first = await (await sites[0].open(body)).until(lambda heard: heard.marks)
@@ -139,6 +141,8 @@ async def test_two_resumes_at_once_from_before_the_first_token_report_one_hit(ri
     await eventually(lambda: not sites[0].core.jobs)
     twins = [await site.open(body, last_event_id=first.marks[-1][0]) for site in sites]
     await eventually(lambda: not any(site.api_server.streams._inquiries for site in sites))
+    if is_cut_off:
+        sites[0].core.send = sites[1].core.send = lambda *_: None
     for hit, site in enumerate(sites):
         site.core.api_server.measured(site.core.last, hit)
         site.core.emit(7)

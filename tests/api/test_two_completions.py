@@ -12,6 +12,7 @@ from lanternfall.api.ids import FleetClock
 from lanternfall.api.output import OutputProcessor
 from lanternfall.api.replies import CompletedReplies
 from lanternfall.api.request_log import copies, reader, writer
+from lanternfall.api.request_log.records import Record, pack, unpack
 from lanternfall.protocol.request import Ending, Sampling
 from tests.api.rig import PLACEMENT, completion, eventually
 from tests.api.test_request_log import (
@@ -511,3 +512,18 @@ async def test_a_try_that_arrives_after_its_client_was_told_of_an_error_complete
     await let_deadlines_pass(monkeypatch, east, west)
     assert await outcome(east, first) == ("failed", True, 5)
     assert not (await late.until()).tokens
+
+
+async def test_a_completion_is_in_doubt_if_the_log_has_a_hole_where_a_rival_may_have_been(rig):
+    east, _ = await registered(rig, "a", "b")
+    first, _ = await begin(east)
+    await finish(east, first, 40)
+    await shipped(east)
+    archive = east.api_server._reader._archive
+    page = unpack(east.api_server.streams.request_log.recall(first.id))[0].page
+    lost, _ = [await archive.append(page, pack(Record("other", page, "resumed", 0))) for _ in range(2)]
+    assert (await archive._api("MSG.DELETE", archive.shard_of(page), {"seq": lost, "no_erase": True}))[
+        "success"
+    ]
+    answer = (await east.look_up(first.id)).json()
+    assert (answer["status"], answer["final"], answer.get("usage_in_doubt")) == ("completed", True, True)

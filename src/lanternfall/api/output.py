@@ -158,8 +158,9 @@ class OutputProcessor:
     that none needs a timer.
     """
 
-    # The request log's `Reader` has these three. It is built later, since it needs these streams.
+    # The request log's `Reader` has these. It is built later, since it needs these streams.
     find_completion: Callable[[RequestId, Record | None], Awaitable[Record | None]]
+    find_first_prefill: Callable[[RequestId], Awaitable[Record | None]]
     take_over: Callable[[RequestId, float, bool, int, bool], Awaitable[tuple[list[Record], Known]]]
     hearing_s: Callable[[], float]
 
@@ -242,7 +243,7 @@ class OutputProcessor:
                 self._inquire(self._submit_as_only_connection(stream))
             has_asked = request.sampling and left_s * _TAKE_OVER_SHARE >= _WORLD_TRIP_S
             if not (parsed.resume_token.position or has_asked):
-                stream.awaits_hit = self._inquire(self._ask_for_final_hit(stream, left_s)) is not None
+                self._ask_for_final_hit(stream, lambda: self.find_completion(parsed.signed_id, None))
             if request.sampling:
                 return
         self.limits.submit(stream)
@@ -270,11 +271,13 @@ class OutputProcessor:
         task.add_done_callback(self._inquiries.discard)
         return task
 
-    async def _ask_for_final_hit(self, stream: ResponseStream, left_s: float) -> None:
+    def _ask_for_final_hit(
+        self, stream: ResponseStream, find: Callable[[], Awaitable[Record | None]]
+    ) -> None:
         """For a resume with no token, whose first event id need not show the hit that the reply was billed with."""
 
         def stop_waiting() -> None:
-            stream.awaits_hit = False
+            stream.awaits_hit.discard(find)
             if stream.closed or not stream.end:
                 return
             if time.monotonic() > stream.parsed.request.deadline_s:  # This process was frozen.
@@ -282,11 +285,17 @@ class OutputProcessor:
             else:
                 stream.on_flow()
 
-        timer = asyncio.get_running_loop().call_later(min(_WORLD_TRIP_S, left_s), stop_waiting)
-        if completion := await self.find_completion(stream.parsed.signed_id, None):
-            stream.note_final_hit(completion.cached_tokens)
-        timer.cancel()
-        stop_waiting()
+        async def ask() -> None:
+            left_s = stream.parsed.request.give_up_s - time.monotonic()
+            timer = asyncio.get_running_loop().call_later(min(_WORLD_TRIP_S, left_s), stop_waiting)
+            found = await find()
+            if found and (found.event == "completed" or not (stream.is_hit_final or stream.wrote(found))):
+                stream.note_final_hit(found.cached_tokens)
+            timer.cancel()
+            stop_waiting()
+
+        if self._inquire(ask()):
+            stream.awaits_hit.add(find)
 
     async def _submit_as_only_connection(self, stream: ResponseStream) -> None:
         """A real engine may make another reply each time, and an event id covers only the tokens up to its event.
@@ -649,6 +658,11 @@ class OutputProcessor:
             self._metrics.first_token_s.observe(ttft_s)
             totals.first_tokens += 1
             totals.ttft_s += ttft_s
+        elif not (
+            stream.parsed.resume_token.position or stream.parsed.request.sampling or stream.is_hit_final
+        ):
+            # A twin of this resume may have prefilled elsewhere. On real engines each ends the other.
+            self._ask_for_final_hit(stream, lambda: self.find_first_prefill(stream.parsed.signed_id))
 
     def _free_slot(self, stream: ResponseStream) -> None:
         if stream.slot is not None and self._slots.get(stream.slot) is stream:

@@ -233,9 +233,11 @@ class ResponseStream:
         self.is_hit_counted = resumed is not None  # In the metrics, by this connection or an earlier one.
         # After a token, the pod that a resume attaches to may be running a later attempt, with another hit.
         self._is_first_prefill = not position
-        self._is_hit_final = False  # It is that of an earlier connection, which completed the reply.
+        self.is_hit_final = False  # It is that of another connection, which was ahead of this one.
         self.completed_tokens: int | None = None  # Of the completion that counts, if one is known.
-        self.awaits_hit = False  # Its ending waits to hear whether there was one.
+        self.awaits_hit: set[object] = (
+            set()
+        )  # Its ending waits for the answers to these questions about its hit.
         self._owner, self._number = owner, next(_connection_numbers)
         self._epoch_s = time.time() - time.monotonic()  # Its records stay in order if the clock is set.
         self._formatter = ResponseFormatter(parsed, owner.model)
@@ -259,7 +261,7 @@ class ResponseStream:
         # that this one computed, and so does a pod that is handed the whole context.
         has_begun = self.first_token_s or self.sse_encoder.position
         self._is_first_prefill = not has_begun and placement.cached_tokens < self.prompt_tokens
-        if self._is_first_prefill and not self._is_hit_final:
+        if self._is_first_prefill and not self.is_hit_final:
             self.cached_tokens = placement.cached_tokens if placement.is_hit_known else None
         self._placement = placement
         is_guess = placement.awaits_prefix and not placement.is_disaggregated
@@ -298,7 +300,7 @@ class ResponseStream:
 
     def note_cache_hit(self, cached_tokens: int) -> None:
         """The engine's own figure. After a failover it may include some of the reply, which is left out."""
-        if (self._is_first_prefill or self.cached_tokens is None) and not self._is_hit_final:
+        if (self._is_first_prefill or self.cached_tokens is None) and not self.is_hit_final:
             self.cached_tokens = min(cached_tokens, self.prompt_tokens)
         self._correct_plan(cached_tokens)
 
@@ -312,7 +314,7 @@ class ResponseStream:
 
     def note_final_hit(self, cached_tokens: int | None) -> None:
         """A completion is final, and a reply that is made again would find the KV cache that it computed itself."""
-        self.cached_tokens, self._is_hit_final, self.awaits_hit = cached_tokens, True, False
+        self.cached_tokens, self.is_hit_final = cached_tokens, True
         self._sign()
 
     def note_sent(self, records: list[Record], *, is_all: bool) -> None:
@@ -484,7 +486,8 @@ class ResponseStream:
             self.connection.transport.abort()
 
     def on_flow(self) -> None:
-        if self.closed or self._unsafe_moves or not self.accepted or (self.end and self.awaits_hit):
+        awaits_hit = self.end and self.awaits_hit and not self.is_hit_final
+        if self.closed or self._unsafe_moves or not self.accepted or awaits_hit:
             return
         if self.end and self._may_have_lost_status_line():
             asyncio.get_running_loop().call_later(_ACKNOWLEDGED_POLL_S, self.on_flow)
@@ -516,7 +519,8 @@ class ResponseStream:
     def record(self, event: Event, reason: str = "", placement: Placement | None = None) -> Record:
         resumed = self.parsed.resume_token
         # Even a resume from the start may follow tokens on another connection, which no record need show.
-        first_token_s = 0.0 if resumed else self.first_token_s
+        is_first = not resumed or (event == "progress" and not resumed.position)  # That is only compared.
+        first_token_s = self.first_token_s if is_first else 0.0
         is_ending = event in ENDINGS
         # So that an answer names the right pods even if the record of a move, or of the acceptance, is lost.
         outline, request = self._outline if is_ending or event == "resumed" else None, self.parsed.request
@@ -547,6 +551,9 @@ class ResponseStream:
             inherited=outline,
             connection=self._number,
         )
+
+    def wrote(self, record: Record) -> bool:
+        return (record.scheduler, record.connection) == (self._owner.name, self._number)
 
     def _write_backlog(self) -> None:
         connection = self.connection

@@ -165,6 +165,16 @@ class Reader:
                 task.cancel()
             await asyncio.gather(*sources, return_exceptions=True)
 
+    async def find_first_prefill(self, signed_id: RequestId) -> Record | None:
+        """A completion, or else the open connection that had the first token first. Every scheduler finds the same."""
+        records = (await self._ask(signed_id, decisive)).records
+        begun = [
+            r for r in records if r.event == "progress" and r.first_token_ms and r.cached_tokens is not None
+        ]
+        return next((r for r in records if r.event == "completed"), None) or min(
+            begun, key=lambda r: (r.first_token_ms, r.scheduler, r.connection), default=None
+        )
+
     async def take_over(
         self, signed_id: RequestId, within_s: float, needs_moves: bool, reply_turn: int, is_latest: bool
     ) -> tuple[list[Record], Known]:
@@ -278,7 +288,10 @@ class Reader:
         question = await self._ask(signed_id, lambda _: False, shown=shown)
         if question.forgetful and not question.silent:  # What one has lost, a peer may not have shipped yet.
             question = await self._ask(signed_id, lambda _: False, wants_copies=True, shown=shown)
-        unaccounted_for = await self._watermarks.unaccounted_for(*_lifetime_ms(signed_id))
+        unaccounted_for, may_have_discarded = await asyncio.gather(
+            self._watermarks.unaccounted_for(*_lifetime_ms(signed_id)),
+            self._archive.may_have_discarded(signed_id.page, signed_id.arrived_ms / 1000),
+        )
         # Only now is the store sure to have what those who vouched have left out.
         stored = await self._archive.read(signed_id.page, signed_id.id)
         if prefix := final_prefix(stored):
@@ -299,7 +312,7 @@ class Reader:
                 caveats = {"usage_in_doubt": True, "unaccounted_for": sorted(doubted)}
                 return _response(signed_id, records) | caveats
         stopped_with_gaps = unaccounted_for - self._watermarks.may_be_serving()
-        if (doubted or question.forgetful or stopped_with_gaps) and outcome.inherited:
+        if (doubted or question.forgetful or stopped_with_gaps or may_have_discarded) and outcome.inherited:
             outline = msgspec.structs.replace(outcome.inherited, is_in_doubt=True)
             outcome = msgspec.structs.replace(outcome, inherited=outline)
         return await self._finalize(signed_id, told, outcome)
