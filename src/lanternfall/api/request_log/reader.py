@@ -166,7 +166,7 @@ class Reader:
             await asyncio.gather(*sources, return_exceptions=True)
 
     async def find_first_prefill(self, signed_id: RequestId) -> Record | None:
-        """A completion, or else the open connection that had the first token first. Every scheduler finds the same."""
+        """A completion, or else the open connection with the earliest first token. All find the same."""
         records = (await self._ask(signed_id, decisive)).records
         begun = [
             r for r in records if r.event == "progress" and r.first_token_ms and r.cached_tokens is not None
