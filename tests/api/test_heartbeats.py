@@ -14,6 +14,7 @@ import pytest
 from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.client.failover import Endpoints
 from lanternfall.client.journey import ClientState, Journey
+from lanternfall.client.transports import ResumingTransport
 from lanternfall.protocol.request import Refusal
 from tests.api.rig import completion, eventually
 
@@ -144,6 +145,41 @@ def test_minutes_of_heartbeats_between_two_pauses_do_not_count_as_silence(monkey
     with pytest.raises(httpx2.ReadTimeout):
         for _ in range(6):
             time_out_after(0)
+
+
+def test_tries_that_a_slow_upload_makes_long_still_get_twice_as_long_each_time(monkeypatch):
+    now_s, limits_s = time.monotonic(), []
+    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    endpoints = Endpoints.of(["http://a", "http://b"], Random(0))
+    request = httpx2.Request("POST", "http://a/v1/completions", json={"stream": True})
+    journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
+    for _ in range(4):
+        journey.endpoint = endpoint = endpoints.all[0]
+        endpoint.sends_early_heartbeats = True
+        limits_s.append(journey.next_request(endpoint).extensions["timeout"]["read"])
+        now_s += 6 + limits_s[-1]
+        journey.move_on(httpx2.ReadTimeout("the kernel is still sending"))
+    assert limits_s == [limits_s[0] * 2**timeouts for timeouts in range(4)]
+
+
+@pytest.mark.parametrize("upload_s", [9.9, 100])
+def test_a_slow_upload_ends_by_the_deadline(monkeypatch, upload_s):
+    now_s = time.monotonic()
+    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+
+    class Uplink(httpx2.BaseTransport):
+        def handle_request(self, request):
+            nonlocal now_s
+            for piece in request.stream:
+                now_s += upload_s * len(piece) / int(request.headers["content-length"])
+            now_s += request.extensions["timeout"]["read"]
+            raise httpx2.ReadTimeout("silence")
+
+    body, headers = {"stream": True, "prompt": "a" * 2**26}, {"X-Deadline-Ms": "10000"}
+    request = httpx2.Request("POST", "http://a/v1/completions", json=body, headers=headers)
+    began_s = now_s = time.monotonic()
+    assert ResumingTransport(["http://a"], inner=Uplink()).handle_request(request).status_code == 504
+    assert now_s - began_s < 10.2
 
 
 async def test_the_retries_of_the_sdk_do_not_restart_the_deadline(site, monkeypatch):

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from lanternfall.protocol.messages import Cancel
+from lanternfall.protocol.messages import Attach, Cancel, Declined, Offer
 from tests.scheduler.rig import Rig, memory_of, pod_of
 from tests.scheduler.test_pod_health import ejected, stutter
 
@@ -42,6 +42,32 @@ def test_requests_are_served_again_soon_after_a_starvation():
     starve(rig, [f"r0-pod-{n}" for n in range(4)], 8, 1.3)
     rig.run_for(12)
     client = rig.ask(500)
+    rig.finish()
+    assert client.outcome == "length"
+
+
+@pytest.mark.parametrize("lost", [Offer, Attach, Declined])
+def test_what_was_lost_between_two_stalls_is_not_waited_for_once_the_pods_keep_running(lost):
+    rig = Rig(decode=1)
+    client = rig.ask(100, 2000, deadline_s=200)
+    rig.run_for(1)
+    stutter(rig, ["r0-pod-0"], 19, stopped_s=9, period_s=9.5)
+    (scheduler,) = rig.schedulers()
+    (stream,) = scheduler.sequencer.by_request.values()
+    assert scheduler.cluster_state.local.stall_s > 8
+    rig.run_for(0.5)
+    rig.lose_next(lost)
+    if lost is Offer:
+        scheduler.dispatcher.fail_over(stream, None)
+    elif lost is Attach:
+        scheduler.dispatcher.abandon(stream)
+        scheduler.dispatcher.claim(stream, "r0-pod-0", age_s=0.0)
+    else:  # The pod drops the stream, and the scheduler does not hear of it.
+        scheduler.io.send("r0-pod-0", Cancel(stream.live))
+    rig.run_for(0.5)
+    deliveries = len(client.deliveries_s)
+    rig.run_for(14)
+    assert len(client.deliveries_s) > deliveries
     rig.finish()
     assert client.outcome == "length"
 

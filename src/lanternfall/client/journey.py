@@ -43,6 +43,7 @@ from lanternfall.client.failover import (
     with_delivered_text,
 )
 
+PIECE_BYTES = 2**15
 _FIRST_SDK_BACKOFF_S, _MAX_SDK_BACKOFF_S = 0.5, 8.0
 _MAX_EVENTS_KEPT = 1024  # Then only their text is.
 _RAISING_S, _RAISING_SHARE = 0.05, 0.025  # The end of a deadline is kept for raising in.
@@ -132,7 +133,7 @@ class Journey:
         self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
         self._failures = self._timeouts_seen = self._redirects = self._mute_connections = 0
         self._failing_since_s, self._short_tries = 0.0, 0
-        self._heard_if_open_s = math.inf  # A try that lasts beyond this can only have had `102` lines.
+        self._heard_if_open_s = math.inf  # A try that lasts beyond this has had `102` lines, or a slow upload.
         self._moves: threading.Semaphore | None = None
         self._partial = self._unconfirmed = b""
         self._resumed_from = b""  # Until the first event has shown that this connection goes on from there.
@@ -298,6 +299,15 @@ class Journey:
             extensions={**first.extensions, "timeout": limits},
         )
 
+    def in_pieces(self, body: bytes) -> Iterator[bytes]:
+        """A blocking write's timeout starts again whenever it makes progress, so a slow upload has no limit."""
+        for start in range(0, len(body), PIECE_BYTES):
+            if self.wait_s <= 0:
+                raise httpx2.WriteTimeout("time ran out while the request was being sent")
+            yield body[start : start + PIECE_BYTES]
+        if self.wait_s < (self._timeout.get("read") or math.inf):
+            self._timeout["read"] = max(self.wait_s, 0.001)
+
     def _ask_to_resume(self, headers: httpx2.Headers) -> bytes:
         """Adds to the headers, and returns the body."""
         self._resumed_from, text = self._call.event_id, self._delivered_text()
@@ -379,7 +389,7 @@ class Journey:
         silent_s = self.silence_s if self.fell_silent else 0.0
         self._patient_until_s = min(self._patient_until_s, now_s - silent_s + self._patience_s)
         if not self.begun and now_s > self._heard_if_open_s:
-            self._failures, self._timeouts_seen, self._heard_if_open_s = 0, 0, math.inf
+            self._failures, self._heard_if_open_s = 0, math.inf
         if not self._failures:
             self._failing_since_s = now_s
         # A search that found nobody has tried them all.

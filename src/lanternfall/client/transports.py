@@ -30,7 +30,7 @@ from lanternfall.client.failover import (
     take_turn,
     turn_wait_s,
 )
-from lanternfall.client.journey import ClientState, Journey, error_event, note_probe, probe_request
+from lanternfall.client.journey import PIECE_BYTES, ClientState, Journey, error_event, note_probe, probe_request
 
 if TYPE_CHECKING:
     from openai import AsyncOpenAI, OpenAI
@@ -102,7 +102,10 @@ class ResumingTransport(httpx2.BaseTransport):
         try:
             if not journey.may_send(has_turn) or endpoint.failed_s > queued_s:
                 return None
-            return self._inner.handle_request(journey.next_request(endpoint))
+            request = journey.next_request(endpoint)
+            if len(request.content) > PIECE_BYTES:
+                request.stream = _Upload(journey, request.content)
+            return self._inner.handle_request(request)
         finally:
             if has_turn:
                 turns.release()
@@ -308,6 +311,15 @@ def connect_async(
 
     http = httpx2.AsyncClient(transport=AsyncResumingTransport(urls, timeouts))
     return AsyncOpenAI(base_url=_base_url(urls), api_key=api_key, http_client=http, **options)
+
+
+@dataclass
+class _Upload(httpx2.SyncByteStream):
+    journey: Journey
+    body: bytes
+
+    def __iter__(self) -> Iterator[bytes]:
+        return self.journey.in_pieces(self.body)
 
 
 @dataclass

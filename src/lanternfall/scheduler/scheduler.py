@@ -62,7 +62,7 @@ from lanternfall.protocol.request import (
     attempt_of,
     unpack_rows,
 )
-from lanternfall.scheduler.cluster_state import FULL_MEMORY, ClusterState, PodState
+from lanternfall.scheduler.cluster_state import FULL_MEMORY, ClusterState, PodState, RegionState
 from lanternfall.scheduler.dispatcher import RESUME_YIELDS_S, Dispatcher
 from lanternfall.scheduler.failover import Hedging, PodHealth, hedge_budget, timeout_budget
 from lanternfall.scheduler.planner import JointPlanner
@@ -122,6 +122,7 @@ class Scheduler(Node):
         self.started_s = self._watched_s = io.now_s()
         self._prices_term = self._budgeted_requests = 0
         self._asked_about: tuple[str, ...] = ()
+        self._stalled: set[RegionState] = set()
         self._hedges, self._timeouts = hedge_budget(), timeout_budget()
         # Attempts that run on, although their clients have hung up: each with its pod, and by tenant, oldest first.
         self._awaiting_resume: dict[int, str] = {}
@@ -604,6 +605,16 @@ class Scheduler(Node):
         stream.avoid.update(needed)
         self.hedging.race(stream, None)
 
+    def _stop_waiting_out_stalls(self) -> None:
+        """Timeouts that allowed for a region's stalls go back to the usual once its pods keep running."""
+        self._stalled.update([region for region in self.cluster_state.regions.values() if region.stall_s])
+        recovered = {region for region in self._stalled if region.pods and not region.stall_s}
+        self._stalled -= recovered
+        for stream in self.sequencer.by_request.values() if recovered else ():
+            pod = self.cluster_state.pods.get(stream.route[0]) if stream.route else None
+            if pod and pod.region in recovered:
+                self.sequencer.shorten_timeout(stream, self.dispatcher.timeout_s(stream), self.io.now_s())
+
     def _on_prices(self, _: str, prices: Prices) -> None:
         if prices.term >= self._prices_term:
             self._prices_term, self._asked_about = prices.term, prices.unheard
@@ -615,6 +626,7 @@ class Scheduler(Node):
 
     def _each_second(self) -> None:
         self.dispatcher.review()
+        self._stop_waiting_out_stalls()
         counters, deferred, sequencer = self.counters, self.dispatcher.flex.counters, self.sequencer
         for budget in (self._hedges, self._timeouts):
             budget.refill(counters.offered - self._budgeted_requests, self.open_streams)

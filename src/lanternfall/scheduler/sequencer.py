@@ -113,6 +113,15 @@ class TokenSequencer:
     def timeout_of(self, stream: Stream) -> float:
         return float(self._timeout_s[stream.slot])
 
+    def shorten_timeout(self, stream: Stream, timeout_s: float, now_s: float) -> None:
+        """It still gets all of the new one from now, and any time that it was given for a queue."""
+        slot, at_s = stream.slot, now_s + timeout_s
+        if stream.live:
+            excess_s = max(self._timeout_s[slot] - timeout_s, 0.0)
+            self._timeout_s[slot] -= excess_s
+            at_s = max(at_s, self._expect_by_s[slot] - excess_s)
+        self._expect_by_s[slot] = min(self._expect_by_s[slot], at_s)
+
     def expect_by(self, stream: Stream, at_s: float) -> None:
         self._expect_by_s[stream.slot] = at_s
 
