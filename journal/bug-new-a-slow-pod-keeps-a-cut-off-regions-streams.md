@@ -15,6 +15,9 @@ The seed fails in the same way before that rule was added.
 step. It lets go of those that may miss theirs at that pace, and fails `/health` until 10 s after the last, so that their clients do not come straight back. What is left of a reply
 of unknown length is taken to be 300 tokens. The attempt runs on for a resume that finds nothing better, and such streams are held longer each time, up to 8 s.
 
+An independent tester of this fix found that the last living region let go of a resume before it had caught up, so that each resume began again and all timed out.
+A resume whose new attempt has made no new token is now kept (`test_the_last_region_does_not_let_go_of_a_resume_before_it_has_caught_up`), even by a region that is only cut off.
+
 A lower threshold alone was tried first. It broke streams that would have ended in time, and a fleet whose pods were all a little too slow would have failed `/health` everywhere.
 
 **Test.** `tests/scheduler/test_isolation.py::test_a_region_that_is_cut_off_lets_go_of_a_stream_that_its_slow_pod_cannot_finish` and the three after it, and the seed in

@@ -12,11 +12,14 @@ the adapters that were listed, but one that is unloaded keeps its slot. Nor did 
 
 **Fix.** The engine's count of unloads is added, and both are read afresh for each call with an adapter. On an engine that
 loads adapters, whatever has run beside one is checked again at its end, and fails if the last slot has been filled.
-The cache salts then change too.
+The cache salts then change too. At first they changed only once, and a tester of this fix saw a retry complete wrong from
+what was cached after that, beside an adapter that still ran. Now they change at each check until a second after the last
+adapter's call, and a request is checked too if it could have hit what was cached beside one since the last check.
 
-**Test.** `tests/engine/vllm/test_passthrough.py::test_an_adapter_that_was_unloaded_still_has_its_slot`, and the one after it.
+**Test.** `tests/engine/vllm/test_passthrough.py::test_an_adapter_that_was_unloaded_still_has_its_slot`, and the two after it.
 On vLLM the tester's case now gives `502` for the adapter, and exact replies of the base model.
 
-**Cost.** Three more short calls to a CPU engine for each call with an adapter, and for those endings. Such an engine
+**Cost.** Three more short calls to a CPU engine for each call with an adapter, and for those endings. Once the last slot is filled,
+base requests can fail until a second after the last adapter's call has ended, and an unstreamed one is not cut short. Such an engine
 must be restarted once it has loaded as many adapters as it has slots. As in [W3](bug-w3-another-model-was-spliced-in.md), a
 stream may be sent wrong tokens before it fails.

@@ -4,6 +4,7 @@ from math import inf
 
 import pytest
 
+from lanternfall.protocol.request import Resume
 from lanternfall_lab.emulation.events import Partition, Slow
 from tests.scheduler.rig import Rig, pod_of
 
@@ -88,6 +89,25 @@ def test_a_stream_that_is_let_go_for_nothing_still_ends_in_time_on_its_slow_pod(
     rig.faults.strike(pod_of(client), Slow(factor=15, for_s=inf))
     rig.finish()
     assert client.outcome == "length" and rig.clients.seen["resumes"]
+
+
+@pytest.mark.parametrize(("prompt", "had"), [(300, 100), (20_000, 0)], ids=["long reply", "long prompt"])
+def test_the_last_region_does_not_let_go_of_a_resume_before_it_has_caught_up(monkeypatch, prompt, had):
+    monkeypatch.setattr(
+        "lanternfall_lab.fuzz.clients.Resume", lambda *fields: Resume(*fields[:-1])
+    )  # No text.
+    rig = Rig(decode=1, regions=2)
+    rig.faults.strike("r0-pod-0", Slow(factor=6, for_s=inf))
+    rig.ask(100, 40)
+    rig.finish()
+    client = rig.ask(prompt, 1000, region="r1", deadline_s=45, ignore_eos=False, sim_output_tokens=had + 40)
+    while not client.placements or len(client.tokens) < had:
+        rig.run_for(0.02)
+    assert pod_of(client) == "r1-pod-0"
+    for name in ("r1-scheduler-0", "r1-pod-0"):
+        rig.cluster.kill(name)
+    rig.finish()
+    assert client.outcome == "stop"
 
 
 @pytest.mark.parametrize(("factor", "is_cut"), [(1000, False), (10, True)], ids=["everywhere", "only slow"])

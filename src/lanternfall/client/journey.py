@@ -133,7 +133,7 @@ class Journey:
         self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
         self._failures = self._timeouts_seen = self._redirects = self._mute_connections = 0
         self._failing_since_s, self._short_tries = 0.0, 0
-        self._heard_if_open_s = math.inf  # A try that lasts beyond this has had `102` lines, or a slow upload.
+        self._heard_if_open_s = math.inf  # A longer try has had `102` lines, or a slow upload.
         self._moves: threading.Semaphore | None = None
         self._partial = self._unconfirmed = b""
         self._resumed_from = b""  # Until the first event has shown that this connection goes on from there.

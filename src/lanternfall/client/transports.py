@@ -30,7 +30,14 @@ from lanternfall.client.failover import (
     take_turn,
     turn_wait_s,
 )
-from lanternfall.client.journey import PIECE_BYTES, ClientState, Journey, error_event, note_probe, probe_request
+from lanternfall.client.journey import (
+    PIECE_BYTES,
+    ClientState,
+    Journey,
+    error_event,
+    note_probe,
+    probe_request,
+)
 
 if TYPE_CHECKING:
     from openai import AsyncOpenAI, OpenAI

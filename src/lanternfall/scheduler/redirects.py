@@ -229,8 +229,14 @@ class Isolation:
             self._stranded_since_s = now_s
         if streams:
             self._avoided_until_s = now_s + _AVOIDED_S
-        self._hold(streams, self._stranded_since_s)
+        self._hold([each for each in streams if not self._is_catching_up(each)], self._stranded_since_s)
         self._let_go_of_the_held(is_guess=True)
+
+    def _is_catching_up(self, stream: Stream) -> bool:
+        """No event id names a resume's new attempt until it makes a new token, so each resume would start again."""
+        if not (stream.offers and (resume := stream.request.resume)):
+            return False
+        return bool(stream.silent_until) or self._sequencer.position(stream) <= resume.position
 
     def _is_stranded(self, stream: Stream, pod: PodState) -> bool:
         """Whether it may miss its deadline at that pod's pace, and could go elsewhere."""

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.passthrough import Transcript
 from lanternfall.engine.vllm import client
+from lanternfall.engine.vllm.errors import NoSpareSlot
 from lanternfall.protocol.messages import Attach, Offer, PassthroughDeltas, TokenFrame
 from tests.api.rig import Heard, completion, eventually
 from tests.api.test_one_call import Proxy, call_async
@@ -337,6 +338,27 @@ async def test_no_reply_completes_that_ran_beside_an_adapter_while_the_last_slot
     assert [(await each.until()).ending for each in streams] == ["engine_error"] * 2
     assert (await site.run(completion())).ending == "length"
     assert rig.calls[-1]["cache_salt"] != rig.calls[0]["cache_salt"]
+
+
+@pytest.mark.parametrize("is_noticed_first", [True, False])
+async def test_what_was_cached_beside_an_adapter_is_given_up_once_that_has_ended_too(rig, is_noticed_first):
+    """No examination looks meanwhile, and nor does the request that left the cache, whose client has gone."""
+    del rig.engines[1]
+    rig.set_all(reloads_adapters=True)
+    site = await rig.start(adapters=("adapter",))
+    engine = rig.pods[0].engine
+    engine._health._examine_adapter = lambda _: asyncio.sleep(0)
+    async with engine._client._complete(bytes(8), b"salt", {"model": "adapter", "max_tokens": 1}):
+        rig.set_all(unloads=1)
+        if is_noticed_first:
+            with pytest.raises(NoSpareSlot):
+                await engine._client.check_adapters_are_safe()
+        spoiled = engine._client.leases.era().hex()
+    for must_complete in (is_noticed_first, True):  # The first to notice has been sent tokens by then.
+        if (await site.run(completion())).ending == "length":
+            assert not rig.calls[-1]["cache_salt"].endswith(spoiled)
+        else:
+            assert not must_complete
 
 
 async def test_what_cannot_be_relayed_is_an_error(rig, monkeypatch):

@@ -183,6 +183,7 @@ class VllmClient:
         self._max_reply_tokens = 0  # It is looked up when first needed.
         self.has_spare_slot = False  # When it was last asked.
         self._adapter_calls, self._adapter_ran_s = 0, float("-inf")
+        self._clean_s = float("-inf")  # No adapter that ran before this has spoiled this era's cache.
         self.leases = Leases()
         self._aborting: set[asyncio.Task[None]] = set()
         self._named_device, self._step_tokens = device_in(url), step_tokens_in(url)
@@ -460,19 +461,24 @@ class VllmClient:
     async def check_adapters_are_safe(self) -> None:
         if not self._guard:
             return
+        asked_s = time.monotonic()
         await self.check()  # First, so that one which is unloaded meanwhile is not missed by both.
         listed_adapters = len(self.adapters)
         try:
             check_spare_slot(await self.some_metrics(*SLOT_METRICS), listed_adapters)
         except NoSpareSlot:
-            if self.has_spare_slot:  # The last may have been filled while an adapter was running.
+            now_s, may_be_spoiled = time.monotonic(), self.may_be_touched_by_adapter(self._clean_s)
+            if self.has_spare_slot or may_be_spoiled:
                 self.leases.start_era()
-            self.has_spare_slot = False
+            if may_be_spoiled:  # So may all that is running, which could have hit that cache.
+                self._adapter_ran_s = max(self._adapter_ran_s, now_s)
+            self.has_spare_slot, self._clean_s = False, now_s
             raise
-        self.has_spare_slot = True
+        self.has_spare_slot, self._clean_s = True, max(self._clean_s, asked_s)
 
-    def has_run_adapter_since(self, since_s: float) -> bool:
-        return self._adapter_calls > 0 or self._adapter_ran_s > since_s
+    def may_be_touched_by_adapter(self, opened_s: float) -> bool:
+        """Whether a request may have shared a step with one, or hit the cache of another that had."""
+        return self._adapter_calls > 0 or self._adapter_ran_s > min(opened_s, self._clean_s)
 
     async def _model_for(self, adapter: str, offloads: bool) -> dict[str, Any]:
         """The options that all the requests for one sequence share."""
@@ -566,8 +572,9 @@ class VllmClient:
                     await self.on_answer(options.get("model", ""))
                 yield response, vouch
         finally:
-            if "model" in options:
-                self._adapter_calls, self._adapter_ran_s = self._adapter_calls - 1, time.monotonic()
+            if "model" in options:  # If it was given up, the engine may not know that yet.
+                self._adapter_calls -= 1
+                self._adapter_ran_s = time.monotonic() + _ABORT_S
             if self.leases.is_unfinished(fetch) and not self._session.closed:
                 self._aborting.add(task := asyncio.create_task(self._see_aborted(fetch, era)))
                 task.add_done_callback(self._aborting.discard)

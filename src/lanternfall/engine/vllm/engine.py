@@ -541,7 +541,7 @@ class VllmEngine(Engine[VllmSequence]):
     async def _check_slots(self, sequence: VllmSequence, *, has_ended: bool) -> None:
         """A load that fills a CPU engine's last slot spoils whatever shares a step with any adapter."""
         client = self._client
-        is_exposed = self._health.reloads_adapters and client.has_run_adapter_since(sequence.opened_s)
+        is_exposed = self._health.reloads_adapters and client.may_be_touched_by_adapter(sequence.opened_s)
         if is_exposed and (has_ended or not client.has_spare_slot):
             await client.check_adapters_are_safe()
 
