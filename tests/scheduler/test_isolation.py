@@ -93,9 +93,11 @@ def test_a_stream_that_is_let_go_for_nothing_still_ends_in_time_on_its_slow_pod(
 
 @pytest.mark.parametrize(("prompt", "had"), [(300, 100), (20_000, 0)], ids=["long reply", "long prompt"])
 def test_the_last_region_does_not_let_go_of_a_resume_before_it_has_caught_up(monkeypatch, prompt, had):
-    monkeypatch.setattr(
-        "lanternfall_lab.fuzz.clients.Resume", lambda *fields: Resume(*fields[:-1])
-    )  # No text.
+    def resume(position, digest, key, pod, spent_s, _):
+        """As a live client that sends no text would: its event id names the pod that made its last token."""
+        return Resume(position, digest, key, pod if position > had + 3 else "r1-pod-0", spent_s, b"")
+
+    monkeypatch.setattr("lanternfall_lab.fuzz.clients.Resume", resume)
     rig = Rig(decode=1, regions=2)
     rig.faults.strike("r0-pod-0", Slow(factor=6, for_s=inf))
     rig.ask(100, 40)
