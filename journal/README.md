@@ -440,6 +440,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One event with over 2 MiB of logprobs broke a stream](bug-new-one-large-event-broke-a-stream.md)
 - [Over a slow uplink, the blocking client sent a long prompt again and again](bug-new-a-slow-upload-was-sent-again-and-again.md)
 - [After two partitions, a stream waited 34 s with every node well](bug-new-stalls-were-waited-out-after-they-ended.md)
+- [After a link fell, requests were accepted and then late](bug-new-late-behind-a-recovery.md) (**partly fixed**)
 - [An engine with other RoPE scaling passed for the fleet's model](bug-new-other-rope-scaling-passes.md) (**open**)
 - [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bug-new-an-edit-at-the-upgrade-revives-a-key.md) (**open**)
 - [Requests for an adapter failed though a healthy engine had it](bug-new-an-adapter-went-to-engines-without-it.md)

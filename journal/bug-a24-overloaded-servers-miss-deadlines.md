@@ -56,7 +56,8 @@ nearly all with such a context. A server runs recoveries in the order in which t
 2. A recovery that was overtaken expired in its queue, with what had been computed for it. It now stays until it is needed.
 3. A recovery got no plan at all if the pods' reports made it look too late, though a pod would have slowed its streams for it. It is now offered if it could be in time at best.
 4. Long replies went before short ones that could not wait, since each token was allowed all of `tpot_ms`. It is now 70%.
-5. Streams gave way only if they could end in time at 0.15 s a token. It is now 0.1 s.
+5. Streams gave way only if they could end in time at 0.15 s a token. It is now 0.1 s. A tester of this found that where `tpot_ms` is 190, three healthy streams then
+   gave away time that they needed, and missed. A stream now also keeps `tpot_ms` for each token, and 2 s. In that case, a true shortage, they complete and 5 of 8 recoveries miss, as before this list.
 
 On 48 seeds that nothing was tuned on, with prefills 15% slower, streams that took over 35 s fell from 102 to 73. Misses did not measurably fall: 20 of 35,115 before, and 19 of 36,256 after.
 Each of the five has a test in which it decides the outcome. The live run, repeated once with its seed, had no miss in 1,547.

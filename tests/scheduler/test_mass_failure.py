@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.protocol.messages import Declined
 from lanternfall_lab.emulation.events import Partition, Slow
@@ -236,6 +237,19 @@ def test_a_stream_with_twice_the_time_that_it_needs_gives_way_to_a_recovery_that
     clients = [decoding(rig, 10, 200, deadline_s=30), resume(rig, 6000, 1, deadline_s=9.3)]
     rig.finish()
     assert [client.outcome for client in clients] == ["length", "length"]
+
+
+def test_where_steps_are_slow_a_stream_that_allowed_its_tpot_for_each_token_does_not_give_that_away():
+    rig = Rig(decode=1, decode_d_ms=150, **SLOW_SERVER)
+    fleet = rig.cluster.config.fleet
+    fleet = replace(fleet, objectives=replace(fleet.objectives, tpot_ms=190, ttft_base_ms=15_000))
+    for node in (*rig.schedulers(), rig.pod("r0-pod-0")):
+        node.reconfigure(fleet)
+    rig.run_for(1)
+    client = decoding(rig, 10, 200, deadline_s=200 * 0.19 + 1.5)
+    resume(rig, 25_000, 1, deadline_s=59)
+    run_until(rig, lambda: client.outcome)
+    assert client.outcome == "length"
 
 
 @pytest.mark.xfail(strict=True, reason="Nobody has its tokens, so the reply is made again from its start")

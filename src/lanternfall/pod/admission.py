@@ -164,6 +164,9 @@ class Admission:
             if job.task.urgent and offer.may_claim_room:
                 self._recoveries_wait_until_s = job.offered_s + _RECOVERY_WAIT_S
             return DeclineReason.PREFILL
+        # Blocks that a recovery is still computing may come too late, and a source may have no task to show it.
+        if job.leader and not job.task and offer.urgency >= Urgency.NEW and job.ready_s > job.due_s:
+            return DeclineReason.PREFILL
         limit = 1.0 if job.only_supplies else self._memory_claim.limit(MEMORY_LIMIT, job)
         if self._would_wait_on_a_server(job):
             limit = min(limit, _MAX_QUEUED_MEMORY)

@@ -286,6 +286,7 @@ _GENTLE_MIGRATIONS_PER_TICK = 20
 _ASK_AGAIN_S = 1.0
 _OVERFULL = 1.05
 _DEADLINE_SLACK_S = 6.0  # A stream that is slowed for others keeps enough time to survive a failover.
+_LEAST_SLACK_S = 2.0  # Beyond its TPOT for each token, where even that is slower than a slowed step.
 _MAX_STARVED_S = 1.0  # Long enough for another stream to end, or for this one to migrate.
 # A stream stalls while its KV cache waits for the fabric, so migrations are asked for no faster than the fabric
 # can carry them.
@@ -383,12 +384,14 @@ class DecodeStreams:
     def _would_miss(self, step_s: float) -> bool:
         """Only the next steps count as slow, since each asks again. A reply that must miss does not count."""
         quickest_s = min(self._prefills.slowdown, 1.0) * self._engine.profile.step_s(0, 0)
+        tpot_s = self._pod.objectives.tpot_s
         for stream in self.by_attempt.values():
             reply, made = stream.reply, len(self._engine.reply_of(stream.sequence)) // TOKEN_BYTES
             known_tokens, left_s = reply.known_tokens - made, stream.deadline_s - self._io.now_s()
             slow_tokens = min(OUTPUT_AHEAD_TOKENS, reply.max_tokens - made)
-            later_s = max(known_tokens - slow_tokens, 0) * self._pod.objectives.tpot_s
-            if known_tokens * quickest_s < left_s < slow_tokens * step_s + later_s + _DEADLINE_SLACK_S:
+            later_s = max(known_tokens - slow_tokens, 0) * tpot_s
+            soon_s = max(slow_tokens * step_s + _DEADLINE_SLACK_S, slow_tokens * tpot_s + _LEAST_SLACK_S)
+            if known_tokens * quickest_s < left_s < soon_s + later_s:
                 return True
         return False
 

@@ -1,9 +1,16 @@
 """The link falls from 10 Gb/s to 400 Mb/s under thirty schedulers."""
 
+import numpy as np
 import pytest
 
+from lanternfall.runtime.cores import Cores
+from lanternfall_lab.emulation.events import SetLink
+from lanternfall_lab.fuzz.stage import Stage
+from lanternfall_lab.fuzz.traffic import Ask
 from lanternfall_lab.options import Options
 from lanternfall_lab.studies.herding.simulated import watch_simulated
+from lanternfall_lab.workloads.herding import RECEIVER, SENDER, SLOW_GBPS, herding_fleet
+from tests.scheduler.rig import text
 
 
 def test_a_gate_that_believes_its_old_estimate_makes_requests_wait_for_over_forty_seconds():
@@ -27,3 +34,34 @@ def test_at_twice_the_load_interactive_requests_pass_the_recomputation_of_those_
     result, findings = watch_simulated(Options(workload="herding", load=2, seed=seed))
     assert result.kept_promises
     assert findings.failings() == []
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_requests_that_share_the_prefix_of_one_that_is_being_recomputed_are_on_time_or_refused(seed):
+    stage = Stage(fleet := herding_fleet(4), Cores(), seed)
+    tenant, prefix = fleet.tenants[0].name, text(6000)
+
+    def ask(number):
+        prompt = np.concatenate([prefix, text(40, number)])
+        return stage.clients.send(Ask(0.0, RECEIVER, tenant, prompt, 60, deadline_s=40))
+
+    stage.run_for(12)
+    caught, later = ask(1), []
+    stage.run_for(1.1)
+    stage.faults.apply(SetLink(at_s=0, source=SENDER, target=RECEIVER, gbps=SLOW_GBPS))
+    stage.run_for(1)
+    for number in range(2, 16):
+        later.append(ask(number))
+        stage.run_for(0.5)
+    stage.run_for(10)
+    assert (caught.outcome, len(caught.placements), later[-1].outcome) == ("length", 2, "length")
+    waits_s = [client.deliveries_s[0] - client.sent_s for client in later if client.accepted]
+    assert max(waits_s) <= fleet.ttft_s(tenant, 6040)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A request that cannot be on time may run late."
+)
+def test_at_three_times_the_load_later_requests_are_on_time_or_refused():
+    _, findings = watch_simulated(Options(workload="herding", load=3, seed=2))
+    assert not findings.later_neither_good_nor_refused
