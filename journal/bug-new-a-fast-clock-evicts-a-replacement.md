@@ -10,6 +10,8 @@ node has taken its name.
 **Cause.** Which is the newer goes by incarnation, which on another disk is the clock at the start. Handshakes have the same rule.
 
 **Fix.** Before it starts, `lanternfall node` reads the store's record of its name, and takes a higher incarnation than that. Whoever is listed then started earlier, whatever its clock said.
+A tester of this fix found that two starts which read one record took the same incarnation, so that neither exited. Each now adds its millisecond of the hour
+(`test_two_starts_that_read_one_record_from_a_fast_clock_differ_and_the_later_is_the_newer`); across the turn of an hour, the earlier counts as the newer.
 
 A node must also be able to start without the store, and it then has only its clock and its disk to choose by. It cannot choose again later: two nodes that each
 rose above the other on meeting would evict whichever was seen first, which may be the replacement.

@@ -17,6 +17,7 @@ kernel's limit can be lifted, but not from Envoy's file: with `tcp_orphan_retrie
 
 A tester of this fix found that the long limits let a caller with no key hold every connection, with bodies that were refused and never
 sent. nginx's own refusals keep the short ones: `tests/api/test_nginx.py::test_it_soon_stops_waiting_for_a_body_that_it_has_refused`.
+Another found the same with `TRACE`, so now only the locations that pass a request on have the long ones (the test after it).
 
 **Cost.** nginx keeps idle connections for up to two days, unless it needs their room.
 

@@ -17,7 +17,7 @@ the store has forgotten, and the commands have no way to list machines. Such a n
 The leader sees the same store, members and reports whether or not that `start` ran, and must run it if it did not. So only the command can tell, and the shipped
 `deploy/commands/start.sh` now does nothing for a name that has a machine.
 
-**Test.** The tests of a restored store in `tests/providers/test_commands.py`. One case of the last is expected to fail. For the shipped command, `tests/deploy/test_start_and_stop.py`.
+**Test.** The tests of a restored store in `tests/providers/test_commands.py`. One case of the last is expected to fail. For the shipped command, `tests/deploy/test_start_and_stop.py`. Its `RUN_DIR` is a symbolic link, which a tester found that neither script followed to the slots.
 
 **Cost.** None.
 

@@ -5,7 +5,7 @@ home=$RUN_DIR/$LANTERNFALL_POD
 mkdir -p "$RUN_DIR"
 mkdir -m 700 -p "$home"
 # A controller whose store was restored from a backup may ask again.
-[[ -z $(find "$RUN_DIR" -maxdepth 1 -name 'slot-*' -lname "$LANTERNFALL_POD") ]] || exit 0
+[[ -z $(find -H "$RUN_DIR" -maxdepth 1 -name 'slot-*' -lname "$LANTERNFALL_POD") ]] || exit 0
 
 for ((slot = 0; slot < SLOTS; slot++)); do
     ln -sT "$LANTERNFALL_POD" "$RUN_DIR/slot-$slot" 2>/dev/null && break

@@ -18,4 +18,4 @@ if [[ -e $home/group.pid ]]; then
     await_end || kill -KILL -- "-$group"
     rm "$home/group.pid"
 fi
-[[ ! -d $RUN_DIR ]] || find "$RUN_DIR" -maxdepth 1 -name 'slot-*' -lname "$LANTERNFALL_POD" -delete
+[[ ! -d $RUN_DIR ]] || find -H "$RUN_DIR" -maxdepth 1 -name 'slot-*' -lname "$LANTERNFALL_POD" -delete

@@ -195,6 +195,16 @@ async def test_it_soon_stops_waiting_for_a_body_that_it_has_refused(
         assert (await asyncio.wait_for(reader.read(), 20)).startswith(b"HTTP/1.1 %d" % refusal)
 
 
+@pytest.mark.skipif(not NGINX, reason="nginx is not installed")
+async def test_it_soon_stops_waiting_for_a_body_that_it_has_refused_before_choosing_a_location(
+    rig, tmp_path, send
+):
+    site = await rig.start()
+    async with front(tmp_path, [site, site]) as nginx:
+        reader, _ = await send(nginx, b"TRACE / HTTP/1.1\r\nHost: front\r\nContent-Length: 9\r\n\r\n")
+        assert (await asyncio.wait_for(reader.read(), 20)).startswith(b"HTTP/1.1 405")
+
+
 SILENCE_SAYS_NOTHING = pytest.mark.xfail(
     strict=True, raises=openai.APIStatusError, reason="A proxy that holds the answer back is as silent."
 )

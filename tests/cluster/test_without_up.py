@@ -1,12 +1,14 @@
 """An operator's day on a cluster of `store`, `publish` and `node`, while clients stream and check every token."""
 
 import time
+from types import SimpleNamespace
 from contextlib import closing
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.cluster import manifest
 from lanternfall.config.fleet import Objectives
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.tls import key_for
@@ -131,6 +133,20 @@ def test_a_replacement_evicts_a_running_node_of_its_name_whose_clock_was_ahead(b
     eventually(lambda: old.poll() is not None or bare.processes["twin"].poll() is not None, within_s=90)
     assert old.poll() is not None
     eventually(lambda: bare.get("twin", "/health").json()["store"])
+
+
+def test_two_starts_that_read_one_record_from_a_fast_clock_differ_and_the_later_is_the_newer(monkeypatch):
+    now_us = 1_800_000_000 * 10**6
+    listed = now_us + 3600 * 10**6
+
+    async def read_in_store(*_):
+        return listed + 1
+
+    monkeypatch.setattr(manifest, "retry_in_store", read_in_store)
+    monkeypatch.setattr(manifest, "time", SimpleNamespace(time_ns=lambda: now_us * 1000))
+    first = manifest.next_incarnation(access := SimpleNamespace(connection=lambda: None), "pod")
+    now_us += 2000
+    assert listed < first < manifest.next_incarnation(access, "pod")
 
 
 def test_a_region_is_added_and_the_first_is_drained_without_losing_a_stream(bare):

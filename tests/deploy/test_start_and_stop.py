@@ -13,6 +13,8 @@ def test_a_name_that_is_started_twice_has_one_machine_and_can_be_started_again_o
     (waits := tmp_path / "waits").write_text("#!/bin/sh\nexec sleep 20\n")
     waits.chmod(0o700)
     run_dir = tmp_path / "run"
+    (tmp_path / "elsewhere").mkdir()
+    run_dir.symlink_to("elsewhere")  # Which `find` follows only if it is told to.
     env = os.environ | {"RUN_DIR": str(run_dir), "SLOTS": "2", "FIRST_PORT": "1"}
     env |= {"ENGINE_COMMAND": str(waits), "LANTERNFALL": str(waits)}
     env |= {"LANTERNFALL_POD": "a-pod-0", "LANTERNFALL_ROLE": "decode", "LANTERNFALL_REGION": "a"}

@@ -40,6 +40,7 @@ _AWAIT_BOOTSTRAP_S, _AWAIT_NEWER_S = 20.0, 10.0
 _CHECK_S, _RETRY_S = 30.0, 0.25
 
 
+_HOUR_MS = 3_600_000
 _AWAIT_STORE_S = 5.0
 _CHECKSUM_MARK = b"\xc1"  # No msgpack begins so, and the copies that 0.2.0 saved have no checksum.
 
@@ -338,9 +339,12 @@ async def store_greets(url: str, within_s: float) -> bool:
 
 
 def next_incarnation(access: StoreAccess, name: str) -> int:
-    """The least that makes a node which starts now the newest of its name. 0 if the store does not say."""
+    """One that makes a node which starts now the newest of its name. 0 if the store does not say."""
 
     async def read(table: Table) -> int:
         return await read_incarnation(Table(table.connection, MEMBERS_TABLE), name) + 1
 
-    return asyncio.run(retry_in_store(access.connection(), read, _AWAIT_STORE_S)) or 0
+    least = asyncio.run(retry_in_store(access.connection(), read, _AWAIT_STORE_S)) or 0
+    now_us = time.time_ns() // 1000
+    # If the record is ahead of the clock, two starts that both read it must still differ.
+    return least + now_us // 1000 % _HOUR_MS if least > now_us else least
