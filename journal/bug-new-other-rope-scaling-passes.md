@@ -29,6 +29,7 @@ So no honest engine came near its limit, but in half precision the limit can hid
 
 **Test.** `tests/engine/vllm/test_one_model.py::test_an_engine_that_differs_only_on_long_contexts_serves_nothing`, and the four after it, of which
 `test_other_rope_scaling_is_noticed_after_a_swap_that_leaves_no_trace` is expected to fail.
+A tester of this fix found that loading any adapter brought the long prompts too, and closed the pod meanwhile. It no longer does (`test_loading_an_adapter_brings_no_long_prompts`).
 
 **Cost.** At each start of an engine or its pod, a prefill of 4,000 tokens, or 8,000 in half precision, and three times that with no prefix cache: 0.2 to 1.8 s
 on the tests' model. The pod takes no work meanwhile. An engine that shows no start time pays it after each failed health check too. Each status and offer has about 130 more bytes.

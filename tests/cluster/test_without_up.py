@@ -1,8 +1,8 @@
 """An operator's day on a cluster of `store`, `publish` and `node`, while clients stream and check every token."""
 
 import time
-from types import SimpleNamespace
 from contextlib import closing
+from types import SimpleNamespace
 
 import msgspec
 import pytest

@@ -170,6 +170,7 @@ class FakeVllm:
         self.sliding_window: int | None = None
         self.scored_token_s = 0.0  # For each token of an examination's prompts. They take part in its steps.
         self.steps_again_s = 0.0  # Until then, on the monotonic clock, it is in one slow step.
+        self.running: int | None = None  # What its metrics say, if anything.
         self.can_fetch = self.has_adapter = True
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
         self._cached: set[tuple[int, ...]] = set()
@@ -224,6 +225,7 @@ class FakeVllm:
                 f"process_start_time_seconds {self.started_s}" if self.started_s else "",
                 f"vllm:cache_config_info{{{self.cache_config},{config}}} 1.0",
                 f"vllm:kv_cache_usage_perc {self.used}",
+                "" if self.running is None else f'vllm:num_requests_running{{engine="0"}} {self.running}.0',
                 f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',
             )
             expired = sum([until_s < time.monotonic() for until_s in self._unfetched_until_s])

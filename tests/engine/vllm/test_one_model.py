@@ -283,6 +283,19 @@ async def test_an_engine_that_is_slow_over_long_prompts_serves_and_is_given_them
     assert max(lengths) < 1000
 
 
+async def test_loading_an_adapter_brings_no_long_prompts(rig):
+    def rounding(prompt):
+        lengths.append(len(prompt))
+        return 0.0
+
+    del rig.engines[1]
+    site, lengths = await rig.start(), []
+    rig.set_all(rounding=rounding, other_adapters=["unused"])
+    await eventually(lambda: lengths)
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+    assert max(lengths) < 1000
+
+
 async def test_the_long_prompts_of_an_examination_split_no_seeded_prefill(rig):
     del rig.engines[1]
     await rig.start()

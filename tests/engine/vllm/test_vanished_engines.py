@@ -123,6 +123,20 @@ async def test_so_is_one_whose_engine_then_takes_a_slow_step(rig):
     assert outcome(await heard.until()) == engine.replies[0]
 
 
+@pytest.mark.parametrize(("running", "made"), [(1, 1), (0, 2)], ids=["counted", "not counted"])
+async def test_a_whole_reply_that_a_busy_engine_does_not_count_is_made_again(rig, monkeypatch, running, made):
+    monkeypatch.setattr("lanternfall.engine.vllm.health.SCRAPE_INTERVAL_S", 0.0)
+    del rig.engines[1]
+    site, (engine,) = await rig.start(profile=SERVER), rig.engines
+    engine.token_s, engine.used, engine.running = 0.06, 0.01, running
+    asking = asyncio.create_task(site.open(BODY | {"stream": False, "logprobs": 1}, x_deadline_ms="28000"))
+    await eventually(lambda: engine.replies)
+    if not running:
+        engine.boots, engine.token_s = 1, 0.0
+    await go_away_for_a_moment(rig)
+    assert (outcome(await asking), len(engine.replies)) == (reply_to(BODY), made)
+
+
 def test_connections_to_an_engine_are_probed():
     with client._probing_socket(socket.getaddrinfo("127.0.0.1", 80, type=socket.SOCK_STREAM)[0]) as opened:
         assert opened.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)

@@ -184,6 +184,7 @@ class VllmClient:
         self.has_spare_slot = False  # When it was last asked.
         self._adapter_calls, self._adapter_ran_s = 0, float("-inf")
         self._clean_s = float("-inf")  # No adapter that ran before this has spoiled this era's cache.
+        self.open_calls: set[object] = set()  # For completions.
         self.leases = Leases()
         self._aborting: set[asyncio.Task[None]] = set()
         self._named_device, self._step_tokens = device_in(url), step_tokens_in(url)
@@ -566,12 +567,14 @@ class VllmClient:
         if handoff:
             self.leases.begin(fetch, handoff)
         self._adapter_calls += "model" in options
+        self.open_calls.add(fetch)
         try:
             async with self._call("POST", path, data=data, headers=headers) as response:
                 if self.on_answer and salt != PROBE_SALT:
                     await self.on_answer(options.get("model", ""))
                 yield response, vouch
         finally:
+            self.open_calls.discard(fetch)
             if "model" in options:  # If it was given up, the engine may not know that yet.
                 self._adapter_calls -= 1
                 self._adapter_ran_s = time.monotonic() + _ABORT_S

@@ -38,6 +38,7 @@ from lanternfall.protocol.request import EngineModel
 log = logging.getLogger(__name__)
 
 _WANTED = re.compile(r"^vllm:(?:cache_config_info|kv_cache_usage_perc)\b.*$", re.M)
+_REQUESTS = re.compile(r"^vllm:num_requests_(?:running|waiting)(?:\{.*\})? (\d+)(?:\.0)?$", re.M)
 _STARTED = re.compile(r"^process_start_time_seconds (.*)$", re.M)
 _LOADS = re.compile(r'^http_requests_total\{.*handler="[^"]*(?:weight|collective_rpc).*$', re.M)
 _DEVELOPMENT_ROUTE = "/collective_rpc"
@@ -84,6 +85,7 @@ SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is giv
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
 LONG_PROMPT_S = 60.0  # The same for each long prompt of an examination, whatever the profile says.
+_SHORT_SCRAPES = 3  # In a row. A call that has just been sent, or answered, is not counted either.
 _TRIES = 2  # An engine may be examined at every answer, so even the rarest rounding would be met in the end.
 _NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to hand over its work"
 _TIMING_LEASE = "it is finding out how long its engine keeps KV cache for a hand-off"
@@ -118,6 +120,7 @@ class EngineHealth:
         self.is_starting = True
         self._started: list[str] = []  # When its process did, if its metrics say.
         self._started_seen_s, self._holds_requests = inf, False
+        self._short_scrapes = 0  # In a row, at which it counted fewer requests than there were open calls.
         self._client, self._expects_handoff, self._only_prefills = client, expects_handoff, only_prefills
         self._queued_s, self._on_restart = queued_s, on_restart
         self._on_metrics, self._scraped_s = on_metrics, -inf
@@ -131,7 +134,7 @@ class EngineHealth:
             str, float
         ] = {}  # When each adapter was first served, and with no name the model.
         self.reloads_adapters = self.reloads_weights = self._shows_start = False
-        self._stamp: object = None
+        self._stamp: tuple[object, object] = None, None  # Of its base model, and of its adapters.
         self._long_stamp: object = None  # The last under which it answered long prompts as it should.
         self._sliding_window, self._long_wait_s = "", 0.0
         self._looking, self._looked_s = asyncio.Lock(), -inf
@@ -225,14 +228,15 @@ class EngineHealth:
                     self._note_away(began_s)
                 self._started, self._started_seen_s = started, began_s
                 self._forget_lease()
-            stamp = started, sorted(_LOADS.findall(page)), client.model_source, client.adapters
+            stamp = (started, sorted(_LOADS.findall(page)), client.model_source), client.adapters
             if stamp != self._stamp:
                 self._is_known, self._doubt = False, self._doubt or EngineError("it may have another model")
             self._stamp, self._looked_s, self._shows_start = stamp, began_s, bool(started)
 
     def may_be_working_on(self, sent_s: float) -> bool:
-        """Whether it is the process that was there then, and has requests under way."""
-        return self._shows_start and self._started_seen_s < sent_s and self._holds_requests
+        """Whether it is the process that was there then, has requests under way, and misses none of ours."""
+        has_all = self._holds_requests and self._short_scrapes < _SHORT_SCRAPES
+        return self._shows_start and self._started_seen_s < sent_s and has_all
 
     def _note_away(self, since_s: float) -> None:
         self._away_since_s = min(self._away_since_s or inf, since_s)
@@ -299,9 +303,12 @@ class EngineHealth:
             suspicion.cancel()
         metrics, is_known = "", self._is_known
         if not is_known or time.monotonic() - self._scraped_s > SCRAPE_INTERVAL_S:
-            self._scraped_s = time.monotonic()
+            self._scraped_s, calls = time.monotonic(), set(self._client.open_calls)
             self._on_metrics(cache := cache_metrics(metrics := await self._client.metrics()))
             self._holds_requests, self._sliding_window = bool(cache.used), cache.sliding_window
+            counts = [int(count) for count in _REQUESTS.findall(metrics)]
+            is_short = counts and sum(counts) < len(calls & self._client.open_calls)
+            self._short_scrapes = self._short_scrapes + 1 if is_short else 0
         if not is_known:
             self._is_known = True  # First, so that a failure during the probe asks for another.
             self._client.learn_device(metrics)
@@ -326,7 +333,7 @@ class EngineHealth:
         self.reloads_weights = await self._client.has_route(_DEVELOPMENT_ROUTE)
         if (self.reloads_adapters or self.reloads_weights) and not self._client.leases.era():
             self._client.leases.start_era()  # Under an earlier pod, other weights may have filled its cache.
-        stamp, model = self._stamp, await identify(self._client, self._alphabet)
+        stamp, model = self._stamp[0], await identify(self._client, self._alphabet)
         model = replace(model, sliding_window=self._sliding_window)
         difference = model.difference_from(self._model) if self._model else ""
         may_be_new = stamp != self._long_stamp or (self._doubt and not self._shows_start)
