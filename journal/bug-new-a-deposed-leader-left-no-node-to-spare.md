@@ -16,7 +16,8 @@ it cuts its log there, as Raft would. A running node with more than eight such e
 **Cost.** A leader that was cut off under load restarts, about 6 s after the link is back, so something must start it again. If another node is dead, it does not, and writes wait for NATS.
 
 **Known issue.** If a store leader is cut off under load, and another of three nodes dies before or within about 6 s of its return, writes stop for about 2 s for each one that it took while cut off (minutes, at 25 requests a second), so bring the dead node back; nothing is lost.
-An independent tester of the fix saw none of 2,863 completions become final in 120 s. To restart then, the node would have to vouch for its own disk, in a file that a
-snapshot could hold, and would trust Raft logs that nobody has compared. That could lose a confirmed write, so it was not tried.
+An independent tester of the fix saw none of 2,863 completions become final in 120 s. In one attempt the keeper saw the other streams commit, froze its server, and had an open
+peer note its logs in memory, so that it could restart at once. Writes came back within the test's 25 s in 7 of 8 runs. It must wait for an election in every stream before the
+restart, or a Raft log that was damaged unseen could lose a confirmed write, and for another after it. Nor can a container's first process be frozen. It was left out.
 Nor would it help enough to have the leader step down sooner. By arithmetic, at 25 writes a second each second that it takes to notice costs 57 s, and a keeper needs two.
 `test_a_leader_that_was_cut_off_confirms_writes_when_it_is_back_and_another_is_dead`, in the same file, is expected to fail.
