@@ -392,9 +392,10 @@ class ClusterState:
         return {region: tokens for region, tokens in rooms.items() if tokens < MAX_CONTEXT_TOKENS}
 
     def lacking(self, adapter: str) -> set[str]:
-        """The pods whose engines do not have it. None if no decode pod's has, so that their error is heard."""
+        """The pods whose engines do not have it. None if no open decode pod's has, so their error is heard."""
         models = [(pod, pod.load.model) for pod in self.pods.values() if pod.load.model]
-        if not any(adapter in model.adapters and pod.up and pod.load.decodes for pod, model in models):
+        holders = [pod for pod, model in models if adapter in model.adapters]
+        if not any(pod.up and pod.load.open and pod.load.decodes for pod in holders):
             return set()
         return {pod.name for pod, model in models if adapter not in model.adapters}
 

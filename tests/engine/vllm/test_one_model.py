@@ -10,7 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.engine.vllm import health
-from lanternfall.engine.vllm.client import Generation
+from lanternfall.engine.vllm.client import Generation, VllmClient
+from lanternfall.engine.vllm.errors import EngineAway
 from lanternfall.protocol.request import EngineModel, Sampling
 from lanternfall.scheduler.fleet_model import FleetModel
 from tests.api.rig import completion, eventually
@@ -281,6 +282,27 @@ async def test_an_engine_that_is_slow_over_long_prompts_serves_and_is_given_them
     rig.set_all(bad_gateways=1)
     assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
     assert max(lengths) < 1000
+
+
+async def test_a_request_for_an_adapter_whose_only_engine_is_dead_fails_and_is_not_told_of_an_overload(rig):
+    rig.engines[1].has_adapter = False
+    site = await rig.start(adapters=("adapter",))
+    rig.engines[0].is_dead = True
+    await eventually(lambda: not all(pod.load.open for pod in site.core.cluster_state.pods.values()))
+    assert (await site.open(ADAPTED | {"stream": False}, x_deadline_ms="12000")).response.status_code == 502
+
+
+async def test_a_passing_error_does_not_leave_an_adapter_unexamined(rig, monkeypatch):
+    async def fail_once(client):
+        monkeypatch.undo()
+        raise EngineAway("the connection was reset")
+
+    del rig.engines[1]
+    with monkeypatch.context() as monkeypatch:
+        monkeypatch.setattr(VllmClient, "check_adapters_are_safe", fail_once)
+        site = await rig.start(adapters=("adapter",))
+        await eventually(lambda: (model := rig.pods[0].engine.model()) and model.adapters)
+    assert outcome(await site.run(ADAPTED)) == reply_to(ADAPTED)
 
 
 async def test_loading_an_adapter_brings_no_long_prompts(rig):

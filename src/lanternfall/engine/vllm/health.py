@@ -362,6 +362,8 @@ class EngineHealth:
     async def _examine_adapter(self, name: str) -> None:
         try:
             await self._client.check_adapters_are_safe()
+        except EngineAway:
+            raise
         except EngineError:
             return  # It is never asked for one.
         if self._model and name in self._client.adapters:
