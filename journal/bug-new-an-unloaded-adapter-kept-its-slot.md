@@ -15,8 +15,9 @@ loads adapters, whatever has run beside one is checked again at its end, and fai
 The cache salts then change too. At first they changed only once, and a tester of this fix saw a retry complete wrong from
 what was cached after that, beside an adapter that still ran. Now they change at each check until a second after the last
 adapter's call, and a request is checked too if it could have hit what was cached beside one since the last check.
+That failed base replies after a load on an engine that had long been idle, so each health check now looks too, until a second after an adapter's call.
 
-**Test.** `tests/engine/vllm/test_passthrough.py::test_an_adapter_that_was_unloaded_still_has_its_slot`, and the two after it.
+**Test.** `tests/engine/vllm/test_passthrough.py::test_an_adapter_that_was_unloaded_still_has_its_slot`, and the three after it.
 On vLLM the tester's case now gives `502` for the adapter, and exact replies of the base model.
 
 **Cost.** Three more short calls to a CPU engine for each call with an adapter, and for those endings. Once the last slot is filled,

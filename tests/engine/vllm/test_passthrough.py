@@ -361,6 +361,17 @@ async def test_what_was_cached_beside_an_adapter_is_given_up_once_that_has_ended
             assert not must_complete
 
 
+async def test_a_load_long_after_the_last_adapters_call_fails_no_reply_of_the_base_model(rig):
+    del rig.engines[1]
+    rig.set_all(reloads_adapters=True)
+    site = await rig.start(adapters=("adapter",))
+    assert (await site.run(completion(model="adapter"))).ending == "length"
+    client = rig.pods[0].engine._client
+    await eventually(lambda: not client.may_be_touched_by_adapter(float("inf")))
+    rig.set_all(unloads=1)
+    assert (await site.run(completion())).ending == "length"
+
+
 async def test_what_cannot_be_relayed_is_an_error(rig, monkeypatch):
     site = await rig.start()
     for fields, param in (

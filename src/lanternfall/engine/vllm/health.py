@@ -320,6 +320,10 @@ class EngineHealth:
             self._on_change()
         elif time.monotonic() - self._client.last_token_s > QUIET_S:
             await self._in_time(self._client.probe(ask_for_handoff=False))
+        # Otherwise a load hours later could not be told from one during the last adapter's call.
+        if self.reloads_adapters and self._client.may_be_touched_by_adapter(inf):
+            with suppress(EngineError):
+                await self._client.check_adapters_are_safe()
 
     async def _examine(self) -> None:
         self._has_connector = (
