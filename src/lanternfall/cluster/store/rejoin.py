@@ -484,6 +484,8 @@ class Admission:
             return
         async with restricted_server(site, can_be_dialled=True) as server:
             await _first_of(self._settle(server), server.raise_on_exit())
+            if me.joined:  # It may be leading, and the others may have no majority without it.
+                await server.hand_over()
 
     async def _drop_superseded(self) -> None:
         """NATS would take two seconds for each entry."""
