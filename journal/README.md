@@ -420,7 +420,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`up --engine` took a tokenizer whose added tokens were not the engine's](bug-new-a-copy-with-other-added-tokens.md)
 - [A scheduler that had stalled left an attempt running that nobody could resume](bug-new-a-stalled-scheduler-left-an-attempt-running.md)
 - [The shipped Envoy gave up any resume that took over 0.4 s](bug-new-envoy-gave-up-a-slow-resume.md)
-- [A request hung after a power cut that no health check saw](bug-new-a-power-cut-that-no-health-check-saw.md)
+- [A request hung after a power cut that no health check saw](bug-new-a-power-cut-that-no-health-check-saw.md) (**partly fixed**)
 - [After an adapter was replaced, a CPU engine applied it to the base model's replies](bug-new-an-unloaded-adapter-kept-its-slot.md)
 - [A hand-off that could not be fetched was tried seven times, and the request failed](bug-new-a-hand-off-that-cannot-be-fetched.md)
 - [A caller with no key stalled the shipped Envoy](bug-new-json-stalled-envoy.md)
@@ -441,7 +441,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Over a slow uplink, the blocking client sent a long prompt again and again](bug-new-a-slow-upload-was-sent-again-and-again.md)
 - [After two partitions, a stream waited 34 s with every node well](bug-new-stalls-were-waited-out-after-they-ended.md)
 - [After a link fell, requests were accepted and then late](bug-new-late-behind-a-recovery.md) (**partly fixed**)
-- [An engine with other RoPE scaling passed for the fleet's model](bug-new-other-rope-scaling-passes.md) (**open**)
 - [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bug-new-an-edit-at-the-upgrade-revives-a-key.md) (**open**)
 - [Requests for an adapter failed though a healthy engine had it](bug-new-an-adapter-went-to-engines-without-it.md)
 - [After an engine's pause, its healthy unstreamed replies were started again](bug-new-a-pause-restarted-whole-replies.md)

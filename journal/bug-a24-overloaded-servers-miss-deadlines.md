@@ -67,4 +67,7 @@ What is left is a shortage. In the 20 s after the servers return, 93% of their t
 cannot fetch the first in time. Putting long recoveries first, queueing them sooner, or not hedging them gave more misses. Not letting them be overtaken, and packing streams on
 fewer servers, made no clear difference. Only accepting less would be sure: no more contexts than could all be computed again within their deadlines, which would refuse much that nearly always ends in time.
 
-**Known issue.** When most of an overloaded fleet is lost, a stream with a long context can still miss a deadline of under a minute (at 40 s with four tenants, 4 of 1,263 in one live run before the last fixes, and about 1 in 2,000 simulated), and a client that does not send its text back when it resumes may need time for its whole reply again.
+**After a starvation.** An independent tester of the core starved overloaded pods for about 30 s, among other faults. Of 355 accepted requests with 25 s to spare, 5 missed their deadlines.
+They were not traced, the run was not repeated, and they have no test of their own. [A later fix](bug-new-stalls-were-waited-out-after-they-ended.md) shortens a wait after starvation, but is not shown to be their cure.
+
+**Known issue.** When most of an overloaded fleet is lost, a stream with a long context can still miss a deadline of under a minute (at 40 s with four tenants, 4 of 1,263 in one live run before the last fixes, and about 1 in 2,000 simulated), and a client that does not send its text back when it resumes may need time for its whole reply again. In one live run, 5 of 355 also missed after overloaded pods had been starved of CPU for about 30 s.

@@ -151,3 +151,20 @@ Every line of a test, rig or checker that was changed or removed was read by som
 | `test_turns.py`, `test_replicas.py`, `test_kv_events.py`, `test_unreadable_messages.py`, the API's rig | A set for a name, true checksums, a renamed constant, a byte that always changes, and a kill that closes both logs. As strict | By reading |
 | `test_envoy.py` waits until Envoy knows of a scheduler that is not degraded | The old one could begin before Envoy had any other to choose. As strict | By reading: none of the same 20 requests may reach the degraded one |
 | The restorations of c0700e7 | None accepts anything that ff18761 refused | By reading. Three rare paths that came with the wide seeds are still counted over all seeds |
+
+## Since 8aa796a
+
+Every line of a test or rig that was changed or removed was read by someone who wrote none of them. Nothing in `tools` or `lab` changed. New tests were not checked, and no bug was planted. One thing was looser.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| A power cut in `fake_vllm.py` no longer catches a health check or a look at the engine by chance. New tests say which it catches, but allow 25 s where the old one allows 12 s | **Looser, and it hid a miss.** The case is restored with 12 s, and is expected to fail | Run on busy cores: such a stream ended after 8.5 to 13.6 s, and most runs with 12 s missed. It is now a [known issue](bug-new-a-power-cut-that-no-health-check-saw.md). The old file passed once with the old way of catching |
+| The rest of `fake_vllm.py`: new faults and metrics, and the pod's nonsense is not counted as a rendering | As strict | By reading. The new faults are off unless a test sets them |
+| `test_two_completions.py` expects `cancelled` or `failed`, with the usage, in three cases that were `unknown` | The old ones required a bug. As exact, and one more case now has its outcome checked | The client there sends `X-Is-Latest`, so that is the truth. The old file was run on the new code: only those three differ, and its four expected failures that were unmarked now pass |
+| Expected failures must now pass, in `test_flipped_lengths.py`, `test_keepers_life.py`, `test_lost_leaders.py`, `test_isolation.py` and `test_campaign.py` | Stricter. The same assertions, seeds and limits, and the later namesake must now end | By reading |
+| `test_lending.py`: the test of five nodes runs a node's admission, where it asked two functions | Stricter on the result: that node must open, and join the stranded stream. Its peers and its server are stand-ins | By reading. The old one was expected to fail |
+| `test_turns.py` and the first test of `test_keepers_life.py` supply a new input | The same cases and answers | By reading |
+| `test_following_settings.py` waits for both the mark and the saved copy before it damages that (0de5e6a) | The old one raced with the saving thread. The same assertions | By reading. The damage can no longer be undone before the restart |
+| `test_replicas.py` flips a bit of a checksum, where it wrote `!` (2ce9a3d) | The old one sometimes did no harm. Stricter, since the harm is the least there can be | By reading |
+| The store's tests wait in their set-up for a leader, an answer that is no error, or a keeper, and hold their ports | As strict | By reading. The check after a hand-over in `test_restricted_servers.py` still does not wait for a leader |
+| `test_rejoin.py` damages every snapshot once the node is frozen, and not one that it had found before | Stricter, since that one could have been replaced | By reading |

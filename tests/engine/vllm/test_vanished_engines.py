@@ -65,6 +65,18 @@ async def test_a_request_is_made_again_even_if_no_health_check_is_refused(rig, s
     assert outcome(await heard.until()) == reply_to(BODY)
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="The check takes 5 s, and the wait as long.")
+async def test_it_is_made_again_within_12_s_though_the_power_cut_catches_a_health_check(rig):
+    del rig.engines[1]
+    site, (engine,) = await rig.start(profile=SERVER), rig.engines
+    engine.token_s = 0.05
+    heard = await (await site.open(BODY, x_deadline_ms="12000")).until(lambda heard: heard.tokens)
+    engine.cut_at = "/health"
+    await eventually(lambda: engine.boots)
+    engine.token_s = 0.01
+    assert outcome(await heard.until()) == reply_to(BODY)
+
+
 async def test_tokens_that_waited_while_its_engine_was_in_doubt_do_not_show_that_a_request_is_alive(rig):
     async def confirm_late(adapter):
         await is_back.wait()
