@@ -86,9 +86,10 @@ PEERS = {
 }
 
 
+@pytest.mark.parametrize("has_room", [False, True])
 @pytest.mark.parametrize(("second", "third", "first_kept"), PEERS.values(), ids=PEERS)
 async def test_a_disk_needs_no_room_for_a_second_copy_of_what_its_peers_have(
-    tmp_path, monkeypatch, second, third, first_kept
+    tmp_path, monkeypatch, second, third, first_kept, has_room
 ):
     async def reports_with_logs(_, seqs):
         readers = [Reader(tmp_path / name) for name in "bc"]
@@ -97,10 +98,11 @@ async def test_a_disk_needs_no_room_for_a_second_copy_of_what_its_peers_have(
     for name, messages in zip("abc", (span(1, 35), second, third), strict=True):
         write(tmp_path / name, messages, ROOMY)
     monkeypatch.setattr(keeper, "reports_with_logs", reports_with_logs)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=2**30 if has_room else 2**20))
     site = StoreSite("a", 0, "abc", "abc", "", 0, 0, tmp_path / "a", b"secret")
     await Admission(site)._set_aside("half-learned")
     (stream,) = disk.streams_in(site.disk, *disk.leftovers(site.disk))
-    assert [each.seq for each in disk.records_of(stream)] == list(range(first_kept, 36))
+    assert [each.seq for each in disk.records_of(stream)] == list(range(1 if has_room else first_kept, 36))
 
 
 @pytest.mark.live

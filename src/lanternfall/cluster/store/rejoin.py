@@ -23,6 +23,7 @@ import hmac
 import logging
 import os
 import secrets
+import shutil
 import signal
 import sys
 import time
@@ -81,7 +82,7 @@ from lanternfall.cluster.store.server import (
 from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.config.fleet import STORE_COUNTS, Fleet, InputError
 from lanternfall.runtime.process import log_to, rest
-from lanternfall.runtime.store import TIMEOUT_S, StoreAway, StoreConnection
+from lanternfall.runtime.store import MIN_FREE_BYTES, TIMEOUT_S, StoreAway, StoreConnection
 from lanternfall.runtime.tls import Tls, key_for
 
 log = logging.getLogger(__name__)
@@ -626,6 +627,14 @@ class Admission:
         replicas = await asyncio.to_thread(reader.read)
         dates = reader.dates_up_to({name: each.last_seq for name, each in replicas.items()})
         reports = await keeper.reports_with_logs(site, {name: seq for name, (seq, _) in dates.items()})
+        copy_bytes = max(
+            (sum(each.size_bytes for each in report.replicas.values()) for report in reports), default=0
+        )
+        needed_bytes = copy_bytes + SLACK_BYTES_PER_SHARD * len(replicas) + MIN_FREE_BYTES
+        if (
+            shutil.disk_usage(site.disk).free >= needed_bytes
+        ):  # Its teachers may yet be lost, so it keeps all.
+            dates = {}
         for name, last in dates.items():
             holders = sum(
                 salvage.is_held_by(replicas[name], last, each.replicas[name], each.dates.get(name))
