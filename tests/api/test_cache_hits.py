@@ -148,3 +148,52 @@ async def test_two_resumes_at_once_from_before_the_first_token_report_one_hit(ri
         site.core.emit(7)
     one, other = [(await twin.until()).events[-2]["usage"] for twin in twins]
     assert one == other
+
+
+async def test_a_third_scheduler_that_is_silent_does_not_keep_two_such_resumes_apart(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 2)  # So that a busy machine has time.
+    *sites, third = [await rig.start(name, stepping=True) for name in "abc"]
+    body = completion(5, stream_options={"include_usage": True})
+    first = await (await sites[0].open(body)).until(lambda heard: heard.marks)
+    await first.response.aclose()
+    await eventually(lambda: not sites[0].core.jobs)
+    twins = [await site.open(body, last_event_id=first.marks[-1][0]) for site in sites]
+    await eventually(lambda: not any(site.api_server.streams._inquiries for site in sites))
+    monkeypatch.setattr("lanternfall.api.request_log.reader.ASK_S", 60)
+    monkeypatch.setattr(sites[0].api_server.streams, "find_completion", find_nothing)
+    monkeypatch.setattr(sites[1].api_server.streams, "find_completion", find_nothing)
+    third.core.send = lambda *_: None
+    for hit, site in enumerate(sites):
+        site.core.api_server.measured(site.core.last, hit)
+        site.core.emit(7)
+    one, other = [(await twin.until()).events[-2]["usage"] for twin in twins]
+    assert one == other
+
+
+async def find_nothing(*_):
+    return None
+
+
+@pytest.mark.parametrize("is_heard_at_end", [True, False], ids=["at its end", "only before its end"])
+async def test_a_resume_that_began_cut_off_from_a_completion_has_its_hit_once_it_can_hear(
+    rig, monkeypatch, is_heard_at_end
+):
+    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 30)  # So that a busy machine has time.
+    first, other = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
+    body, headers, streams = completion(5, stream=False), {"x_resumable_whole": "1"}, other.api_server.streams
+    heard = await first.open(body, **headers)
+    first.core.api_server.measured(first.core.last, 2)
+    first.core.emit(7)
+    await heard.until()
+    find = streams.find_completion
+    streams.find_completion = streams.find_first_prefill = find_nothing
+    again = await other.open(body, last_event_id=heard.marks[0][0], **headers)
+    streams.placed(other.core.last, COLD)
+    other.core.emit(1)
+    await asyncio.sleep(0.6)
+    streams.find_completion = find
+    if not is_heard_at_end:
+        await eventually(lambda: other.core.last.client.cached_tokens)
+        streams.find_completion = find_nothing
+    other.core.emit(7)
+    assert (await again.until()).events[-2]["usage"] == (await other.look_up(heard.id)).json()["usage"]

@@ -5,10 +5,12 @@ or timer for a stream, and it limits how many each tenant has open.
 """
 
 import asyncio
+import itertools
 import logging
+import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from math import inf
@@ -20,7 +22,15 @@ from lanternfall.api.ids import IdSigner, RequestId
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.passthrough import PassthroughStream
 from lanternfall.api.preprocessor import ParsedRequest
-from lanternfall.api.request_log.records import SOLE, Event, Known, Record, may_have_parted, was_given_up
+from lanternfall.api.request_log.records import (
+    FIRST_CONNECTION,
+    SOLE,
+    Event,
+    Known,
+    Record,
+    may_have_parted,
+    was_given_up,
+)
 from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.stream import LATE_MARGIN_S, ResponseStream, escape_vocabulary
@@ -160,7 +170,7 @@ class OutputProcessor:
 
     # The request log's `Reader` has these. It is built later, since it needs these streams.
     find_completion: Callable[[RequestId, Record | None], Awaitable[Record | None]]
-    find_first_prefill: Callable[[RequestId], Awaitable[Record | None]]
+    find_first_prefill: Callable[[RequestId, Callable[[Record | None], None]], Awaitable[Record | None]]
     take_over: Callable[[RequestId, float, bool, int, bool], Awaitable[tuple[list[Record], Known]]]
     hearing_s: Callable[[], float]
 
@@ -178,6 +188,8 @@ class OutputProcessor:
         self.name, self.model = name, model
         self.tokenizer, self.id_signer, self.request_log = tokenizer, id_signer, request_log
         self.records = ResumeLog(request_log)
+        # Apart from the last process's, even if both were forked from one.
+        self.connection_ids: Iterator[int] = itertools.count(FIRST_CONNECTION + secrets.randbits(31))
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
         self._texts = escape_vocabulary(tokenizer.detokenizer)
         # Keyed by SSE encoder, since for most streams a sweep reads nothing else.
@@ -243,9 +255,11 @@ class OutputProcessor:
                 self._inquire(self._submit_as_only_connection(stream))
             has_asked = request.sampling and left_s * _TAKE_OVER_SHARE >= _WORLD_TRIP_S
             if not (parsed.resume_token.position or has_asked):
-                self._ask_for_final_hit(stream, lambda: self.find_completion(parsed.signed_id, None))
+                self.ask_for_billed_hit(stream)
             if request.sampling:
                 return
+            if not parsed.resume_token.position:
+                self._look_for_hit_later(stream, _ASK_AGAIN_S)
         self.limits.submit(stream)
 
     def _was_sent_again(self, parsed: ParsedRequest) -> bool:
@@ -288,14 +302,30 @@ class OutputProcessor:
         async def ask() -> None:
             left_s = stream.parsed.request.give_up_s - time.monotonic()
             timer = asyncio.get_running_loop().call_later(min(_WORLD_TRIP_S, left_s), stop_waiting)
-            found = await find()
-            if found and (found.event == "completed" or not (stream.is_hit_final or stream.wrote(found))):
-                stream.note_final_hit(found.cached_tokens)
+            stream.note_hit_of(await find())
             timer.cancel()
             stop_waiting()
 
         if self._inquire(ask()):
             stream.awaits_hit.add(find)
+
+    def ask_for_billed_hit(self, stream: ResponseStream) -> None:
+        self._ask_for_final_hit(stream, lambda: self.find_completion(stream.parsed.signed_id, None))
+
+    def _look_for_hit_later(self, stream: ResponseStream, wait_s: float) -> None:
+        """A fault may hide a completion when a resume begins, and be over long before that ends."""
+
+        async def look() -> None:
+            stream.note_hit_of(await self.find_completion(stream.parsed.signed_id, None))
+
+        def begin() -> None:
+            if not (stream.closed or stream.end or stream.is_hit_billed):
+                stream.is_hit_stale = True
+                if 2 * len(self._inquiries) < _MAX_INQUIRIES:
+                    self._inquire(look())
+                self._look_for_hit_later(stream, 2 * wait_s)
+
+        asyncio.get_running_loop().call_later(wait_s, begin)
 
     async def _submit_as_only_connection(self, stream: ResponseStream) -> None:
         """A real engine may make another reply each time, and an event id covers only the tokens up to its event.
@@ -309,24 +339,28 @@ class OutputProcessor:
         self.end_connections(request.id, but=stream)
         needs_moves = not (request.resume.is_sure or self.engines_repeat_themselves())
         # One that may go on without an answer must first have waited for so long that only a fault explains that.
-        left_s, least_s = request.give_up_s - time.monotonic(), 0.0 if needs_moves else self.hearing_s()
+        left_s, least_s = request.give_up_s - time.monotonic(), self.hearing_s()
         within_s = min(max(left_s * _TAKE_OVER_SHARE, least_s), left_s)
-        records, known = await self.take_over(
-            stream.parsed.signed_id, within_s, needs_moves, stream.reply_turn, stream.is_latest
-        )
+        try:
+            async with asyncio.timeout(left_s if needs_moves else None):  # It may wait twice.
+                records, known = await self.take_over(
+                    stream.parsed.signed_id, within_s, needs_moves, stream.reply_turn, stream.is_latest
+                )
+        except TimeoutError:
+            records, known = [], Known.SOME
         if stream.closed or stream.end:
             return
         if was_given_up(records, stream.connection_number):  # Its tokens would be on record, or else be free.
             stream.fail(errors.MISMATCH)
-            return
-        if within_s < least_s and known is Known.SOME:
-            self._take_over_later(stream)
             return
         if needs_moves and known is Known.SOME:  # Its pod might be one that the stream has left.
             if may_have_parted(records, stream.reply_turn) and (
                 last_try := self._last_tries.pop(stream, None)
             ):
                 last_try.cancel()  # So might a kept reply.
+            self._take_over_later(stream)
+            return
+        if within_s < least_s and known is not Known.ALL:
             self._take_over_later(stream)
             return
         stream.note_sent(records, is_all=known is Known.ALL)
@@ -662,7 +696,9 @@ class OutputProcessor:
             stream.parsed.resume_token.position or stream.parsed.request.sampling or stream.is_hit_final
         ):
             # A twin of this resume may have prefilled elsewhere. On real engines each ends the other.
-            self._ask_for_final_hit(stream, lambda: self.find_first_prefill(stream.parsed.signed_id))
+            self._ask_for_final_hit(
+                stream, lambda: self.find_first_prefill(stream.parsed.signed_id, stream.note_hit_of)
+            )
 
     def _free_slot(self, stream: ResponseStream) -> None:
         if stream.slot is not None and self._slots.get(stream.slot) is stream:

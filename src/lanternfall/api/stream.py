@@ -7,14 +7,12 @@ batched. So a stream can be cut after any event, and resumed by a scheduler that
 import asyncio
 import dataclasses
 import logging
-import random
 import time
 from array import array
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import accumulate
-from itertools import count as numbers
 from typing import Any, Protocol, cast
 
 import msgspec
@@ -26,7 +24,6 @@ from lanternfall.api.ids import IdSigner, event_stem
 from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.request_log.records import (
     ENDINGS,
-    FIRST_CONNECTION,
     LAST_WORDS,
     Event,
     Outline,
@@ -176,12 +173,12 @@ _TRAVEL_S, LATE_MARGIN_S = 0.3, 0.6
 _WITNESS_POLL_S = 0.1
 _RETRANSMITTED_BY_S, _ACKNOWLEDGED_POLL_S = 0.5, 0.01
 _MAX_TRIES = 1000  # So that a connection's number fits an event id.
-_connection_numbers = numbers(FIRST_CONNECTION + random.getrandbits(31))  # Apart from the last process's.
 
 
 class StreamOwner(Protocol):
     """What a stream needs of the `OutputProcessor` that holds it."""
 
+    connection_ids: Iterator[int]
     name: str
     model: str
     tokenizer: Tokenizer
@@ -195,6 +192,7 @@ class StreamOwner(Protocol):
     def withdraw(self, stream: "ResponseStream") -> None: ...
     def forget(self, stream: "ResponseStream", event: Event, reason: str) -> None: ...
     def note_ending_sent(self, stream: "ResponseStream") -> None: ...
+    def ask_for_billed_hit(self, stream: "ResponseStream") -> None: ...
 
 
 class ResponseStream:
@@ -234,11 +232,13 @@ class ResponseStream:
         # After a token, the pod that a resume attaches to may be running a later attempt, with another hit.
         self._is_first_prefill = not position
         self.is_hit_final = False  # It is that of another connection, which was ahead of this one.
+        self.is_hit_billed = False  # And that one has completed.
+        self.is_hit_stale = False  # It has run for so long that its ending must ask for a completion again.
         self.completed_tokens: int | None = None  # Of the completion that counts, if one is known.
         self.awaits_hit: set[object] = (
             set()
         )  # Its ending waits for the answers to these questions about its hit.
-        self._owner, self._number = owner, next(_connection_numbers)
+        self._owner, self._number = owner, next(owner.connection_ids)
         self._epoch_s = time.time() - time.monotonic()  # Its records stay in order if the clock is set.
         self._formatter = ResponseFormatter(parsed, owner.model)
         self._detokenizer = owner.tokenizer.detokenizer
@@ -314,8 +314,16 @@ class ResponseStream:
 
     def note_final_hit(self, cached_tokens: int | None) -> None:
         """A completion is final, and a reply that is made again would find the KV cache that it computed itself."""
-        self.cached_tokens, self.is_hit_final = cached_tokens, True
+        self.cached_tokens, self.is_hit_final, self.is_hit_billed = cached_tokens, True, True
         self._sign()
+
+    def note_hit_of(self, found: Record | None) -> None:
+        """That is a completion, or the open connection with the earliest first token that is known so far."""
+        if found and found.event == "completed":
+            self.note_final_hit(found.cached_tokens)
+        elif found and not (self.is_hit_billed or self.wrote(found)):
+            self.cached_tokens, self.is_hit_final = found.cached_tokens, True
+            self._sign()
 
     def note_sent(self, records: list[Record], *, is_all: bool) -> None:
         """Holds a resume to the most that those records show was sent, and points it to the pod that made that."""
@@ -413,6 +421,8 @@ class ResponseStream:
             self._withdraw_for_good()
         self._backlog.extend(tokens)
         self.end = end
+        if end and self.is_hit_stale and not self.is_hit_billed:
+            self._owner.ask_for_billed_hit(self)
         self.on_flow()
 
     def can_finish_from(self, reply: KeepReply) -> bool:
@@ -486,7 +496,7 @@ class ResponseStream:
             self.connection.transport.abort()
 
     def on_flow(self) -> None:
-        awaits_hit = self.end and self.awaits_hit and not self.is_hit_final
+        awaits_hit = self.end and self.awaits_hit and not self.is_hit_billed
         if self.closed or self._unsafe_moves or not self.accepted or awaits_hit:
             return
         if self.end and self._may_have_lost_status_line():

@@ -21,6 +21,7 @@ import pytest
 
 from lanternfall.api.replies import CompletedReplies
 from lanternfall.api.request_log import resumes
+from lanternfall.protocol.messages import AskOutcome, TellOutcome
 from lanternfall.protocol.request import GOES_ON
 from tests.api.rig import TOKENIZER
 from tests.engine.vllm.world import STORE, World, run_in_virtual_time
@@ -489,6 +490,40 @@ def test_a_resume_with_little_time_to_hear_of_a_completion_cannot_undo_it(left_s
 
     def send_slowly(send: Any, far_names: list[str], to: str, message: Any) -> None:
         asyncio.get_running_loop().call_later(0.125 * (to in far_names), send, to, message)
+
+    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
+    run_in_virtual_time(0, tmp_path, story)
+
+
+@pytest.mark.parametrize("left_s", [1.6, 1.75, 2.1])
+def test_nor_can_one_from_an_earlier_event_while_the_completion_is_on_its_way(left_s, tmp_path, monkeypatch):
+    async def story(world: World) -> None:
+        client, (near, far, _) = slow_client(world), world.schedulers
+        deadline_s, can_reach, io = time.monotonic() + 120, world.can_reach, world.nodes[far].io
+        await read_from(client, near, None, 0.1)
+        await asyncio.sleep(30)
+        reading = asyncio.create_task(read_from(client, far, 0, 30, is_latest=False))
+        await asyncio.sleep(4 * TOKEN_S)
+        # From now on only its answers tell of the completion, and they take 250 ms.
+        world.can_reach = lambda *ends: {*ends} != {far, STORE} and can_reach(*ends)
+        io.send = partial(answer_slowly, io.send, world.schedulers)
+        world.servers[far].streams.request_log.when_safe = lambda go_on, *_, **__: go_on()
+        await reading
+        whole = list(client.tokens)
+        assert client.ending == "completed"
+        await asyncio.sleep(deadline_s - left_s - time.monotonic())
+        for engine in world.engines:
+            engine.token_s = 0.01
+        await read_from(client, near, 0, 3, is_latest=False)
+        world.can_reach = can_reach
+        assert await last_answer(client) == ("completed", True, len(whole))
+        assert not client.wrongs
+
+    def answer_slowly(send: Any, schedulers: list[str], to: str, message: Any) -> None:
+        if to not in schedulers or isinstance(message, AskOutcome):
+            send(to, message)
+        elif isinstance(message, TellOutcome):
+            asyncio.get_running_loop().call_later(0.25, send, to, message)
 
     monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
     run_in_virtual_time(0, tmp_path, story)

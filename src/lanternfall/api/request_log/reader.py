@@ -165,15 +165,16 @@ class Reader:
                 task.cancel()
             await asyncio.gather(*sources, return_exceptions=True)
 
-    async def find_first_prefill(self, signed_id: RequestId) -> Record | None:
-        """A completion, or else the open connection with the earliest first token. All find the same."""
-        records = (await self._ask(signed_id, decisive)).records
-        begun = [
-            r for r in records if r.event == "progress" and r.first_token_ms and r.cached_tokens is not None
-        ]
-        return next((r for r in records if r.event == "completed"), None) or min(
-            begun, key=lambda r: (r.first_token_ms, r.scheduler, r.connection), default=None
-        )
+    async def find_first_prefill(
+        self, signed_id: RequestId, note: Callable[[Record | None], None]
+    ) -> Record | None:
+        """All find the same. `note` is told the best so far, since an ending cannot wait for one that is silent."""
+
+        def is_enough(records: list[Record]) -> object:
+            note(_first_prefill(records))
+            return decisive(records)
+
+        return _first_prefill((await self._ask(signed_id, is_enough)).records)
 
     async def take_over(
         self, signed_id: RequestId, within_s: float, needs_moves: bool, reply_turn: int, is_latest: bool
@@ -418,6 +419,14 @@ def _comes_before(one: Record, other: Record | None) -> bool:
         return record.connection_number > 0, record.at_ms, record.scheduler
 
     return other is None or turn(one) < turn(other)
+
+
+def _first_prefill(records: list[Record]) -> Record | None:
+    """A completion, or else the open connection with the earliest first token."""
+    begun = [r for r in records if r.event == "progress" and r.first_token_ms and r.cached_tokens is not None]
+    return next((r for r in records if r.event == "completed"), None) or min(
+        begun, key=lambda r: (r.first_token_ms, r.scheduler, r.connection), default=None
+    )
 
 
 def _has_acceptance(records: list[Record]) -> bool:

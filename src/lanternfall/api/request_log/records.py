@@ -290,7 +290,7 @@ def summarize(records: list[Record]) -> Record | None:
             record.at_ms,
         )
 
-    records = without_left(records)
+    records = without_left(records) or records
     furthest = max(max(r.completion_tokens, r.sent[0] if r.sent else 0) for r in records)
     return replace(max(records, key=rank), completion_tokens=furthest)
 
