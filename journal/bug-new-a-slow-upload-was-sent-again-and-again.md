@@ -10,7 +10,7 @@
 the wait for an answer went back to its shortest. Nothing else limited the upload.
 
 **Fix.** Such a try no longer shortens the wait. A large body goes in pieces, with a look at the time before each, and before the wait for an answer.
-The call now completes at its fourth try, and the one with 7 s raises at 7.0 s.
+The call then completed at its fourth try ([now sooner](bug-new-slow-uploads-used-up-the-timeout.md)), and the one with 7 s raises at 7.0 s.
 
 **Test.** `tests/api/test_heartbeats.py::test_tries_that_a_slow_upload_makes_long_still_get_twice_as_long_each_time` and `test_a_slow_upload_ends_by_the_deadline`.
 

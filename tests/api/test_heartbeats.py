@@ -182,6 +182,50 @@ def test_a_slow_upload_ends_by_the_deadline(monkeypatch, upload_s):
     assert now_s - began_s < 10.2
 
 
+@pytest.mark.parametrize("timeout_s", [5, 30, 600])
+def test_a_slow_upload_does_not_use_up_the_sdks_timeout_and_is_made_twice_at_most(monkeypatch, timeout_s):
+    now_s, tries = time.monotonic(), 0
+    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
+
+    class Uplink(httpx2.BaseTransport):
+        def handle_request(self, request):
+            nonlocal now_s, tries
+            tries += 1
+            for piece in request.stream:
+                now_s += 7 * len(piece) / int(request.headers["content-length"])
+            if request.extensions["timeout"]["read"] < 3:
+                now_s += request.extensions["timeout"]["read"]
+                raise httpx2.ReadTimeout("the kernel is still sending")
+            return httpx2.Response(200)
+
+    body, limits = {"stream": True, "prompt": "a" * 2**20}, {"timeout": httpx2.Timeout(timeout_s).as_dict()}
+    request = httpx2.Request("POST", "http://a/v1/completions", json=body, extensions=limits)
+    assert ResumingTransport(["http://a"], inner=Uplink()).handle_request(request).status_code == 200
+    assert tries <= 2
+
+
+def test_a_long_prompt_does_not_lengthen_the_sdks_timeout_at_a_frozen_scheduler(monkeypatch):
+    began_s = now_s = time.monotonic()
+    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
+
+    class Frozen(httpx2.BaseTransport):
+        def handle_request(self, request):
+            nonlocal now_s
+            if request.method == "GET":
+                return httpx2.Response(200)
+            list(request.stream)
+            now_s += request.extensions["timeout"]["read"]
+            raise httpx2.ReadTimeout("silence")
+
+    body, limits = {"stream": True, "prompt": "a" * 2**20}, {"timeout": httpx2.Timeout(3).as_dict()}
+    request = httpx2.Request("POST", "http://a/v1/completions", json=body, extensions=limits)
+    with pytest.raises(httpx2.ReadTimeout):
+        ResumingTransport(["http://a"], inner=Frozen()).handle_request(request)
+    assert now_s - began_s < 3.1
+
+
 async def test_the_retries_of_the_sdk_do_not_restart_the_deadline(site, monkeypatch):
     monkeypatch.setattr("lanternfall.api.errors._RETRY_AFTER_MS", (100, 100))
     site.core.refusal = Refusal.BUSY

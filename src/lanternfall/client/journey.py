@@ -134,6 +134,7 @@ class Journey:
         self._failures = self._timeouts_seen = self._redirects = self._mute_connections = 0
         self._failing_since_s, self._short_tries = 0.0, 0
         self._heard_if_open_s = math.inf  # A longer try has had `102` lines, or a slow upload.
+        self._upload_s = 0.0  # How long the kernel last took to accept a whole body.
         self._moves: threading.Semaphore | None = None
         self._partial = self._unconfirmed = b""
         self._resumed_from = b""  # Until the first event has shown that this connection goes on from there.
@@ -255,6 +256,7 @@ class Journey:
         headers = first.headers.copy()
         del headers["host"]
         wait_s = self._timeouts.first_byte_s(0 if self._short_tries else self._timeouts_seen, self.left_s)
+        wait_s = max(wait_s, min(self._upload_s, self.left_s / 2))  # It may need as long again to send it.
         limits = {**first.extensions.get("timeout", {}), "connect": max(wait_s, self.silence_s)}
         if self.streamed or self._waits_for_reply:
             # A proxy that compresses events holds them back, and the heartbeats with them.
@@ -301,10 +303,14 @@ class Journey:
 
     def in_pieces(self, body: bytes) -> Iterator[bytes]:
         """A blocking write's timeout starts again whenever it makes progress, so a slow upload has no limit."""
+        began_s = monotonic()
         for start in range(0, len(body), PIECE_BYTES):
             if self.wait_s <= 0:
                 raise httpx2.WriteTimeout("time ran out while the request was being sent")
+            handed_s = monotonic()
             yield body[start : start + PIECE_BYTES]
+            self._patient_until_s += monotonic() - handed_s  # As in the stock SDK, progress is not a wait.
+        self._upload_s = monotonic() - began_s
         if self.wait_s < (self._timeout.get("read") or math.inf):
             self._timeout["read"] = max(self.wait_s, 0.001)
 
