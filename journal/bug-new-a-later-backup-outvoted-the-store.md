@@ -17,11 +17,11 @@ from its nodes' latest clock. What it then confirms outranks the history that it
 have whole logs of such a later era, what that disk has is no sign that they are damaged. It is known by a confirmed entry where they have a later term, and `vouched` is refused
 for it if an open peer shows that.
 
-**Test.** `tests/cluster/store/test_other_histories.py`, whose last test is expected to fail. The tester's script exits with 0.
+**Test.** `tests/cluster/store/test_other_histories.py`, where `test_nor_does_it_go_first_if_the_clocks_were_behind_it_at_the_restore` is expected to fail. The tester's script exits with 0.
 
 **Cost.** A node that restarts has its peers read their Raft logs once more. Records and keys of the history that was left come back, unless the store has a later value.
 Terms have 19 digits. `vouched` takes 2 s longer for a silent peer, and waits while a peer with a later disk is waiting too.
 
-**Known issue.** After the whole store has been restored or made anew, a disk or backup from before that can still write over later records if every store node's clock was then behind the time of the last restart that it saw, or if you wrongly vouch for it while no other node answers, so set the clocks before a restore, and never vouch for a backup.
+**Known issue.** After the whole store has been restored or made anew, a disk or backup from before that can still write over later records if every store node's clock was then behind the time of the last restart that it saw, or if you wrongly vouch for it while no other node answers, so keep the clocks right, never vouch for a backup, and after a restore never start a node on a later one.
 Without clocks, nothing on the disks says which of two histories came later, and a later log beside two restored disks must go first, since it may be the last copy of confirmed writes.
 A node that hears no peer has only the operator's word.

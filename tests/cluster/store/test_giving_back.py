@@ -1,14 +1,16 @@
 """What is set aside and given back where there is little room, or when that is interrupted."""
 
+import asyncio
 import shutil
 import signal
 import struct
+from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 
-from lanternfall.cluster.store import disk, keeper
+from lanternfall.cluster.store import disk, keeper, rejoin
 from lanternfall.cluster.store.keeper import Report
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.replicas import Reader
@@ -127,3 +129,27 @@ async def test_two_that_have_a_stream_to_make_again_let_the_third_in(store, tmp_
                 if group.name != disk.META_GROUP:
                     shutil.rmtree(group)
     store.until_all_hold(range(3))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It makes room before it has copied anything.")
+async def test_a_small_disk_loses_nothing_if_its_teachers_are_erased_before_it_copies(tmp_path, monkeypatch):
+    write(tmp_path, history(1, 35), ROOMY)
+    reader = Reader(tmp_path)
+    report = Report("peer", reader.read(), dates=reader.dates_up_to({"log": 35}))
+    monkeypatch.setattr(keeper, "reports_with_logs", AsyncMock(return_value=[report, report]))
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=2**20))
+    await Admission(StoreSite("a", 0, "abc", "abc", "", 0, 0, tmp_path, b"secret"))._set_aside("damaged")
+    write(tmp_path, span(1001, 1001), ANEW)
+    ask = AsyncMock(return_value={"seq": 1})
+    await give_back(SimpleNamespace(ask=ask), tmp_path, Reader(tmp_path).read())
+    assert ask.call_count == 35
+
+
+async def test_one_that_voted_while_it_gave_back_hands_over_before_its_server_stops(tmp_path, monkeypatch):
+    server = AsyncMock(raise_on_exit=asyncio.Event().wait)
+    monkeypatch.setattr(rejoin, "restricted_server", lambda *_, **__: nullcontext(server))
+    monkeypatch.setattr(Admission, "_settle", server.settle)
+    node = Admission(StoreSite("a", 0, "abc", "abc", "", 0, 0, tmp_path, b"secret"))
+    node.me.joined, node.me.has_leftovers = {disk.META_GROUP}, True
+    await node._catch_up()
+    assert [name for name, *_ in server.method_calls] == ["settle", "hand_over"]

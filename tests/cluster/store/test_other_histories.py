@@ -1,16 +1,19 @@
 """A disk comes back from a history that the store has left: it was restored to an earlier day, or made anew."""
 
+import asyncio
 import shutil
 import signal
 from pathlib import Path
 
 import pytest
 
-from lanternfall.cluster.store import disk
+from lanternfall.cluster.store import disk, keeper
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition
 from lanternfall.cluster.store.keeper import Report, has_what_they_never_had
-from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, groups_gone_on, groups_to_join
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, cold_era, groups_gone_on, groups_to_join
+from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.replicas import Reader
+from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime.store import Table
 from tests.cluster.live import eventually
 from tests.cluster.store import test_last_copies
@@ -173,3 +176,42 @@ def test_nor_does_it_go_first_if_the_clocks_were_behind_it_at_the_restore():
         for rank, term in enumerate((3, 2, 2))
     )
     assert not groups_to_join(tuesday, others)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The latest clock is taken.")
+@pytest.mark.parametrize("clocks", [(100, 100, 900), (900, 100, 100), (100, 1, 900), (1, 900, 100, 100, 900)])
+def test_a_few_wrong_clocks_do_not_set_the_era(clocks):
+    me, *peers = (PeerStatus(DiskStatus.OLD, era=era) for era in clocks)
+    assert cold_era(me, peers) == 100
+
+
+def waiting_with(root: Path, messages: list, era: int) -> Admission:
+    write(root, messages, ROOMY)
+    node = Admission(StoreSite("a", 0, "abc", "abc", "", 0, 0, root, b"secret"))
+    node.me.disk_status, node.me.positions, node.me.has_compared = DiskStatus.OLD, logs_in(era, era), True
+    node.replicas = node.reader.read()
+    return node
+
+
+TUESDAY = span(1, 9) + span(10, 12, age_h=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only Raft logs are compared.")
+async def test_vouching_is_refused_though_the_open_peer_has_compacted_its_logs(tmp_path, monkeypatch):
+    async def reports_with_logs(_, seqs=None):
+        return [Report("peer", peer.read(), logs=logs_in(2, 2), dates=peer.dates_up_to(seqs or {}))]
+
+    write(tmp_path / "peer", span(1, 25), ROOMY)
+    peer = Reader(tmp_path / "peer")
+    monkeypatch.setattr(keeper, "reports_with_logs", reports_with_logs)
+    assert await waiting_with(tmp_path / "behind", span(1, 12), 1)._may_take_the_word()
+    assert not await waiting_with(tmp_path / "tuesday", TUESDAY, 1)._may_take_the_word()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is taken to be only behind.")
+async def test_a_later_backup_does_not_join_with_its_own_messages_beside_an_empty_disk(tmp_path):
+    tuesday = waiting_with(tmp_path / "tuesday", TUESDAY, 1)
+    current = waiting_with(tmp_path / "current", span(1, 25), 2)
+    async with await asyncio.start_server(current._greet, "127.0.0.1", 0) as server:
+        await tuesday._compare({f"127.0.0.1:{server.sockets[0].getsockname()[1]}": current.me})
+    assert tuesday._has_lost or not groups_to_join(tuesday.me, [current.me, PeerStatus(DiskStatus.BLANK)])

@@ -1,0 +1,20 @@
+# New: A disk from before a restore joined with its own messages
+
+**Status:** open
+
+**Found by:** an independent tester of the store's fixes
+
+**How it showed.** The store was restored to Monday, and ran on past the length of Tuesday's logs. Then it started from cold with Tuesday's disk, a current one and an empty one, or with two of Tuesday's.
+Or Tuesday's was vouched for, beside an open peer that had restarted since. That node kept 1,269 messages that differed from its peers'. When it led, 12 of 12 final completions were `unknown`,
+and a replaced disk copied the wrong messages. If the restored store was still young, the same cold starts left some streams with no quorum for over 220 s.
+
+**Cause.** By reading: a node is checked for another history only in the groups that commit without it. Where it is needed, NATS resets its Raft log, slowly, and fetches only messages past its last number.
+`vouched` was checked only against Raft logs, which a peer compacts when it stops.
+
+**Fix.** None yet. Left to try: compare the dates of messages before taking the operator's word, and before joining behind a log of a later era.
+
+**Test.** `tests/cluster/store/test_other_histories.py::test_a_later_backup_does_not_join_with_its_own_messages_beside_an_empty_disk` and `test_vouching_is_refused_though_the_open_peer_has_compacted_its_logs` are expected to fail. No test shows the stall.
+
+**Cost.** None.
+
+**Known issue.** After the whole store has been restored, a disk or backup from before that can replace confirmed records with its own, or stop the store for minutes, if it is vouched for or starts beside an empty disk or another like it, even with right clocks, so after a restore never start a node on a later backup: give it an empty disk.
