@@ -5,12 +5,11 @@ or timer for a stream, and it limits how many each tenant has open.
 """
 
 import asyncio
-import itertools
 import logging
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import replace
 from math import inf
@@ -189,7 +188,7 @@ class OutputProcessor:
         self.tokenizer, self.id_signer, self.request_log = tokenizer, id_signer, request_log
         self.records = ResumeLog(request_log)
         # Apart from the last process's, even if both were forked from one.
-        self.connection_ids: Iterator[int] = itertools.count(FIRST_CONNECTION + secrets.randbits(31))
+        self._first_id = self._next_id = FIRST_CONNECTION + secrets.randbits(31)
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
         self._texts = escape_vocabulary(tokenizer.detokenizer)
         # Keyed by SSE encoder, since for most streams a sweep reads nothing else.
@@ -261,6 +260,14 @@ class OutputProcessor:
             if not parsed.resume_token.position:
                 self._look_for_hit_later(stream, _ASK_AGAIN_S)
         self.limits.submit(stream)
+
+    def new_connection_id(self) -> int:
+        self._next_id += 1
+        return self._next_id - 1
+
+    def wrote(self, record: Record) -> bool:
+        """Whether this process did, and not one before it with the same name."""
+        return record.scheduler == self.name and self._first_id <= record.connection < self._next_id
 
     def _was_sent_again(self, parsed: ParsedRequest) -> bool:
         since = parsed.tries_before, parsed.request.arrived_s

@@ -10,7 +10,7 @@ import logging
 import time
 from array import array
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import accumulate
 from typing import Any, Protocol, cast
@@ -178,7 +178,6 @@ _MAX_TRIES = 1000  # So that a connection's number fits an event id.
 class StreamOwner(Protocol):
     """What a stream needs of the `OutputProcessor` that holds it."""
 
-    connection_ids: Iterator[int]
     name: str
     model: str
     tokenizer: Tokenizer
@@ -193,6 +192,7 @@ class StreamOwner(Protocol):
     def forget(self, stream: "ResponseStream", event: Event, reason: str) -> None: ...
     def note_ending_sent(self, stream: "ResponseStream") -> None: ...
     def ask_for_billed_hit(self, stream: "ResponseStream") -> None: ...
+    def new_connection_id(self) -> int: ...
 
 
 class ResponseStream:
@@ -238,7 +238,7 @@ class ResponseStream:
         self.awaits_hit: set[object] = (
             set()
         )  # Its ending waits for the answers to these questions about its hit.
-        self._owner, self._number = owner, next(owner.connection_ids)
+        self._owner, self._number = owner, owner.new_connection_id()
         self._epoch_s = time.time() - time.monotonic()  # Its records stay in order if the clock is set.
         self._formatter = ResponseFormatter(parsed, owner.model)
         self._detokenizer = owner.tokenizer.detokenizer

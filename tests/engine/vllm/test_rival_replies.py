@@ -527,3 +527,24 @@ def test_nor_can_one_from_an_earlier_event_while_the_completion_is_on_its_way(le
 
     monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
     run_in_virtual_time(0, tmp_path, story)
+
+
+def test_a_restarted_scheduler_does_not_overlook_a_resume_that_it_crashed_with(tmp_path):
+    async def story(world: World) -> None:
+        client, name, can_reach = slow_client(world, REWINDS), world.schedulers[0], world.can_reach
+        world.can_reach = lambda *ends: STORE not in ends and can_reach(*ends)
+        await read_from(client, name, None, 0.1)
+        await asyncio.sleep(30)
+        reading = asyncio.create_task(read_from(client, name, 0, 30, is_latest=False))
+        await asyncio.sleep(4 * TOKEN_S)
+        world.kill(name)
+        await reading
+        assert client.tokens and not client.ending
+        await asyncio.sleep(30)  # Its pod forgets the reply.
+        world.can_reach = can_reach
+        await world.start_scheduler(name)
+        await asyncio.sleep(8)
+        await read_from(client, name, 0, 30, is_latest=False)
+        assert not client.wrongs
+
+    run_in_virtual_time(0, tmp_path, story)

@@ -199,8 +199,7 @@ class Reader:
         if needs_moves and may_have_parted(found, reply_turn):
             return records, Known.SOME
         # A scheduler that is gone for good is not even silent. The connection that asks is still open.
-        name = self._node.io.me.name
-        others = [r for r in found if r.event in ENDINGS or r.scheduler != name]
+        others = [r for r in found if r.event in ENDINGS or not self._streams.wrote(r)]
         if (has_all and all_have_ended(others)) or any(r.event == "completed" for r in records):
             return records, Known.ALL
         # A move is known at its scheduler, and unless it had a call key, at another or the store too. The store is
