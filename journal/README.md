@@ -306,6 +306,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A completed request's final outcome named no pods](bug-new-a-completion-without-its-pods.md)
 - [A cut-off region kept its streams for a pod that had all but stopped](bug-new-a-crawling-pod-keeps-a-cut-off-regions-streams.md)
 - [A cut-off region keeps streams that its slow pods cannot finish in time](bug-new-a-slow-pod-keeps-a-cut-off-regions-streams.md)
+- [A cut-off region kept a resume that could not catch up in time](bug-new-a-cut-off-region-keeps-a-resume.md) (**partly fixed**)
 - [A pod kept a dead socket for KV events, and the cache of an engine that was gone](bug-new-a-dead-kv-event-socket-is-kept.md)
 - [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
 - [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)

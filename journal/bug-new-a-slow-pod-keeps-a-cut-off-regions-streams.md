@@ -16,7 +16,7 @@ step. It lets go of those that may miss theirs at that pace, and fails `/health`
 of unknown length is taken to be 300 tokens. The attempt runs on for a resume that finds nothing better, and such streams are held longer each time, up to 8 s.
 
 An independent tester of this fix found that the last living region let go of a resume before it had caught up, so that each resume began again and all timed out.
-A resume whose new attempt has made no new token is now kept (`test_the_last_region_does_not_let_go_of_a_resume_before_it_has_caught_up`), even by a region that is only cut off.
+A resume whose new attempt has made no new token is now kept (`test_the_last_region_does_not_let_go_of_a_resume_before_it_has_caught_up`), even by a region that is only cut off, [unless it is sure to be late](bug-new-a-cut-off-region-keeps-a-resume.md).
 
 A lower threshold alone was tried first. It broke streams that would have ended in time, and a fleet whose pods were all a little too slow would have failed `/health` everywhere.
 

@@ -5,7 +5,7 @@ from math import inf
 import pytest
 
 from lanternfall.protocol.request import Resume
-from lanternfall_lab.emulation.events import Partition, Slow
+from lanternfall_lab.emulation.events import Partition, Pause, Slow
 from tests.scheduler.rig import Rig, pod_of
 
 
@@ -197,3 +197,26 @@ def test_nor_does_a_regions_only_one_once_they_report_to_the_others():
     rig.cluster.kill("r1-pod-0", silently=True)
     rig.run_for(2)
     assert not rig.schedulers()[0].has_pods()
+
+
+_MAY_BE_THE_LAST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is kept to catch up.")
+
+
+@pytest.mark.parametrize("is_length_known", [True, pytest.param(False, marks=_MAY_BE_THE_LAST)])
+def test_a_region_that_is_cut_off_lets_go_of_a_resume_that_cannot_catch_up_in_time(is_length_known):
+    rig = Rig(decode=1, regions=2)
+    rig.faults.strike("r0-pod-0", Slow(factor=40, for_s=inf))
+    rig.ask(100, 10, deadline_s=200)
+    rig.finish()
+    client = rig.ask(
+        20_000, 200, region="r1", deadline_s=40, ignore_eos=is_length_known, sim_output_tokens=200
+    )
+    while len(client.tokens) < 5:
+        rig.run_for(0.02)
+    assert pod_of(client) == "r1-pod-0"
+    rig.faults.apply(Partition(regions=("r0",), for_s=inf))
+    rig.faults.strike("r1-scheduler-0", Pause(for_s=6))
+    rig.run_for(5)
+    assert client.connection[0].host.me.name == "r0-scheduler-0"
+    rig.finish()
+    assert client.outcome in ("length", "stop")

@@ -229,7 +229,8 @@ class Isolation:
             self._stranded_since_s = now_s
         if streams:
             self._avoided_until_s = now_s + _AVOIDED_S
-        self._hold([each for each in streams if not self._is_catching_up(each)], self._stranded_since_s)
+        streams = [each for each in streams if not self._is_catching_up(each) or self._is_hopeless(each, pod)]
+        self._hold(streams, self._stranded_since_s)
         self._let_go_of_the_held(is_guess=True)
 
     def _is_catching_up(self, stream: Stream) -> bool:
@@ -237,6 +238,12 @@ class Isolation:
         if not (stream.offers and (resume := stream.request.resume)):
             return False
         return bool(stream.silent_until) or self._sequencer.position(stream) <= resume.position
+
+    def _is_hopeless(self, stream: Stream, pod: PodState) -> bool:
+        """Whether the tokens that it is known to need would be late even if it had that pod to itself, from now."""
+        left_tokens = stream.request.known_tokens - self._sequencer.position(stream)
+        needed_s = left_tokens * pod.load.slowdown * pod.profile.step_s(0, 0)
+        return needed_s > stream.request.give_up_s - self._node.io.now_s()
 
     def _is_stranded(self, stream: Stream, pod: PodState) -> bool:
         """Whether it may miss its deadline at that pod's pace, and could go elsewhere."""
