@@ -272,6 +272,16 @@ def test_an_answer_that_was_final_under_the_last_release_keeps_its_records_and_i
     assert [step["event"] for step in timeline(stored[:2])] == ["accepted", "first_token", "completed"]
 
 
+def test_the_last_releases_records_of_a_move_back_name_the_pod_that_finished():
+    first = Outline(PLACEMENT.prefill_pod, PLACEMENT.decode_pod, "recompute", "")
+    stored = [
+        Record("id", 0, "accepted", 1000, "a", placement=PLACEMENT, connection=1),
+        Record("id", 0, "moved", 1500, "a", placement=replace(PLACEMENT, decode_pod="between"), connection=1),
+        Record("id", 0, "completed", 3000, "b", 1, completion_tokens=9, inherited=first, connection=1),
+    ]
+    assert reader._unrecorded_plan(stored, reader._plans(stored)) == first
+
+
 async def test_an_outcome_names_the_latest_pods_though_the_store_has_only_an_earlier_plan(rig):
     first, second = await rig.start("a", stepping=True), await rig.start("b")
     heard = await begun(first)

@@ -506,8 +506,7 @@ def _unrecorded_plan(in_order: list[Record], plans: list[Placement]) -> Outline 
             break
         if outline := record.inherited:
             pods = outline.prefill_pod, outline.decode_pod
-            is_back = not record.is_old and furthest[record.scheduler, record.connection] > began_tokens
-            if pods not in recorded or is_back:
+            if pods not in recorded or furthest[record.scheduler, record.connection] > began_tokens:
                 return None if [pods] == recorded[-1:] else outline
     return None
 
