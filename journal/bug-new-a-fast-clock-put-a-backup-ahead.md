@@ -1,6 +1,6 @@
 # New: One fast clock at an earlier start put a backup ahead of a restored store
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the store's fixes
 
@@ -8,10 +8,8 @@
 
 **Cause.** A cold store took its terms from the latest of its nodes' clocks.
 
-**Fix.** None yet. Left to try: the median.
+**Fix.** It takes the median.
 
-**Test.** `tests/cluster/store/test_other_histories.py::test_a_few_wrong_clocks_do_not_set_the_era`, which is expected to fail.
+**Test.** `tests/cluster/store/test_other_histories.py::test_a_few_wrong_clocks_do_not_set_the_era`. The tester's script passes.
 
-**Cost.** None.
-
-**Known issue.** If one store node's clock was ahead when the whole store started, a backup from after that can write over the records and keys of a store that is restored before that time has come, so after a restore never start a node on a later backup.
+**Cost.** At a restore most clocks must now be right, where one was enough. That, and a wrong clock at a node that is vouched for, are under [the earlier bug](bug-new-a-later-backup-outvoted-the-store.md).

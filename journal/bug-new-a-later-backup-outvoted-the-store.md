@@ -13,7 +13,7 @@ led, so that up to 15 final answers became `unknown`, or had the others end them
 all of them lack. It then copies everything, and gives back what only it had.
 
 That left the disk that starts together with another node, with no commit to go by. So a store that starts from cold, as every restored or new one does, takes its Raft terms
-from its nodes' latest clock. What it then confirms outranks the history that it has left, whose disk is the one left out. Raft is safe with any term. Once most nodes
+from the median of its nodes' clocks. What it then confirms outranks the history that it has left, whose disk is the one left out. Raft is safe with any term. Once most nodes
 have whole logs of such a later era, what that disk has is no sign that they are damaged. It is known by a confirmed entry where they have a later term, and `vouched` is refused
 for it if an open peer shows that.
 
@@ -22,6 +22,6 @@ for it if an open peer shows that.
 **Cost.** A node that restarts has its peers read their Raft logs once more. Records and keys of the history that was left come back, unless the store has a later value.
 Terms have 19 digits. `vouched` takes 2 s longer for a silent peer, and waits while a peer with a later disk is waiting too.
 
-**Known issue.** After the whole store has been restored or made anew, a disk or backup from before that can still write over later records if every store node's clock was then behind the time of the last restart that it saw, or if you wrongly vouch for it while no other node answers, so keep the clocks right, never vouch for a backup, and after a restore never start a node on a later one.
+**Known issue.** After the whole store has been restored or made anew, a disk or backup from before that can still write over later records if most store nodes' clocks were then behind the time of the last restart that it saw (as told by most clocks, or by that of a node that was vouched for), or if you wrongly vouch for it while no other node answers, so keep the clocks right, never vouch for a backup, and after a restore never start a node on a later one.
 Without clocks, nothing on the disks says which of two histories came later, and a later log beside two restored disks must go first, since it may be the last copy of confirmed writes.
 A node that hears no peer has only the operator's word.

@@ -178,15 +178,14 @@ def test_nor_does_it_go_first_if_the_clocks_were_behind_it_at_the_restore():
     assert not groups_to_join(tuesday, others)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The latest clock is taken.")
 @pytest.mark.parametrize("clocks", [(100, 100, 900), (900, 100, 100), (100, 1, 900), (1, 900, 100, 100, 900)])
 def test_a_few_wrong_clocks_do_not_set_the_era(clocks):
     me, *peers = (PeerStatus(DiskStatus.OLD, era=era) for era in clocks)
     assert cold_era(me, peers) == 100
 
 
-def waiting_with(root: Path, messages: list, era: int) -> Admission:
-    write(root, messages, ROOMY)
+def waiting_with(root: Path, messages: list, era: int, limits: dict = ROOMY) -> Admission:
+    write(root, messages, limits)
     node = Admission(StoreSite("a", 0, "abc", "abc", "", 0, 0, root, b"secret"))
     node.me.disk_status, node.me.positions, node.me.has_compared = DiskStatus.OLD, logs_in(era, era), True
     node.replicas = node.reader.read()
@@ -196,7 +195,6 @@ def waiting_with(root: Path, messages: list, era: int) -> Admission:
 TUESDAY = span(1, 9) + span(10, 12, age_h=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only Raft logs are compared.")
 async def test_vouching_is_refused_though_the_open_peer_has_compacted_its_logs(tmp_path, monkeypatch):
     async def reports_with_logs(_, seqs=None):
         return [Report("peer", peer.read(), logs=logs_in(2, 2), dates=peer.dates_up_to(seqs or {}))]
@@ -208,10 +206,26 @@ async def test_vouching_is_refused_though_the_open_peer_has_compacted_its_logs(t
     assert not await waiting_with(tmp_path / "tuesday", TUESDAY, 1)._may_take_the_word()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is taken to be only behind.")
+async def compare(node: Admission, peer: Admission) -> None:
+    node.me.has_compared = False
+    async with await asyncio.start_server(peer._greet, "127.0.0.1", 0) as server:
+        address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        node.me.has_compared = await node._compare({address: peer.me})
+
+
 async def test_a_later_backup_does_not_join_with_its_own_messages_beside_an_empty_disk(tmp_path):
     tuesday = waiting_with(tmp_path / "tuesday", TUESDAY, 1)
     current = waiting_with(tmp_path / "current", span(1, 25), 2)
-    async with await asyncio.start_server(current._greet, "127.0.0.1", 0) as server:
-        await tuesday._compare({f"127.0.0.1:{server.sockets[0].getsockname()[1]}": current.me})
-    assert tuesday._has_lost or not groups_to_join(tuesday.me, [current.me, PeerStatus(DiskStatus.BLANK)])
+    behind = waiting_with(tmp_path / "behind", span(1, 12), 1)
+    for node, peer in ((tuesday, current), (current, tuesday), (behind, current)):
+        await compare(node, peer)
+        assert node.me.has_compared
+        assert node._has_lost == (node is tuesday)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its value looks like the later one.")
+async def test_nor_if_only_a_table_differs_and_they_share_no_number_in_it(tmp_path):
+    tuesday = waiting_with(tmp_path / "tuesday", keys("a", start=3), 1, TABLE)
+    current = waiting_with(tmp_path / "current", keys("a", start=2) + keys("b", start=4), 2, TABLE)
+    await compare(tuesday, current)
+    assert tuesday._has_lost

@@ -82,6 +82,12 @@ async def reports_with_logs(site: StoreSite, seqs: dict[str, int] | None = None)
     return [report for report in await asyncio.gather(*map(report_of, site.peers)) if report.name]
 
 
+def has_other_dates(reader: Reader, theirs: dict[str, tuple[int, int]]) -> bool:
+    """Whether a peer has another message under one of this disk's numbers. No one history has both."""
+    mine = reader.dates_up_to({name: seq for name, (seq, _) in theirs.items()})
+    return any(seq == theirs[name][0] and at_ns != theirs[name][1] for name, (seq, at_ns) in mine.items())
+
+
 def has_what_they_never_had(
     replicas: Replicas,
     logs: dict[str, disk.LogPosition],
@@ -94,13 +100,8 @@ def has_what_they_never_had(
     Its disk may be of a history that the store has left, by being restored or made anew. A needless doubt costs
     only a copy.
     """
-    for report in reports:
-        mine = reader.dates_up_to({name: seq for name, (seq, _) in report.dates.items()})
-        if any(
-            seq == report.dates[name][0] and at_ns != report.dates[name][1]
-            for name, (seq, at_ns) in mine.items()
-        ):
-            return True
+    if any(has_other_dates(reader, report.dates) for report in reports):
+        return True
     if 2 * len(reports) < peers:  # None of these need have been among those that committed.
         return False
     for group, position in logs.items():

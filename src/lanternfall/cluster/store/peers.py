@@ -8,6 +8,7 @@ import logging
 from collections.abc import Collection, Sequence
 from contextlib import closing, suppress
 from enum import StrEnum
+from statistics import median_high
 from typing import NamedTuple
 
 import msgspec
@@ -281,9 +282,10 @@ def cold_era(me: PeerStatus, peers: Sequence[PeerStatus]) -> int:
     """The one that a store begins if no node runs, or else 0. All take the same, to waste no election.
 
     It may have been restored. What it then confirms must outrank the history that it has left.
+    The latest clock would not do: one that was ahead would put that history out of a restored store's reach.
     """
     are_cold = all(peer.disk_status != DiskStatus.RUNNING for peer in peers)
-    return max(each.era for each in (me, *peers)) if are_cold else 0
+    return median_high(each.era for each in (me, *peers)) if are_cold else 0
 
 
 def groups_gone_on(theirs: dict[str, LogPosition], everyone: Sequence[dict[str, LogPosition]]) -> set[str]:

@@ -94,6 +94,7 @@ _STRANDED_S, _LENDING_S, _DECIDING_S, _ELECTING_S = 3.0, 30.0, 2.0, 6.0
 _TURN_S, _REDIAL_S = 5.0, 1.5  # NATS dials a peer that has restarted within about a second.
 _LEAP_TERMS = 2**30
 _IS_DAMAGED = "this disk is damaged; it will be replaced by a copy of the others"
+_IS_OF_ANOTHER_HISTORY = "this disk has writes that the others do not know, as if they had been restored"
 _ROUTES_ABOVE = 2000  # As NATS's usual 6222 is above its 4222.
 
 
@@ -137,7 +138,9 @@ class Admission:
         self._peers: list[PeerStatus] = []  # As all last answered.
         self._logs_seen: dict[str, dict[str, LogPosition]] = {}  # By address: the last that each has shown.
         self._callers: list[asyncio.StreamWriter] = []  # Oldest first.
+        self._left_behind: set[str] = set()  # The peers that waited with disks of a history that was left.
         self._replicas_request = f"{key_for('store-replicas', site.secret)}\r\n".encode()
+        self._dates_request = self._replicas_request[:-2] + b"?\n"  # As long. A line of numbers follows.
 
     async def run(self) -> None:
         site = self.site
@@ -186,6 +189,10 @@ class Admission:
             writer.write(bytes(self.me))
             async with asyncio.timeout(TIMEOUT_S):
                 request = await reader.read(len(self._replicas_request))
+                if hmac.compare_digest(request, self._dates_request):
+                    seqs = msgspec.json.decode(await reader.readline() or b"{}", type=dict[str, int])
+                    writer.write(msgspec.json.encode(self.reader.dates_up_to(seqs)))
+                    request = b""
             if request:  # 0.2.0 asks for something else.
                 is_ours = hmac.compare_digest(request, self._replicas_request)
                 writer.write(msgspec.json.encode(self.replicas if is_ours else {}))
@@ -205,9 +212,10 @@ class Admission:
         site, me = self.site, self.me
         if META_GROUP not in me.logs or me.disk_status != DiskStatus.OLD:
             return True
-        if reports := await keeper.reports_with_logs(site):
+        if reports := await keeper.reports_with_logs(site, self._last_seqs()):
             logs = {group: position for group, position in me.logs.items() if group not in me.joined}
-            if is_wrong := keeper.has_replaced_commits(site.disk, logs, reports):
+            is_wrong = any(keeper.has_other_dates(self.reader, each.dates) for each in reports)
+            if is_wrong := is_wrong or keeper.has_replaced_commits(site.disk, logs, reports):
                 log.error(
                     "`vouched` is refused: the store was restored or made anew since this disk was in it"
                 )
@@ -388,7 +396,7 @@ class Admission:
         logs |= {group: me.logs[group] for group in strays}
         is_other = keeper.has_what_they_never_had(replicas, logs, self.reader, reports, len(site.peers))
         if is_other := is_other or keeper.has_replaced_commits(site.disk, logs, reports):
-            log.error("this disk has writes that the others do not know, as if they had been restored")
+            log.error(_IS_OF_ANOTHER_HISTORY)
         return is_other
 
     async def _until_its_turn(self) -> None:
@@ -435,17 +443,59 @@ class Admission:
         answers = dict(zip(asked, await asyncio.gather(*asked.values()), strict=True))
         if None in answers.values():  # That one may be needed to tell which of the rest count.
             return False
+        if not self.me.has_compared and not await self._compare_histories(peers):
+            return False
         logs = self._logs_seen
         if any(streams_lacking(self.replicas or {}, theirs or {}) for theirs in answers.values()):
             logs.update(await self._logs_of_open_peers())
         everyone = [self.me.logs, *(logs.get(address, {}) for address in self.site.peers)]
         for address, theirs in answers.items():
+            if address in self._left_behind and peers[address].disk_status == DiskStatus.OLD:
+                continue
             gone_on = groups_gone_on(logs.get(address, {}), everyone)
             left = {
                 stream for group, stream in disk.groups_in(self.site.disk).items() if group.name in gone_on
             }
             self.compare_with({name: each for name, each in (theirs or {}).items() if name not in left})
         return True
+
+    async def _compare_histories(self, peers: dict[str, PeerStatus]) -> bool:
+        """Before it may be needed for a majority, since NATS would keep the messages under the numbers that it has.
+
+        Of two disks with different messages under one number, that of the earlier era is of a history that was
+        left. False if a peer could not be asked yet.
+        """
+
+        def era_of(logs: dict[str, LogPosition]) -> int:
+            return logs.get(META_GROUP, LogPosition()).era
+
+        era, others = era_of(self.me.logs), []
+        if 0 < sum(bool(peer.server_name) for peer in peers.values()) < len(self.site.peers):
+            reports = await keeper.reports_with_logs(self.site, self._last_seqs())
+            others = [each.dates for each in reports if era_of(each.logs) > era]
+        for address, peer in peers.items():
+            if peer.disk_status == DiskStatus.OLD and era_of(peer.logs) != era:
+                if (dates := await self._dates_of(address)) is None:
+                    return False
+                if era_of(peer.logs) > era:
+                    others.append(dates)
+                elif keeper.has_other_dates(self.reader, dates):
+                    self._left_behind.add(address)
+        if any(keeper.has_other_dates(self.reader, dates) for dates in others):
+            log.error(_IS_OF_ANOTHER_HISTORY)
+            self._has_lost = True
+        return True
+
+    async def _dates_of(self, address: str) -> dict[str, tuple[int, int]] | None:
+        with suppress(OSError, msgspec.DecodeError):
+            async with asyncio.timeout(_COMPARING_S):
+                reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
+                with closing(writer):
+                    await reader.readline()
+                    writer.write(self._dates_request + msgspec.json.encode(self._last_seqs()) + b"\n")
+                    answer = await reader.read()  # 0.2.0 gives none.
+                    return msgspec.json.decode(answer or b"{}", type=dict[str, tuple[int, int]])
+        return None
 
     def compare_with(self, theirs: Replicas) -> None:
         """Lowers the rank of each replica that lacks something of theirs."""
@@ -454,6 +504,9 @@ class Admission:
         self._has_lost |= any(theirs[name].runs for name in sole_copies(self.replicas or {}) & theirs.keys())
         if not self.me.has_compared:  # Afterwards, peers rely on its rank.
             self.me.mark_suspect(disk.groups_of(self.site.disk, streams_lacking(self.replicas or {}, theirs)))
+
+    def _last_seqs(self) -> dict[str, int]:
+        return {name: each.last_seq for name, each in (self.replicas or {}).items()}
 
     def _up_to_snapshots(self) -> Replicas:
         return {name: replica.up_to_snapshot() for name, replica in (self.replicas or {}).items()}
