@@ -229,3 +229,11 @@ async def test_nor_if_only_a_table_differs_and_they_share_no_number_in_it(tmp_pa
     current = waiting_with(tmp_path / "current", keys("a", start=2) + keys("b", start=4), 2, TABLE)
     await compare(tuesday, current)
     assert tuesday._has_lost
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The two stores share no number.")
+async def test_a_disk_of_an_earlier_store_does_not_join_beside_an_empty_disk(tmp_path):
+    earlier = waiting_with(tmp_path / "earlier", TUESDAY, 1)
+    current = waiting_with(tmp_path / "current", span(1001, 1025), 2, ROOMY | {"first_seq": 1001})
+    await compare(earlier, current)
+    assert earlier._has_lost

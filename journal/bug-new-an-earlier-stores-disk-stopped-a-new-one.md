@@ -1,0 +1,17 @@
+# New: A disk of an earlier store stopped one that was made anew
+
+**Status:** open
+
+**Found by:** a developer, while fixing how a later backup joins
+
+**How it showed.** A store that had been made anew started from cold with one disk of the earlier store, a current one and an empty one. The first two were admitted, and no stream had a leader when the run ended, over 75 s later.
+
+**Cause.** By reading: the old disk is needed for a majority, so it joins unchecked. [Comparing dates](bug-new-a-later-backup-kept-its-own-messages.md) does not give it away, and its streams have other Raft groups, in which it stays.
+
+**Fix.** None has been tried. Left to try: count a disk as damaged if a peer of a later era has one of its streams in another group, and let it make way though no peer has its groups.
+
+**Test.** `tests/cluster/store/test_other_histories.py::test_a_disk_of_an_earlier_store_does_not_join_beside_an_empty_disk`, which is expected to fail. It shows that the disk is not noticed, and not the stall.
+
+**Cost.** None.
+
+**Known issue.** A store that was made anew can stop if it starts with a disk of the earlier store beside an empty one, so never start a node on a disk or backup of an earlier store: give it an empty disk.
