@@ -5,6 +5,7 @@
 **Found by:** a developer, while fixing how a later backup joins
 
 **How it showed.** A store that had been made anew started from cold with one disk of the earlier store, a current one and an empty one. The first two were admitted, and no stream had a leader when the run ended, over 75 s later.
+In two runs from before dates were compared, the same two were admitted, the old disk's keeper later ended its server, and the store was whole after 38 and 70 s, with no wrong answer.
 
 **Cause.** By reading: the old disk is needed for a majority, so it joins unchecked. [Comparing dates](bug-new-a-later-backup-kept-its-own-messages.md) does not give it away, and its streams have other Raft groups, in which it stays.
 
@@ -14,4 +15,4 @@
 
 **Cost.** None.
 
-**Known issue.** A store that was made anew can stop if it starts with a disk of the earlier store beside an empty one, so never start a node on a disk or backup of an earlier store: give it an empty disk.
+**Known issue.** A store that was made anew can stop for over a minute if it starts with a disk of the earlier store beside an empty one, so never start a node on a disk or backup of an earlier store: give it an empty disk.
