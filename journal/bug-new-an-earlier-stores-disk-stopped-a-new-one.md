@@ -6,6 +6,7 @@
 
 **How it showed.** A store that had been made anew started from cold with one disk of the earlier store, a current one and an empty one. The first two were admitted, and no stream had a leader when the run ended, over 75 s later.
 In two runs from before dates were compared, the same two were admitted, the old disk's keeper later ended its server, and the store was whole after 38 and 70 s, with no wrong answer.
+Of two more runs since, one came back like that after 72 s, and one had not after 75 s. Whether the comparison makes it slower is not known.
 
 **Cause.** By reading: the old disk is needed for a majority, so it joins unchecked. [Comparing dates](bug-new-a-later-backup-kept-its-own-messages.md) does not give it away, and its streams have other Raft groups, in which it stays.
 
