@@ -168,3 +168,5 @@ Every line of a test or rig that was changed or removed was read by someone who 
 | `test_replicas.py` flips a bit of a checksum, where it wrote `!` (2ce9a3d) | The old one sometimes did no harm. Stricter, since the harm is the least there can be | By reading |
 | The store's tests wait in their set-up for a leader, an answer that is no error, or a keeper, and hold their ports | As strict | By reading. The check after a hand-over in `test_restricted_servers.py` still does not wait for a leader |
 | `test_rejoin.py` damages every snapshot once the node is frozen, and not one that it had found before | Stricter, since that one could have been replaced | By reading |
+| `test_giving_back.py`: the test of a second copy sets how much room the disk has | The old cases keep their answers on a small disk. With room, everything must now be kept | By reading. The old ones required [a bug](bug-new-a-log-was-deleted-before-it-was-copied.md) on a large disk |
+| `test_other_histories.py`: three expected failures must now pass | Stricter. The one with an empty disk must now set the backup aside, and neither of two honest disks | By reading |

@@ -292,6 +292,16 @@ async def test_a_request_for_an_adapter_whose_only_engine_is_dead_fails_and_is_n
     assert (await site.open(ADAPTED | {"stream": False}, x_deadline_ms="12000")).response.status_code == 502
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="It is offered to a pod that lacks it.")
+async def test_a_request_for_an_adapter_outlasts_a_short_pause_of_its_only_engine(rig):
+    rig.engines[1].has_adapter = False
+    site = await rig.start(adapters=("adapter",))
+    rig.engines[0].is_paused = True
+    await eventually(lambda: not all(pod.load.open for pod in site.core.cluster_state.pods.values()))
+    asyncio.get_running_loop().call_later(2, setattr, rig.engines[0], "is_paused", False)
+    assert (await site.open(ADAPTED | {"stream": False}, x_deadline_ms="25000")).response.status_code == 200
+
+
 async def test_a_passing_error_does_not_leave_an_adapter_unexamined(rig, monkeypatch):
     async def fail_once(client):
         monkeypatch.undo()

@@ -6,6 +6,7 @@ perhaps with another reply, while the client resumes on the other side of a part
 
 import asyncio
 import json
+import shutil
 import time
 from array import array
 from base64 import b64encode
@@ -542,6 +543,28 @@ def test_a_restarted_scheduler_does_not_overlook_a_resume_that_it_crashed_with(t
         assert client.tokens and not client.ending
         await asyncio.sleep(30)  # Its pod forgets the reply.
         world.can_reach = can_reach
+        await world.start_scheduler(name)
+        await asyncio.sleep(8)
+        await read_from(client, name, 0, 30, is_latest=False)
+        assert not client.wrongs
+
+    run_in_virtual_time(0, tmp_path, story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It takes the old disk's records for all.")
+def test_nor_one_that_its_old_disk_lacks(tmp_path):
+    async def story(world: World) -> None:
+        client, name, can_reach = slow_client(world, REWINDS), world.schedulers[0], world.can_reach
+        world.can_reach = lambda *ends: STORE not in ends and can_reach(*ends)
+        await read_from(client, name, None, 0.1)
+        await asyncio.sleep(1)
+        shutil.copytree(world._folder / name, tmp_path / "backup")
+        world.can_reach = can_reach
+        await asyncio.sleep(30)
+        await read_from(client, name, 0, 4 * TOKEN_S, is_latest=False)
+        await asyncio.sleep(30)  # Its pod forgets the reply.
+        world.kill(name, wipes=True)
+        shutil.copytree(tmp_path / "backup", world._folder / name)
         await world.start_scheduler(name)
         await asyncio.sleep(8)
         await read_from(client, name, 0, 30, is_latest=False)
