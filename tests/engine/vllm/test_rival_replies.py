@@ -551,7 +551,6 @@ def test_a_restarted_scheduler_does_not_overlook_a_resume_that_it_crashed_with(t
     run_in_virtual_time(0, tmp_path, story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It takes the old disk's records for all.")
 def test_nor_one_that_its_old_disk_lacks(tmp_path):
     async def story(world: World) -> None:
         client, name, can_reach = slow_client(world, REWINDS), world.schedulers[0], world.can_reach

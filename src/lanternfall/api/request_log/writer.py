@@ -611,6 +611,7 @@ class Writer:
         for segment in [each for each in self.wal.closed if each.path.suffix != SPARE][-32:]:
             for record in unpack(read(segment)):
                 self._remember(record.id, pack(record))
+        self._read_back = frozenset(self._recent)  # The disk may be an old one, which lacks what came next.
 
     @property
     def store_is_writable(self) -> bool:
@@ -672,10 +673,13 @@ class Writer:
 
     def recalls_whole(self, request_id: str, arrived_ms: int) -> bool:
         """Whether `recall` gives all that this scheduler has written of the request, stored or not."""
+        if request_id in self._read_back:
+            return False
         since_s = self._clock.now_s() - (time.monotonic() - self._recalls_since_s)
-        return int(1000 * since_s) <= arrived_ms or any(
-            record.event == "accepted" for record in unpack(self.recall(request_id))
-        )
+        return int(1000 * since_s) <= arrived_ms or self.recalls_acceptance(request_id)
+
+    def recalls_acceptance(self, request_id: str) -> bool:
+        return any(record.event == "accepted" for record in unpack(self.recall(request_id)))
 
     def newest(self, requests: int) -> list[bytes]:
         return [packed for _, packed in islice(reversed(self._recent.values()), requests)]
