@@ -461,4 +461,3 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A short pause of an adapter's only engine failed its requests](bug-new-a-pause-failed-an-adapters-requests.md) (**open**)
 - [A pod kept a prefill's memory after all requests had ended](bug-new-a-prefill-was-never-released.md) (**open**)
 - [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md) (**open**)
-- [A restarted pod no longer found its engine's cached prompts](bug-new-an-examination-empties-a-small-cache.md) (**open**)

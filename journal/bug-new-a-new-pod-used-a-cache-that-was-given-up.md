@@ -12,4 +12,4 @@
 
 **Test.** `tests/engine/vllm/test_one_model.py::test_a_new_pod_uses_no_cache_that_was_left_in_an_engine_which_can_load_other_weights`.
 
-**Cost.** Such a pod starts with a cold cache, as one that hands off already did.
+**Cost.** Such a pod starts with a cold cache, as one that hands off already did. That includes any engine in vLLM's development mode, so the real test of a restarted pod's cache now runs its engines without it.

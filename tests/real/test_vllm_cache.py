@@ -39,7 +39,8 @@ def engines(tools, model) -> Iterator[dict[str, str]]:
             flags.append([f"--kv-events-config={json.dumps(config)}", f"--num-gpu-blocks-override={BLOCKS}"])
             flags[-1] += [CONNECTOR, "--enable-prompt-tokens-details"]
             queries.append(f"?kv_events={events}&kv_replay={replay}")
-        with vllm_servers(tools, model, Path(folder) / "log", *flags) as pids:
+        # In development mode an engine can load other weights, so a new pod trusts nothing that it has cached.
+        with vllm_servers(tools, model, Path(folder) / "log", *flags, VLLM_SERVER_DEV_MODE="0") as pids:
             yield {url: url + query for url, query in zip(pids, queries, strict=True)}
 
 
@@ -49,7 +50,6 @@ def through(cluster: Cluster, prompt: list[int], max_tokens: int = 2, **more: ob
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The examination pushes out so small a cache.")
 def test_a_pod_knows_what_was_cached_before_it_started_and_what_a_stranger_pushed_out(engines, start_cluster):
     engine, listed = next(iter(engines.items()))
     cluster = start_cluster(wrapping([listed], CPU_ENGINE))

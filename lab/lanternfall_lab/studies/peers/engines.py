@@ -35,7 +35,7 @@ def vllm_command(tools: Path, model: Path) -> list[str]:
 
 @contextmanager
 def vllm_servers(
-    tools: Path, model: Path, log: Path, *flags_of_each: list[str], cores: Sequence[int] = ()
+    tools: Path, model: Path, log: Path, *flags_of_each: list[str], cores: Sequence[int] = (), **settings: str
 ) -> Iterator[dict[str, int]]:
     """Yields each one's URL and process id. With `cores`, each is kept to one of them."""
     command, site = vllm_command(tools, model), log.parent / "site"
@@ -47,7 +47,7 @@ def vllm_servers(
             port, pinning = free_port(), ["taskset", "-c", str(cores[number])] if cores else []
             env = SETTINGS | {"VLLM_NIXL_SIDE_CHANNEL_PORT": str(free_port()), "PYTHONPATH": str(site)}
             pids[f"http://{HOST}:{port}"] = stack.enter_context(
-                running([*pinning, *command, *flags, f"--port={port}"], log, env)
+                running([*pinning, *command, *flags, f"--port={port}"], log, env | settings)
             )
         for url in pids:
             await_reply(url, "none", MODEL_NAME, log)
