@@ -154,7 +154,7 @@ Every line of a test, rig or checker that was changed or removed was read by som
 
 ## Since 8aa796a
 
-Every line of a test or rig that was changed or removed was read by someone who wrote none of them. Nothing in `tools` or `lab` changed. New tests were not checked, and no bug was planted. One thing was looser.
+Every line of a test or rig that was changed or removed was read by someone who wrote none of them. Nothing in `tools` changed, and two lines in `lab`. New tests were not checked, and no bug was planted. One thing was looser.
 
 | Change | Verdict | Evidence |
 |---|---|---|
@@ -170,3 +170,5 @@ Every line of a test or rig that was changed or removed was read by someone who 
 | `test_rejoin.py` damages every snapshot once the node is frozen, and not one that it had found before | Stricter, since that one could have been replaced | By reading |
 | `test_giving_back.py`: the test of a second copy sets how much room the disk has | The old cases keep their answers on a small disk. With room, everything must now be kept | By reading. The old ones required [a bug](bug-new-a-log-was-deleted-before-it-was-copied.md) on a large disk |
 | `test_other_histories.py`: three expected failures must now pass | Stricter. The one with an empty disk must now set the backup aside, and neither of two honest disks | By reading |
+| `test_vllm_cache.py` runs its engines without vLLM's development mode (928c129) | As strict, on the engines that a restarted pod may still trust. The old first test required a cache that [a fix](bug-new-a-new-pod-used-a-cache-that-was-given-up.md) gives up in that mode. The file's other tests leave that mode too | By reading. No real engine was run for this check. No assertion, limit, prompt or seed changed. `test_one_model.py` requires new salts in that mode, of a fake engine. The other real tests keep the mode, but none requires a cold cache after a restart |
+| `vllm_servers` in `lab` takes settings for its engines (928c129) | As strict | By reading. Only `test_vllm_cache.py` passes any, so the other callers' engines are as before |
