@@ -458,7 +458,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A repeated order to change role could leave a pod closed](bug-new-a-repeated-drain-closed-a-pod-again.md)
 - [On two servers, one tenant's flood got another's short prompts refused](bug-new-a-flood-on-two-servers-got-others-refused.md)
 - [A scheduler on an old disk overlooked a resume, and its client was sent other tokens](bug-new-an-old-disk-hid-a-resume.md)
-- [A short pause of an adapter's only engine failed its requests](bug-new-a-pause-failed-an-adapters-requests.md) (**open**)
+- [A short pause of an adapter's only engine failed its requests](bug-new-a-pause-failed-an-adapters-requests.md)
 - [Loading an adapter failed a base reply that was right](bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md) (**open**)
 - [A pod kept a prefill's memory after all requests had ended](bug-new-a-prefill-was-never-released.md) (**open**)
 - [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md) (**open**)

@@ -10,7 +10,7 @@
 
 **Fix.** While some decode pod has the adapter, no plan uses a pod that lacks it. A pod no longer reports one that its engine has lost.
 Testers of this fix found that requests waited for `429` while the only such pod was closed, and that a lost connection could leave an adapter unexamined.
-A closed pod no longer counts, and the examination is repeated.
+They now [wait briefly, and then get `502`](bug-new-a-pause-failed-an-adapters-requests.md), and the examination is repeated.
 
 **Test.** `tests/engine/vllm/test_one_model.py::test_an_engine_that_lacks_an_adapter_is_not_asked_for_it_while_another_has_it`,
 `test_a_request_for_an_adapter_whose_only_engine_is_dead_fails_and_is_not_told_of_an_overload` and the one after it.

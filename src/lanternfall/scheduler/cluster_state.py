@@ -9,7 +9,7 @@ queue, which spreads work inside the region.
 """
 
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import count, pairwise
@@ -218,6 +218,7 @@ class PodState:
     # By name: the pods that it is not paired with until then, and for how long that was, since an offer was lost.
     cuts: dict[str, tuple[float, float]] = field(default_factory=dict)
     partner: "PodState | None" = None  # Where its requests decode by preference, so that they share prefixes.
+    adapters: Collection[str] = ()  # Those that it had when it was last open, even before a restart.
     profile: Profile = field(init=False)
     base_usd_per_lane_s: float = 0.0
     is_server: bool = False  # It has one lane and can hand KV cache on, so it should do one job at a time.
@@ -352,6 +353,8 @@ class ClusterState:
         if pod.load.window_tokens != load.window_tokens:
             self._pods_by_window[load.window_tokens] += 1
             self._pods_by_window[pod.load.window_tokens] -= 1
+        if load.model and (load.open or not pod.adapters):
+            pod.adapters = load.model.adapters
         pod.load_for_others = load if pod.is_deaf else None
         if pod.is_deaf:
             load = replace(load, open=False, fault=load.fault or "it reports, but cannot be reached")
@@ -391,13 +394,15 @@ class ClusterState:
         rooms = {region: region.backpressure.room_tokens(urgency, now_s) for region in self.regions.values()}
         return {region: tokens for region, tokens in rooms.items() if tokens < MAX_CONTEXT_TOKENS}
 
+    def decoders_with(self, adapter: str) -> list[PodState]:
+        """Even those that are out of service, since a pause cannot be told from a death."""
+        return [pod for pod in self.pods.values() if adapter in pod.adapters and pod.load.decodes]
+
     def lacking(self, adapter: str) -> set[str]:
-        """The pods whose engines do not have it. None if no open decode pod's has, so their error is heard."""
-        models = [(pod, pod.load.model) for pod in self.pods.values() if pod.load.model]
-        holders = [pod for pod, model in models if adapter in model.adapters]
-        if not any(pod.up and pod.load.open and pod.load.decodes for pod in holders):
+        """The pods whose engines do not have it. None if no decode pod's has, so that their error is heard."""
+        if not self.decoders_with(adapter):
             return set()
-        return {pod.name for pod, model in models if adapter not in model.adapters}
+        return {pod.name for pod in self.pods.values() if pod.load.model and adapter not in pod.adapters}
 
     def starved_regions(self) -> list[RegionState]:
         return [region for region in self.regions.values() if region.is_starved]
@@ -489,6 +494,7 @@ class ClusterState:
             self.drop(old)
         number = self._free_numbers.popleft() if self._free_numbers else next(self._unindexed_numbers)
         pod = PodState(load.pod, number, region, load, now_s, self.fleet.objectives)
+        pod.adapters = old.adapters if old else ()
         self.pods[load.pod] = self.by_number[number] = self.by_number[number + 1] = pod
         self._pods_by_window[load.window_tokens] += 1
         self._set_profile(pod, load)

@@ -76,6 +76,7 @@ _MAX_QUEUED_S = 20.0  # Work that can wait still has a due time, so that a lost 
 _MAX_QUEUED_SHARE = 0.04
 # A scheduler that has just started, or just lost its last pod, may simply not have heard of the others yet.
 _AWAIT_NEWS_S = 3.0
+_AWAIT_ADAPTER_S = 8.0  # How long a new request waits while every pod with its adapter is out of service.
 # The first token must beat its objective by a delivery interval, for which later tokens wait, and by this.
 # It is small because the margins for that wait and for the first step each assume the worst already.
 _DELIVERY_MARGIN_S = 0.005
@@ -94,6 +95,7 @@ _UNKNOWN_EXTENT = replace(
     message="The reply's pod and a scheduler were lost, so what was sent after that event is not known. "
     "If it is the last that you received, resume with X-Is-Latest: 1.",
 )
+_ADAPTER_AWAY = EngineFailure(502, "engine_error", "Every engine that has that adapter is out of service.")
 
 
 class Dispatcher:
@@ -190,6 +192,7 @@ class Dispatcher:
                 self.fair_share.note_held_back(stream.request.tenant)
             may_start &= quota_status is not QuotaStatus.FULL
         if may_start and self._offer(stream, urgency, due_s, now_s):
+            stream.adapter_away_s = None
             return
         if stream.accepted:
             stream.avoid.clear()
@@ -198,6 +201,8 @@ class Dispatcher:
             )
         elif stream.is_deferred:
             return  # Its queue asks again.
+        elif self._is_adapter_away(stream):
+            self._wait_for_adapter(stream, now_s)
         elif self._awaits_news() or self._awaits_waking_pods(stream):
             self._wait(stream, now_s + 0.2)
         elif self._is_patient(stream):
@@ -209,6 +214,25 @@ class Dispatcher:
             self._wait(stream, now_s + max(_WAIT_S, (due_s - now_s) / 20))
         else:
             self._settle_for_less(stream)
+
+    def _is_adapter_away(self, stream: Stream) -> bool:
+        """If all the other pods are away too, it is treated as any request is."""
+        if not (stream.request.adapter and self.has_pods()):
+            return False
+        pods = self._cluster_state.decoders_with(stream.request.adapter)
+        # One that has just come back is in no plan until its region has been ranked again.
+        return bool(pods) and not any(pod.usable and pod in pod.region.decoders for pod in pods)
+
+    def _wait_for_adapter(self, stream: Stream, now_s: float) -> None:
+        """Not in the late queue, where it would keep those that could be served from asking."""
+        self._late_queue.pop(stream, None)
+        stream.avoid.clear()
+        if stream.adapter_away_s is None:
+            stream.adapter_away_s = now_s
+        if now_s < stream.adapter_away_s + _AWAIT_ADAPTER_S:
+            self._io.call_at(now_s + STATUS_INTERVAL_S, self.place, stream)
+        else:
+            self.refuse(stream)
 
     def _may_contradict(self, stream: Stream) -> bool:
         """Whether a new attempt might differ from tokens that a resume's client had, unknown to anybody here."""
@@ -734,6 +758,8 @@ class Dispatcher:
         self._counters.shed += is_shed
         if stream.engine_failure:  # To say that the fleet is busy would hide the reason.
             self._sequencer.api_server.failed(stream.request, stream.engine_failure)
+        elif stream.adapter_away_s is not None and self._is_adapter_away(stream):
+            self._sequencer.api_server.failed(stream.request, _ADAPTER_AWAY)
         else:
             why = Refusal.SHED if is_shed else Refusal.BUSY if self.has_pods() else Refusal.NO_PODS
             self._sequencer.api_server.refused(stream.request, why)

@@ -240,6 +240,7 @@ class Stream:
     waits: int = 0  # Since it last had a grant.
     patient_until_s: float = -inf  # Until then it waits for room near its KV cache.
     patient_offers: int = 0  # Offers made while it waited so, which do not count against its limit.
+    adapter_away_s: float | None = None  # Since then it has waited for a pod with its adapter to serve.
     failovers: int = 0
     engine_failure: EngineFailure | None = None  # The latest.
     engine_failures: int = 0  # How many there have been while the reply stood at `failed_at_position`.

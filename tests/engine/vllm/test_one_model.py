@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.config.fleet import Objectives
 from lanternfall.engine.vllm import health
 from lanternfall.engine.vllm.client import Generation, VllmClient
 from lanternfall.engine.vllm.errors import EngineAway
@@ -292,7 +293,6 @@ async def test_a_request_for_an_adapter_whose_only_engine_is_dead_fails_and_is_n
     assert (await site.open(ADAPTED | {"stream": False}, x_deadline_ms="12000")).response.status_code == 502
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="It is offered to a pod that lacks it.")
 async def test_a_request_for_an_adapter_outlasts_a_short_pause_of_its_only_engine(rig):
     rig.engines[1].has_adapter = False
     site = await rig.start(adapters=("adapter",))
@@ -300,6 +300,34 @@ async def test_a_request_for_an_adapter_outlasts_a_short_pause_of_its_only_engin
     await eventually(lambda: not all(pod.load.open for pod in site.core.cluster_state.pods.values()))
     asyncio.get_running_loop().call_later(2, setattr, rig.engines[0], "is_paused", False)
     assert (await site.open(ADAPTED | {"stream": False}, x_deadline_ms="25000")).response.status_code == 200
+
+
+async def test_and_one_of_its_only_pod_though_no_request_may_wait_for_room(rig):
+    rig.engines[1].has_adapter = False
+    site = await rig.start(adapters=("adapter",), objectives=Objectives(admission_wait_ms=0))
+    name, seen = rig.pods[0].io.me.name, site.core.cluster_state.pods
+    await eventually(lambda: name in seen and seen[name].usable and seen[name].load.model.adapters)
+    rig.pods[0].io.send = lambda *_: None
+    await eventually(lambda: not seen[name].up)
+    waiting = asyncio.create_task(site.run(ADAPTED))
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+    await asyncio.sleep(1)
+    del rig.pods[0].io.send
+    assert (outcome(await waiting), len(rig.engines[1].calls)) == (reply_to(ADAPTED), 1)
+
+
+async def test_an_accepted_stream_waits_for_its_adapters_only_engine_to_restart(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.scheduler.dispatcher._ENGINE_BACKOFF_S", 0.001)
+    monkeypatch.setattr("lanternfall.scheduler.dispatcher._AWAIT_ADAPTER_S", 0.0)
+    rig.engines[1].has_adapter = False
+    site, body = await rig.start(adapters=("adapter",)), ADAPTED | {"max_tokens": 50}
+    await eventually(lambda: site.core.cluster_state.lacking("adapter"))
+    vars(rig.engines[0]).update(token_s=0.01, breaks_after=20, dies_as_it_breaks=True)
+    heard = await site.open(body)
+    await eventually(lambda: rig.engines[0].is_dead)
+    await asyncio.sleep(1.5)
+    rig.engines[0].is_dead = False
+    assert (outcome(await heard.until()), rig.engines[1].calls) == (reply_to(body), [])
 
 
 async def test_a_passing_error_does_not_leave_an_adapter_unexamined(rig, monkeypatch):
