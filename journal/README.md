@@ -460,5 +460,5 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A scheduler on an old disk overlooked a resume, and its client was sent other tokens](bug-new-an-old-disk-hid-a-resume.md)
 - [A short pause of an adapter's only engine failed its requests](bug-new-a-pause-failed-an-adapters-requests.md)
 - [Loading an adapter failed a base reply that was right](bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md) (**open**)
-- [A pod kept a prefill's memory after all requests had ended](bug-new-a-prefill-was-never-released.md) (**open**)
-- [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md) (**open**)
+- [A pod kept a prefill's memory after all requests had ended](bug-new-a-prefill-was-never-released.md)
+- [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md)

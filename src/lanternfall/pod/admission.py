@@ -318,12 +318,10 @@ class Admission:
         if task.urgent:
             # Another pod might have to compute the cached part too.
             saved_s = prefills.profile.work_s(task.done_tokens, 0)
-            rival_s = job.offer.rival_in_s
-            is_beaten = rival_s is not None and finish_s - now_s > _RIVAL_MARGIN * rival_s + _RECOVERY_WAIT_S
             # All that is queued may be waiting for prefixes, and this one could use the lane meanwhile.
             is_idle = not (prefills.running or any(each.ready for each in prefills.queue.tasks))
             starts_now = is_idle and job.sequence.cached_blocks * BLOCK_TOKENS >= task.done_tokens
-            return (starts_now or queue_s <= _RECOVERY_WAIT_S + saved_s) and not is_beaten
+            return (starts_now or queue_s <= _RECOVERY_WAIT_S + saved_s) and not _is_beaten(job, finish_s)
         if prefills.would_break_own_promise(task, job.tenant):
             return False
         lanes = prefills.prefill_lanes()
@@ -337,6 +335,12 @@ class Admission:
         if prefills.profile.lanes > 1 and queue_s > max_queue_s:
             return False
         return others_on_time and finish_s <= task.due_s
+
+
+def _is_beaten(job: Job, ready_s: float) -> bool:
+    """Whether its scheduler knows of a pod that would recover it clearly sooner than that."""
+    rival_s = job.offer.rival_in_s
+    return rival_s is not None and ready_s - job.offered_s > _RIVAL_MARGIN * rival_s + _RECOVERY_WAIT_S
 
 
 _WORTH_WAITING_BLOCKS = 2
@@ -364,7 +368,9 @@ class InFlightPrefixes:
         own_s = self._prefills.profile.prefill_s(offer.context_tokens - cached_tokens, cached_tokens)
         needed_by_s = job.due_s - (own_s if offer.route[0].computes else 0.0)
         # Its own prefill would take as long as the leader's, so a recovery waits even if that makes it late.
-        can_wait = leader.ready_s <= needed_by_s or leader.task.urgent
+        can_wait = leader.ready_s <= needed_by_s or (
+            leader.task.urgent and not self._has_quicker_way(job, leader)
+        )
         # One whose own prefix is overdue may be waiting for a link that has been cut.
         is_stuck = leader.upstream is not None and job.offered_s > leader.ready_s
         if blocks - hit_blocks < _WORTH_WAITING_BLOCKS or not can_wait or is_stuck:
@@ -376,6 +382,12 @@ class InFlightPrefixes:
         leader.followers.append(job)
         job.answer.awaits_prefix = not (job.only_supplies or job.answer.estimated)
         return blocks
+
+    def _has_quicker_way(self, job: Job, leader: Job) -> bool:
+        """The prefills may be on different pods: a source computes nothing, and a leader may be fetching."""
+        if job.only_supplies and self._prefills.too_slow:
+            return True
+        return (job.only_supplies or leader.upstream is not None) and _is_beaten(job, leader.ready_s)
 
     def lead(self, job: Job) -> None:
         first_hash, hit_blocks = _next_hash(job), job.sequence.cached_blocks

@@ -53,6 +53,7 @@ from lanternfall.protocol.messages import (
     Offer,
     RemoteBlocks,
     Render,
+    Replay,
     Replicate,
     ReplicaWanted,
     TokenFrame,
@@ -259,6 +260,8 @@ class Pod(PodNode):
             Declined: jobs.on_declined,
             Blocks: jobs.on_blocks,
             RemoteBlocks: jobs.on_remote_blocks,
+            # From either of those pods, which a long job has asked whether it is still there.
+            Replay: jobs.on_answer,
             # From a scheduler.
             Attach: jobs.on_attach,
             Listening: self._on_listening,
@@ -322,6 +325,7 @@ class Pod(PodNode):
     def _on_listening(self, scheduler: str, listening: Listening) -> None:
         self.streams.owners.on_listening(scheduler, listening)
         self.reporter.on_listening(scheduler)
+        self.jobs.on_answer(scheduler, listening)
 
     def _each_second(self) -> None:
         self.reporter.check_schedulers()

@@ -16,6 +16,7 @@ from lanternfall.pod.state import Job, Phase, PodNode, RemoteTransfer
 from lanternfall.protocol.control_messages import Ack
 from lanternfall.protocol.messages import (
     EXPIRY_GRACE_S,
+    QUESTION,
     Attach,
     Blocks,
     Cancel,
@@ -26,6 +27,7 @@ from lanternfall.protocol.messages import (
     KvChunk,
     Offer,
     RemoteBlocks,
+    TokenFrame,
     Urgency,
 )
 from lanternfall.protocol.request import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
@@ -33,6 +35,8 @@ from lanternfall.protocol.request import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
 # One pod may be both an attempt's decode pod and its source, so a source's job is named with this bit added.
 _SOURCE_BIT = 1 << 31
 _MAX_COUNTED_S = 0.5  # The cap keeps one huge declined prompt from making the pod look overloaded.
+_LONG_JOB_S = 5.0  # Nearly all are over by then, and so need no questions.
+_MAX_UNANSWERED = 30  # One a second. That is far longer than any stall which a scheduler waits out.
 
 
 class Jobs:
@@ -44,6 +48,8 @@ class Jobs:
         self._io, self._engine, self._prefills = pod.io, pod.engine, pod.prefills
         self.kv_sender = self.kv_sender_kind(pod)
         self._in_flight = InFlightPrefixes(pod.prefills, pod.kv_publisher)
+        # By neighbour of a long job: the questions since its last answer.
+        self._unanswered: dict[str, int] = {}
 
     def expire(self) -> None:
         now_s = self._io.now_s()
@@ -52,6 +58,27 @@ class Jobs:
         for job in [job for job in self.by_attempt.values() if job.expires_s < now_s]:
             if not self._is_only_slow(job, now_s):
                 self._fail(job, DeclineReason.BROKEN)
+        self._check_neighbours(now_s)
+
+    def _check_neighbours(self, now_s: float) -> None:
+        """A job's expiry allows for a slow pod's quote of minutes. So its neighbours must keep answering."""
+        neighbours = [
+            (job, name)
+            for job in self.by_attempt.values()
+            if now_s - job.offered_s > _LONG_JOB_S and not self._is_only_slow(job, now_s)
+            for name in (job.downstream, job.upstream)
+            if name
+        ]
+        self._unanswered = {name: self._unanswered.get(name, 0) + 1 for _, name in neighbours}
+        schedulers = {job.offer.scheduler for job, _ in neighbours}
+        for job, name in neighbours:
+            if self._unanswered[name] > _MAX_UNANSWERED:
+                self._fail(job, DeclineReason.BROKEN, blame=name)
+        for name in self._unanswered:
+            self._io.send(name, TokenFrame(b"", wants_answer=True) if name in schedulers else QUESTION)
+
+    def on_answer(self, sender: str, _: object) -> None:
+        self._unanswered.pop(sender, None)
 
     def _is_only_slow(self, job: Job, now_s: float) -> bool:
         """A real engine may queue a prompt for any time, and would put another attempt at the back of its queue."""
@@ -282,6 +309,7 @@ class Jobs:
     def _receive(self, sender: str, attempt: int, kv_chunks: list[KvChunk], fabric_s: float | None) -> None:
         if not (job := self._supplied_by(sender, attempt)):
             return
+        self._unanswered.pop(sender, None)  # A full link may drop its answers.
         for kv_chunk in kv_chunks:
             if kv_chunk.cached_tokens is not None:
                 job.measured_hit_tokens = kv_chunk.cached_tokens

@@ -278,6 +278,9 @@ class Attach(Message):
     age_s: Seconds = 0.0  # For a claim: since its resume arrived. An older resume's claim loses to a newer's.
 
 
+QUESTION = Attach(0, "", 0, claim=False)  # About no request. A pod of any release answers with a `Replay`.
+
+
 class Replay(Message):
     attempt: Id
     position: TokenCount

@@ -84,6 +84,7 @@ def timeout_budget() -> RetryBudget:
 
 _FIRST_ASKING_INTERVAL_S, _MAX_ASKING_INTERVAL_S = 0.7, 4.0
 _REVIEW_S, _WORTH_RACING_S = 1.0, 2.0  # For a recovery that waits in a pod's queue.
+_MAX_WAITED_SHARE = 0.25  # Of the time to a far deadline. Its reply may need the rest.
 _AFRESH_AFTER_FAILOVERS = 3  # By then the first attempt has been quiet for about four seconds.
 
 
@@ -99,8 +100,9 @@ class Hedging:
     delivered, or it is known to be gone. A successor is replaced only after a timeout that doubles each time, so
     pods that are merely slow always get long enough in the end.
 
-    A recovery with a near deadline is raced too while it waits in a queue, as soon as another pod would be much
-    quicker. It was placed in the worst moment, and since then pods may have returned, or computed its prefix.
+    A recovery with a near deadline, or a very long wait, is raced too while it is in a queue, as soon as
+    another pod would be much quicker. It was placed in the worst moment, and since then pods may have returned, or
+    computed its prefix.
 
     A real engine may never make the same reply twice, so there a successor that fails leaves the stream
     waiting for the first again.
@@ -158,9 +160,9 @@ class Hedging:
             return
         now_s, pods = self._io.now_s(), self._dispatcher.planner.cluster_state.pods
         self._io.call_at(now_s + _REVIEW_S, self._review, stream, granted, since_s, ready_s)
-        if stream.request.deadline_s - now_s > NEAR_DEADLINE_S:
+        wait_s, left_s = max(ready_s - now_s, now_s - since_s), stream.request.deadline_s - now_s
+        if left_s > NEAR_DEADLINE_S and wait_s < _MAX_WAITED_SHARE * left_s:
             return
-        wait_s = max(ready_s - now_s, now_s - since_s)
         if not (stream.hedge or all(name in pods and pods[name].up for name in stream.pods)):
             self.race(stream, None)  # Its region has gone silent, which by itself ends no stream.
         elif wait_s > max(_WORTH_RACING_S, self._dispatcher.timeout_s(stream)):

@@ -11,11 +11,10 @@ somebody is about to rely on them: `drain`, or a load balancer if the region has
 from collections.abc import Sequence
 from itertools import islice, pairwise
 
-from lanternfall.protocol.messages import Attach
+from lanternfall.protocol.messages import QUESTION
 from lanternfall.protocol.node import NodeIO
 from lanternfall.scheduler.cluster_state import ClusterState, PodState
 
-QUESTION = Attach(0, "", 0, claim=False)  # About no request. A pod of any release answers with a `Replay`.
 _ANSWER_S = 0.3  # Beyond the round trip.
 _MIN_CUT_S, _MAX_CUT_S = 2.0, 60.0
 _PROBE_INTERVAL_S, _FRESH_S = 0.5, 2.0

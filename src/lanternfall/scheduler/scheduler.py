@@ -29,6 +29,7 @@ from lanternfall.protocol.control_messages import (
     TenantUsage,
 )
 from lanternfall.protocol.messages import (
+    QUESTION,
     AskCacheTargets,
     Attach,
     CacheHit,
@@ -66,7 +67,6 @@ from lanternfall.scheduler.cluster_state import FULL_MEMORY, ClusterState, PodSt
 from lanternfall.scheduler.dispatcher import RESUME_YIELDS_S, Dispatcher
 from lanternfall.scheduler.failover import Hedging, PodHealth, hedge_budget, timeout_budget
 from lanternfall.scheduler.planner import JointPlanner
-from lanternfall.scheduler.reachability import QUESTION
 from lanternfall.scheduler.redirects import PartitionDetector, SchedulerHealth
 from lanternfall.scheduler.scoring import OverlapScores
 from lanternfall.scheduler.sequencer import FrameBatcher, Table, TokenSequencer

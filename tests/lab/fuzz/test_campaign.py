@@ -53,12 +53,10 @@ def test_the_streams_of_a_cut_off_region_with_a_slow_pod_end_in_time():
     assert run_seed(9002465).breaches == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A pod keeps one. The cause is not known.")
 def test_no_prefill_is_kept_after_every_request_has_ended():
     assert run_seed(12000886).breaches == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It gets no token. The cause is not known.")
 def test_a_request_with_minutes_to_spare_is_served_after_the_faults():
     assert run_seed(12001768).breaches == []
 
