@@ -399,7 +399,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One resume just before the deadline could void a bill](bug-new-a-hurried-resume-voided-a-bill.md)
 - [A restarted scheduler reused its connection ids](bug-new-connection-ids-were-reused.md)
 - [A restarted scheduler overlooked the resume that it had crashed with](bug-new-a-crashed-resume-was-overlooked.md)
-- [A long resume never learnt the hit of a completion that a short fault had hidden](bug-new-a-resume-asked-once-for-its-hit.md)
+- [A long resume never learnt the hit of a completion that a short fault had hidden](bug-new-a-resume-asked-once-for-its-hit.md) (**partly fixed**)
 - [A client that went back to an event before a partition was sent the reply that it had left](bug-new-going-back-past-a-partition.md) (**partly fixed**)
 - [After a crash, a resume with a call key waited until its deadline](bug-new-a-call-key-made-resumes-wait.md) (**partly fixed**)
 - [A store node ran on without its keeper](bug-new-a-store-node-outlives-its-keeper.md)

@@ -197,3 +197,18 @@ async def test_a_resume_that_began_cut_off_from_a_completion_has_its_hit_once_it
         streams.find_completion = find_nothing
     other.core.emit(7)
     assert (await again.until()).events[-2]["usage"] == (await other.look_up(heard.id)).json()["usage"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It cannot know that there was a completion.")
+async def test_so_has_one_that_stays_cut_off_from_it_until_it_ends(rig):
+    first, other = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
+    body, headers, streams = completion(5, stream=False), {"x_resumable_whole": "1"}, other.api_server.streams
+    heard = await first.open(body, **headers)
+    first.core.api_server.measured(first.core.last, 2)
+    first.core.emit(7)
+    await heard.until()
+    streams.find_completion = streams.find_first_prefill = find_nothing
+    again = await other.open(body, last_event_id=heard.marks[0][0], **headers)
+    streams.placed(other.core.last, COLD)
+    other.core.emit(7)
+    assert (await again.until()).events[-2]["usage"] == heard.events[-2]["usage"]
