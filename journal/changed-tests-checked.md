@@ -172,3 +172,4 @@ Every line of a test or rig that was changed or removed was read by someone who 
 | `test_other_histories.py`: three expected failures must now pass | Stricter. The one with an empty disk must now set the backup aside, and neither of two honest disks | By reading |
 | `test_vllm_cache.py` runs its engines without vLLM's development mode (928c129) | As strict, on the engines that a restarted pod may still trust. The old first test required a cache that [a fix](bug-new-a-new-pod-used-a-cache-that-was-given-up.md) gives up in that mode. The file's other tests leave that mode too | By reading. No real engine was run for this check. No assertion, limit, prompt or seed changed. `test_one_model.py` requires new salts in that mode, of a fake engine. The other real tests keep the mode, but none requires a cold cache after a restart |
 | `vllm_servers` in `lab` takes settings for its engines (928c129) | As strict | By reading. Only `test_vllm_cache.py` passes any, so the other callers' engines are as before |
+| `test_tracing.py`: a scrape waits out any number of `429`s (b648364) | **Looser, and it hid a bug.** The wait is removed. Its check of the status stays | Run. Polling does not get a scrape refused, as its comment said, but [a garbage collection did](bug-new-a-pause-got-the-next-scrape-refused.md) |

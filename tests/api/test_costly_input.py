@@ -64,6 +64,15 @@ async def test_long_work_is_charged_in_full(site, monkeypatch):
     assert cpu._credit_s < -0.3
 
 
+async def test_a_pause_during_one_scrape_does_not_get_the_next_refused(site, monkeypatch):
+    metrics = site.api_server._metrics
+    with monkeypatch.context() as collecting_garbage:
+        collecting_garbage.setattr(metrics, "render", lambda render=metrics.render: burn(0.5) or render())
+        assert (await site.http.get(f"{site.url}/metrics")).status_code == 200
+    assert site.api_server.quotas.probes.cpu._credit_s < 0  # A flood of them must still wait.
+    assert (await site.http.get(f"{site.url}/metrics")).status_code == 200
+
+
 async def test_a_connection_that_is_spoiled_costs_its_tenant_the_accepting_and_closing_too(
     site, send, monkeypatch
 ):

@@ -46,9 +46,7 @@ def facts(span) -> dict:
 
 
 async def counted(site, name: str) -> float:
-    while (page := await site.http.get(f"{site.url}/metrics")).status_code == 429:
-        await asyncio.sleep(0.2)  # Scrapes have a quota, which polling can use up.
-    lines = page.raise_for_status().text.splitlines()
+    lines = (await site.http.get(f"{site.url}/metrics")).raise_for_status().text.splitlines()
     return next(float(line.split()[-1]) for line in lines if line.startswith(f"lanternfall_{name}_total"))
 
 

@@ -470,7 +470,9 @@ class HttpConnection(asyncio.Protocol):
             log.exception("a request could not be handled")
             self._keep_alive = False
             self.refuse(BUG)
-        cpu.charge(started_s, _CALL_S, cpu_s=time.thread_time() - cpu_s)
+        # No caller can make a probe long. If a garbage collection does, the next scrape must not be refused.
+        is_probe = routed.quota is self._listener.quotas.probes
+        cpu.charge(started_s, _CALL_S, cpu_s=0.0 if is_probe else time.thread_time() - cpu_s)
 
     def _take_turn(self) -> None:
         self._resume_reading()
