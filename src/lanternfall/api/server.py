@@ -194,6 +194,7 @@ class ApiServer:
         """Takes a second or two, to load the tokenizer."""
         config, fleet = scheduler.config, scheduler.config.fleet
         tokenizer = load_tokenizer(fleet.tokenizer)
+        tokenizer.warm(fleet)  # Otherwise the first request would, out of its deadline and on the event loop.
         self._id_signer = IdSigner(config.secret, config.model_digest)
         quotas = self.quotas = Quotas(fleet.tenants, _connection_limit())
         self._keyring, self._metrics = Keyring(fleet, quotas), Metrics(fleet.model)

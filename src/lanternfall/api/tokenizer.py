@@ -413,7 +413,7 @@ class Tokenizer:
 
     def warm(self, fleet: Fleet) -> None:
         """Builds all that an API server needs, so that servers forked later share it."""
-        self.decode([])
+        _ = self.stop_tokens  # With the text of every id.
         if fleet.has_real_engines:
             self.leaves_text_to_engine(b"")
         self.encoders_for(fleet)

@@ -5,7 +5,7 @@ from itertools import count
 
 import pytest
 
-from tests.api.rig import completion, eventually
+from tests.api.rig import TOKENIZER, completion, eventually
 from tests.engine.vllm.agents import HISTORY, QUESTION, added_up
 from tests.engine.vllm.fake_vllm import prompt_for, reply_to
 from tests.engine.vllm.test_real_engine_paths import rig as rig
@@ -83,8 +83,24 @@ async def test_a_chat_resumes_at_another_scheduler_with_the_same_limit(rig):
     assert first.tokens + rest.tokens == (await site.run(CHAT)).tokens
 
 
+async def test_the_first_request_builds_no_part_of_the_tokenizer(rig, monkeypatch):
+    for part in ("decodes_exactly", "stop_tokens"):  # An earlier test may have built them.
+        monkeypatch.delitem(vars(TOKENIZER), part, raising=False)
+    site = await rig.start()
+    built = set(vars(TOKENIZER))
+    assert (await site.run(CHAT | {"max_tokens": 2})).ending == "length"
+    assert set(vars(TOKENIZER)) == built
+
+
+async def warm_up(rig) -> None:
+    """An engine's first text waits for its word caches to be filled, which can outlast a short deadline."""
+    for renderer in [pod.engine._renderer for pod in rig.pods]:
+        await renderer._fill_word_caches(renderer._known)
+
+
 async def test_with_no_engine_a_chat_gets_503_and_its_resume_an_ending(rig):
     site = await rig.start()
+    await warm_up(rig)
     rig.set_all(token_s=0.05)
     first = await (await site.open(CHAT, x_deadline_ms="2000")).until(lambda heard: heard.tokens)
     rig.set_all(is_dead=True)
@@ -96,6 +112,7 @@ async def test_with_no_engine_a_chat_gets_503_and_its_resume_an_ending(rig):
 
 async def test_a_resume_that_waits_for_an_engine_to_render_it_hears_its_ending_before_the_deadline(rig):
     site = await rig.start()
+    await warm_up(rig)
     rig.set_all(token_s=0.05)
     deadline_s = time.monotonic() + 4
     first = await (await site.open(CHAT, x_deadline_ms="4000")).until(lambda heard: heard.tokens)
