@@ -459,6 +459,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [On two servers, one tenant's flood got another's short prompts refused](bug-new-a-flood-on-two-servers-got-others-refused.md)
 - [A scheduler on an old disk overlooked a resume, and its client was sent other tokens](bug-new-an-old-disk-hid-a-resume.md)
 - [A short pause of an adapter's only engine failed its requests](bug-new-a-pause-failed-an-adapters-requests.md)
+- [A garbage collection during one scrape got the next refused](bug-new-a-pause-got-the-next-scrape-refused.md)
+- [A scheduler's first request paid for reading the tokenizer](bug-new-the-first-request-read-the-tokenizer.md)
+- [The shipped client began a deadline only after it had parsed the body](bug-new-the-clients-deadline-began-late.md)
 - [Loading an adapter failed a base reply that was right](bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md) (**open**)
 - [A pod kept a prefill's memory after all requests had ended](bug-new-a-prefill-was-never-released.md)
 - [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md)

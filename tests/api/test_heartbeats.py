@@ -182,6 +182,17 @@ def test_a_slow_upload_ends_by_the_deadline(monkeypatch, upload_s):
     assert now_s - began_s < 10.2
 
 
+def test_the_time_that_a_long_body_takes_to_parse_comes_out_of_its_deadline(monkeypatch):
+    def parse_slowly(request):
+        time.sleep(0.6)
+        return {"stream": True}
+
+    monkeypatch.setattr("lanternfall.client.journey._options_of", parse_slowly)
+    request = httpx2.Request("POST", "http://a/v1/completions", json={}, headers={"X-Deadline-Ms": "500"})
+    scheduler = httpx2.MockTransport(lambda _: httpx2.Response(400))
+    assert ResumingTransport(["http://a"], inner=scheduler).handle_request(request).status_code == 504
+
+
 @pytest.mark.parametrize("timeout_s", [5, 30, 600])
 def test_a_slow_upload_does_not_use_up_the_sdks_timeout_and_is_made_twice_at_most(monkeypatch, timeout_s):
     now_s, tries = time.monotonic(), 0

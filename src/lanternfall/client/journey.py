@@ -70,7 +70,7 @@ _DEADLINE = {
 class _Call:
     """What outlasts the SDK's own retries. It builds a new request for each, in the same thread or task."""
 
-    began_s: float = field(default_factory=monotonic)
+    began_s: float
     key: str = field(default_factory=lambda: secrets.token_hex(16))
     retries: int = 0
     unanswered: int = 0  # Tries that may have been accepted. Each resume counts too.
@@ -109,6 +109,8 @@ class Journey:
     ) -> None:
         self.over = self.fell_silent = self._is_spoiled = self._was_closed = self._has_slot = False
         self._client = client
+        # The deadline runs from here, since a long body takes a while to parse.
+        self._call, self._allowed_s = _call_of(request), _allowed_s(request)
         options = _options_of(request)
         self.streamed = options.get("stream") is True
         self._may_be_deferred = (
@@ -124,7 +126,6 @@ class Journey:
         path = request.url.raw_path
         roots = [root for root in map(_root_of, endpoints.all) if path.startswith(root + b"/")]
         self._path = path.removeprefix(max(roots, key=len, default=b""))
-        self._call, self._allowed_s = _call_of(request), _allowed_s(request)
         self._deadline_s = self._call.began_s + self._allowed_s
         self._raise_by_s = self._deadline_s - min(_RAISING_S, _RAISING_SHARE * self._allowed_s)
         # The SDK's `timeout`. As with the stock SDK, it limits a wait for an answer, or for a stream's next bytes.
@@ -586,7 +587,7 @@ def _call_of(request: httpx2.Request) -> _Call:
     if call and request.headers.get("x-stainless-retry-count") == str(call.retries + 1):
         call.retries += 1
     else:
-        _call.set(call := _Call())
+        _call.set(call := _Call(monotonic()))
     return call
 
 
