@@ -459,6 +459,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [On two servers, one tenant's flood got another's short prompts refused](bug-new-a-flood-on-two-servers-got-others-refused.md)
 - [A scheduler on an old disk overlooked a resume, and its client was sent other tokens](bug-new-an-old-disk-hid-a-resume.md)
 - [A short pause of an adapter's only engine failed its requests](bug-new-a-pause-failed-an-adapters-requests.md)
+- [One passing failure of its only engine ended a late request](bug-new-one-engine-failure-ended-a-late-request.md)
 - [A garbage collection during one scrape got the next refused](bug-new-a-pause-got-the-next-scrape-refused.md)
 - [A scheduler's first request paid for reading the tokenizer](bug-new-the-first-request-read-the-tokenizer.md)
 - [The shipped client began a deadline only after it had parsed the body](bug-new-the-clients-deadline-began-late.md)

@@ -203,6 +203,9 @@ class Dispatcher:
             return  # Its queue asks again.
         elif self._is_adapter_away(stream):
             self._wait_for_adapter(stream, now_s)
+        elif stream.engine_failure and stream.missed_slo and stream.avoid:
+            stream.avoid.clear()  # The engine that failed it may be the only one, and has yet to be tried again.
+            self._wait(stream, now_s + STATUS_INTERVAL_S)
         elif self._awaits_news() or self._awaits_waking_pods(stream):
             self._wait(stream, now_s + 0.2)
         elif self._is_patient(stream):

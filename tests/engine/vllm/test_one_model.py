@@ -285,6 +285,13 @@ async def test_an_engine_that_is_slow_over_long_prompts_serves_and_is_given_them
     assert max(lengths) < 1000
 
 
+async def test_a_request_that_is_already_late_is_tried_again_after_its_only_engine_has_failed_it(rig):
+    del rig.engines[1]
+    site = await rig.start(objectives=Objectives(ttft_base_ms=1))
+    rig.set_all(bad_gateways=1)
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+
+
 async def test_a_request_for_an_adapter_whose_only_engine_is_dead_fails_and_is_not_told_of_an_overload(rig):
     rig.engines[1].has_adapter = False
     site = await rig.start(adapters=("adapter",))
