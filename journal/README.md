@@ -463,6 +463,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A garbage collection during one scrape got the next refused](bug-new-a-pause-got-the-next-scrape-refused.md)
 - [A scheduler's first request paid for reading the tokenizer](bug-new-the-first-request-read-the-tokenizer.md)
 - [The shipped client began a deadline only after it had parsed the body](bug-new-the-clients-deadline-began-late.md)
-- [Loading an adapter failed a base reply that was right](bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md) (**open**)
+- [Loading an adapter failed a base reply that was right](bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
 - [A pod kept a prefill's memory after all requests had ended](bug-new-a-prefill-was-never-released.md)
 - [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md)

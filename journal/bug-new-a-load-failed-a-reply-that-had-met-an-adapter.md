@@ -1,6 +1,6 @@
 # New: Loading an adapter failed a base reply that was right
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the fix for [an unloaded adapter's slot](bug-new-an-unloaded-adapter-kept-its-slot.md)
 
@@ -8,10 +8,10 @@
 
 **Cause.** A reply that was open during any adapter's call stays exposed, though a later check has seen a spare slot.
 
-**Fix.** None has been tried. Left to try: expose a reply only if it was open at a check that found no spare slot, or an adapter has run since the last clean one.
+**Fix.** Slots are never given back, so a check that finds one spare clears every call that had ended by then. A reply is exposed only if an adapter has run since,
+or if it was open when a check found that one had run with no slot spare. The pod's own examination of an adapter was not counted as a call at all, so
+a load during one could spoil a base reply unnoticed. It now counts.
 
-**Test.** `test_nor_one_that_was_open_during_that_call`, in `tests/engine/vllm/test_passthrough.py`, is expected to fail.
+**Test.** `test_nor_one_that_was_open_during_that_call`, in `tests/engine/vllm/test_passthrough.py`, and the one after it. On vLLM the tester's case now completes, with the engine's own 1,200 tokens.
 
-**Cost.** None.
-
-**Known issue.** On a CPU engine, loading an adapter into the last slot ends with `engine_error` any base reply that has been open since an adapter was last used, so keep a slot spare.
+**Cost.** A load into the last slot within about 1.5 s of an adapter's examination, which follows each other load, fails the base replies that are running.

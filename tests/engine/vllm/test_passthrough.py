@@ -372,7 +372,6 @@ async def test_a_load_long_after_the_last_adapters_call_fails_no_reply_of_the_ba
     assert (await site.run(completion())).ending == "length"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="It stays exposed for as long as it is open.")
 async def test_nor_one_that_was_open_during_that_call(rig):
     del rig.engines[1]
     rig.set_all(reloads_adapters=True, token_s=0.05)
@@ -383,6 +382,21 @@ async def test_nor_one_that_was_open_during_that_call(rig):
     await eventually(lambda: not client.may_be_touched_by_adapter(float("inf")))
     rig.set_all(unloads=1)
     assert (await base.until()).ending == "length"
+
+
+async def test_the_pods_own_examination_of_an_adapter_spoils_replies_as_any_call_does(rig):
+    def load_while_it_is_examined(_):
+        rig.set_all(unloads=1)
+        return 0.0
+
+    del rig.engines[1]
+    rig.set_all(reloads_adapters=True, token_s=0.05)
+    site = await rig.start(adapters=("adapter",))
+    base = await (await site.open(completion(max_tokens=300))).until(lambda heard: heard.tokens)
+    rig.set_all(rounding=load_while_it_is_examined)
+    await rig.pods[0].engine._health._examine_adapter("adapter")
+    rig.set_all(token_s=0.0)
+    assert (await base.until()).ending == "engine_error"
 
 
 async def test_what_cannot_be_relayed_is_an_error(rig, monkeypatch):

@@ -13,8 +13,8 @@ import re
 import socket
 import time
 from array import array
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
-from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import aclosing, asynccontextmanager, contextmanager, nullcontext, suppress
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
@@ -184,6 +184,7 @@ class VllmClient:
         self.has_spare_slot = False  # When it was last asked.
         self._adapter_calls, self._adapter_ran_s = 0, float("-inf")
         self._clean_s = float("-inf")  # No adapter that ran before this has spoiled this era's cache.
+        self._spoiled_s = float("-inf")  # What was open then may have been spoiled.
         self.open_calls: set[object] = set()  # For completions.
         self.leases = Leases()
         self._aborting: set[asyncio.Task[None]] = set()
@@ -270,9 +271,10 @@ class VllmClient:
         data = msgspec.json.encode({"model": self.model} | body)
         headers = {"Content-Type": "application/json"}
         turn = self._turn(prefill_tokens) if prefill_tokens else nullcontext()
-        async with turn, self._call("POST", path, data=data, headers=headers) as response:
-            self.answered_posts += path == COMPLETIONS
-            return msgspec.json.decode(await response.read(), type=kind)
+        with self._counting_adapter(body):
+            async with turn, self._call("POST", path, data=data, headers=headers) as response:
+                self.answered_posts += path == COMPLETIONS
+                return msgspec.json.decode(await response.read(), type=kind)
 
     async def token_limit(self, path: str, body: dict[str, Any]) -> int | None:
         """The engine's cap on that request's reply. No route shows it, but the error for `min_tokens` names it."""
@@ -472,14 +474,27 @@ class VllmClient:
             if self.has_spare_slot or may_be_spoiled:
                 self.leases.start_era()
             if may_be_spoiled:  # So may all that is running, which could have hit that cache.
-                self._adapter_ran_s = max(self._adapter_ran_s, now_s)
+                self._spoiled_s = now_s
             self.has_spare_slot, self._clean_s = False, now_s
             raise
         self.has_spare_slot, self._clean_s = True, max(self._clean_s, asked_s)
 
     def may_be_touched_by_adapter(self, opened_s: float) -> bool:
-        """Whether a request may have shared a step with one, or hit the cache of another that had."""
-        return self._adapter_calls > 0 or self._adapter_ran_s > min(opened_s, self._clean_s)
+        """Whether a request may have shared a step with one, or hit the cache of another that had.
+
+        Slots are never given back, so a check that finds one spare clears all the calls that had ended by then.
+        """
+        return self._adapter_calls > 0 or self._adapter_ran_s > self._clean_s or self._spoiled_s > opened_s
+
+    @contextmanager
+    def _counting_adapter(self, options: dict[str, Any]) -> Iterator[None]:
+        self._adapter_calls += "model" in options
+        try:
+            yield
+        finally:
+            if "model" in options:  # If it was given up, the engine may not know that yet.
+                self._adapter_calls -= 1
+                self._adapter_ran_s = time.monotonic() + _ABORT_S
 
     async def _model_for(self, adapter: str, offloads: bool) -> dict[str, Any]:
         """The options that all the requests for one sequence share."""
@@ -566,18 +581,15 @@ class VllmClient:
 
         if handoff:
             self.leases.begin(fetch, handoff)
-        self._adapter_calls += "model" in options
         self.open_calls.add(fetch)
         try:
-            async with self._call("POST", path, data=data, headers=headers) as response:
-                if self.on_answer and salt != PROBE_SALT:
-                    await self.on_answer(options.get("model", ""))
-                yield response, vouch
+            with self._counting_adapter(options):
+                async with self._call("POST", path, data=data, headers=headers) as response:
+                    if self.on_answer and salt != PROBE_SALT:
+                        await self.on_answer(options.get("model", ""))
+                    yield response, vouch
         finally:
             self.open_calls.discard(fetch)
-            if "model" in options:  # If it was given up, the engine may not know that yet.
-                self._adapter_calls -= 1
-                self._adapter_ran_s = time.monotonic() + _ABORT_S
             if self.leases.is_unfinished(fetch) and not self._session.closed:
                 self._aborting.add(task := asyncio.create_task(self._see_aborted(fetch, era)))
                 task.add_done_callback(self._aborting.discard)
