@@ -1,6 +1,6 @@
 # New: A request hung after a power cut that no health check saw
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a developer, while tracing a test that had failed once on busy cores
 
@@ -10,14 +10,11 @@
 only a failed health check made it count as away. If the cut caught the look at the engine's start time that follows each
 answer, the check waited behind that look, and then passed. And a new start time alone did not count either.
 
-**Fix.** Both now count as an absence.
+**Fix.** Both now count as an absence. At first such a request still missed a deadline of 12 s: the lost check was waited for for 5 s, and the request might then be silent for as long again,
+since TCP can need that after a real outage. So while a check is slow the pod also asks on new connections, and the time in which those are answered is no part of the absence. Nor is the examination that follows.
 
 **Test.** `tests/engine/vllm/test_vanished_engines.py::test_so_is_one_whose_engine_went_away_while_its_pod_was_reading_its_start_time`,
-and the one after it. The fake engine's power cut used to catch a look or a health check by chance. Now a test says which.
+and the three after it. The fake engine's power cut used to catch a look or a health check by chance. Now a test says which.
 
-**Cost.** As in A7, a long passthrough reply that is not streamed may start afresh in those cases too.
-
-**Known issue.** If an engine's connections are lost without a word while its pod is checking it, as at a power cut, its requests are tried again only after about 11 s, so give them deadlines with 15 s to spare.
-The lost check is waited for for 5 s, and a request may then be silent for as long again, since TCP can need that after a real outage. With the fake engine such a stream
-ends after 8.5 to 13.6 s. A7's test allows 12 s, and the two above allow 25 s. `test_it_is_made_again_within_12_s_though_the_power_cut_catches_a_health_check` is expected to fail.
-No shorter wait has been tried.
+**Cost.** As in A7, a long passthrough reply that is not streamed may start afresh in those cases too. A lost check is still waited for for 5 s, since an engine that is only busy can take that long,
+so a request is tried again after about 7.5 s and one examination. On vLLM, behind a relay that lost its connections, that came to 12 s on a machine so busy that an examination took 4 s.

@@ -12,6 +12,7 @@ from tests.engine.vllm.fake_vllm import reply_to
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, SERVER
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
+from tests.engine.vllm.world import run_in_virtual_time
 
 BODY = completion(100, **SAMPLED)
 
@@ -65,7 +66,6 @@ async def test_a_request_is_made_again_even_if_no_health_check_is_refused(rig, s
     assert outcome(await heard.until()) == reply_to(BODY)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="The check takes 5 s, and the wait as long.")
 async def test_it_is_made_again_within_12_s_though_the_power_cut_catches_a_health_check(rig):
     del rig.engines[1]
     site, (engine,) = await rig.start(profile=SERVER), rig.engines
@@ -75,6 +75,24 @@ async def test_it_is_made_again_within_12_s_though_the_power_cut_catches_a_healt
     await eventually(lambda: engine.boots)
     engine.token_s = 0.01
     assert outcome(await heard.until()) == reply_to(BODY)
+
+
+@pytest.mark.parametrize(("silent_s", "away_s"), [(0, 1.5), (3.2, 4.0), (7, 7.0)])
+def test_an_engine_counts_as_away_only_while_new_calls_are_not_answered_either(tmp_path, silent_s, away_s):
+    async def story(world):
+        engine, absences_s = world.engines[0], []
+        world.nodes[world.pods[0]].engine._health._on_return = absences_s.append
+        engine.cut_at = "/health"
+        while not engine.boots:
+            await asyncio.sleep(0.01)
+        engine.is_paused = True
+        await asyncio.sleep(silent_s)
+        engine.is_paused = False
+        await asyncio.sleep(10)
+        return absences_s
+
+    (absence_s,) = run_in_virtual_time(0, tmp_path, story)
+    assert silent_s <= absence_s <= away_s + 1
 
 
 async def test_tokens_that_waited_while_its_engine_was_in_doubt_do_not_show_that_a_request_is_alive(rig):

@@ -228,6 +228,13 @@ class VllmClient:
             return isinstance(error, EngineError)
         return False
 
+    async def answers_at_once(self) -> bool:
+        with suppress(EngineError, TimeoutError):
+            async with asyncio.timeout(_DEATH_CHECK_S):
+                await self._get("/health")
+                return True
+        return False
+
     async def metrics(self) -> str:
         """The `/metrics` page, or nothing if the engine serves none."""
         with suppress(EngineError):

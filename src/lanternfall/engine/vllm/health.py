@@ -82,6 +82,7 @@ def cache_metrics(page: str) -> CacheMetrics:
 CHECK_INTERVAL_S = 0.5
 SCRAPE_INTERVAL_S = 2.0  # Each costs the engine's HTTP server over 10 ms, during which it sends no token.
 SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
+_ASK_AGAIN_S = 0.25  # On a new connection each time, while a health check is slow.
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
 LONG_PROMPT_S = 60.0  # The same for each long prompt of an examination, whatever the profile says.
@@ -142,6 +143,8 @@ class EngineHealth:
         self._is_pinned = False  # Whether `_model` is the fleet's, and so is kept whatever the engine does.
         self._doubt: EngineError | None = None  # Why it may have restarted since its model was last seen.
         self._away_since_s: float | None = None
+        self._answered_s = -inf  # When it last answered a check. The examination after that is no absence.
+        self._reached_s = 0.0  # For how long it answered other calls while the latest check waited.
 
     def model(self) -> EngineModel | None:
         def aged(name: str, model: EngineModel) -> EngineModel:
@@ -258,7 +261,7 @@ class EngineHealth:
                 self._is_known, self._doubt = False, error
                 self.is_starting &= isinstance(error, _NoToken)
                 if isinstance(error, EngineAway):
-                    self._note_away(began_s)
+                    self._note_away(began_s + self._reached_s)
                     if not self._started:
                         self._forget_lease()
                 self._on_restart()  # It has probably restarted by the time that it answers again.
@@ -268,7 +271,7 @@ class EngineHealth:
                 self._set_fault(f"its engine {what}: {error}")
             else:
                 if self._away_since_s:
-                    self._on_return(time.monotonic() - self._away_since_s)
+                    self._on_return(self._answered_s - self._away_since_s)
                     self._away_since_s = None
                 if not self._doubt:
                     self._judge_hand_offs()
@@ -291,16 +294,25 @@ class EngineHealth:
         self.lease.stop()
         self.lease = LeaseMeter(self._client)
 
+    async def _suspect(self) -> None:
+        """Runs beside a check. If that was only lost with its connection, the wait for it is no absence."""
+        await asyncio.sleep(SLOW_ANSWER_S)
+        self._set_fault(self.fault or "its engine is slow to answer a health check")
+        had_answered = False
+        while True:
+            has_answered = await self._client.answers_at_once()
+            self._reached_s += _ASK_AGAIN_S * (had_answered and has_answered)
+            had_answered = has_answered
+            await asyncio.sleep(_ASK_AGAIN_S)
+
     async def _check(self) -> None:
-        slow = "its engine is slow to answer a health check"
-        suspicion = asyncio.get_running_loop().call_later(
-            SLOW_ANSWER_S, lambda: self._set_fault(self.fault or slow)
-        )
+        self._reached_s, suspicion = 0.0, asyncio.create_task(self._suspect())
         try:
             await self._client.check()
             await self._look()
         finally:
             suspicion.cancel()
+        self._answered_s = time.monotonic()
         metrics, is_known = "", self._is_known
         if not is_known or time.monotonic() - self._scraped_s > SCRAPE_INTERVAL_S:
             self._scraped_s, calls = time.monotonic(), set(self._client.open_calls)
