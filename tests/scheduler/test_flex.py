@@ -9,12 +9,13 @@ from msgspec.structs import replace
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Region, Sizing
 from lanternfall.protocol.control_messages import Demand, Prices
+from lanternfall.protocol.messages import DeclineReason
 from lanternfall.scheduler import flex
 from lanternfall_lab.options import Options
 from lanternfall_lab.sim.run import simulate
 from lanternfall_lab.workloads.herding import RECEIVER
 from tests.link.transports.rig import split_fleet
-from tests.scheduler.rig import Rig, pod_of
+from tests.scheduler.rig import Rig, pod_of, text
 
 CAN_WAIT = {"flex": True, "deadline_s": 3600}
 
@@ -46,6 +47,26 @@ def test_it_starts_at_once_on_an_idle_fleet():
     client = rig.ask(3000, **CAN_WAIT)
     rig.finish()
     assert client.outcome == "length" and client.deliveries_s[0] - client.sent_s < 0.5
+
+
+@pytest.mark.parametrize("is_alone", [False, True], ids=["beside another", "alone"])
+def test_a_pod_that_cannot_serve_it_is_asked_again_only_if_no_other_is_left(is_alone):
+    """Campaign seed 13003465: the cheapest pod had lost its gate, and was given every offer."""
+    rig = Rig(decode=1 if is_alone else 2)
+    first = rig.ask(text(3000))
+    rig.finish()
+    rig.run_for(1)
+    admission, refusals = rig.pod(pod_of(first)).jobs._admission, iter(range(2 if is_alone else 1000))
+    admit = admission.reason_to_decline
+
+    def reason_to_decline(job, *more, **named):
+        is_refused = not job.only_supplies and next(refusals, None) is not None
+        return DeclineReason.LINK if is_refused else admit(job, *more, **named)
+
+    admission.reason_to_decline = reason_to_decline
+    client = rig.ask(text(3000), 2, **CAN_WAIT)
+    rig.run_for(3)
+    assert client.outcome == "length"
 
 
 def test_it_waits_unaccepted_while_urgent_work_needs_the_lanes_and_runs_when_that_ends():

@@ -642,6 +642,9 @@ class Dispatcher:
                 self._cluster_state.prefix_index.forget(pod.number + 1, gone)
             return
         stream.avoid.add(declined.pod)
+        is_busy = declined.decline_reason in (DeclineReason.PREFILL, DeclineReason.DECODE)
+        if is_busy and stream in self.flex.waiting:  # It must wait, and any pod may have room by then.
+            stream.avoid.clear()
         if declined.decline_reason is DeclineReason.BROKEN and not declined.failure:  # Or a connection broke.
             self.reachability.on_unanswered(tuple([hop.pod for hop in pending.plan.route]))
         if pending.urgency is Urgency.RECOVERY:

@@ -132,8 +132,11 @@ class FlexQueue:
         )
         for stream in self._take_turns(min(ceil(spare_lanes), _MAX_OFFERS_PER_TICK), now_s):
             self.waiting[stream].retry_s = now_s + _RETRY_S
-            stream.avoid.clear()
+            # A pod that cannot serve it looks idle, and would be chosen every time. So others go first.
             self._place(stream)
+            if stream.avoid and not stream.pending:
+                stream.avoid.clear()
+                self._place(stream)
 
     def _take_turns(self, count: int, now_s: float) -> list[Stream]:
         """Each tenant's oldest in turn, so that one tenant's batch does not keep the others waiting."""

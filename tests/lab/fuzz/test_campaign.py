@@ -61,6 +61,10 @@ def test_a_request_with_minutes_to_spare_is_served_after_the_faults():
     assert run_seed(12001768).breaches == []
 
 
+def test_deferred_work_starts_though_the_cheapest_pod_has_lost_its_gate():
+    assert run_seed(13003465).breaches == []
+
+
 def test_forged_messages_crash_no_core():
     reports = [run_seed(seed, hostile=True) for seed in (*range(12), *seeds(4))]
     assert failures(reports) == {}
