@@ -458,6 +458,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A repeated order to change role could leave a pod closed](bug-new-a-repeated-drain-closed-a-pod-again.md)
 - [On two servers, one tenant's flood got another's short prompts refused](bug-new-a-flood-on-two-servers-got-others-refused.md)
 - [A scheduler on an old disk overlooked a resume, and its client was sent other tokens](bug-new-an-old-disk-hid-a-resume.md)
+- [A scheduler on an old disk turned a final `completed` into `running`](bug-new-an-old-disk-took-back-a-final-answer.md)
 - [A short pause of an adapter's only engine failed its requests](bug-new-a-pause-failed-an-adapters-requests.md)
 - [One passing failure of its only engine ended a late request](bug-new-one-engine-failure-ended-a-late-request.md)
 - [A garbage collection during one scrape got the next refused](bug-new-a-pause-got-the-next-scrape-refused.md)

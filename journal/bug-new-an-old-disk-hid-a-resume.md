@@ -8,7 +8,7 @@
 
 **Cause.** A scheduler that recalls a request's acceptance takes itself to have all that it wrote of it, even if an earlier process left that on the disk. It then does not wait for the store.
 
-**Fix.** Records that were read back from the disk are never taken for all that the scheduler wrote, when a resume or a final record depends on it. A look-up without the store may still rest on them, since its answer is not final.
+**Fix.** Records that were read back from the disk are never taken for all that the scheduler wrote. Look-ups without the store were first left out, which was [a mistake](bug-new-an-old-disk-took-back-a-final-answer.md).
 
 **Test.** `tests/engine/vllm/test_rival_replies.py::test_nor_one_that_its_old_disk_lacks`.
 

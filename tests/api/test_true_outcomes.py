@@ -331,6 +331,27 @@ async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(ri
     assert statuses == [503, 503]
 
 
+async def test_nor_does_one_whose_old_disk_has_only_the_acceptance(rig, store, tmp_path):
+    first, second = await registered(rig, "a", "b")
+    await store.kill()
+    heard = await begun(first, 5)
+    await test_request_log.left_memory(first)
+    shutil.copytree(tmp_path / "a" / "ledger", tmp_path / "backup")
+    await store.start()
+    first.core.emit(11)
+    first.core.emit(11)
+    await heard.until()
+    await shipped(first)
+    assert await outcome(first, heard) == ("completed", True, 20)
+    await store.kill()
+    rig.kill(first)
+    shutil.rmtree(tmp_path / "a" / "ledger")
+    shutil.copytree(tmp_path / "backup", tmp_path / "a" / "ledger")
+    await rig.start("a")
+    resumed = await second.open(completion(), last_event_id=heard.marks[0][0])
+    assert (resumed.response.status_code, (await second.look_up(heard.id)).status_code) == (200, 503)
+
+
 async def test_without_the_store_no_answer_rests_on_a_move_that_a_final_one_may_lack(rig, store):
     first, second = await registered(rig, "a", "b")
     heard = await begun(first, 2)

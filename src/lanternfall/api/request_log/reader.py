@@ -383,8 +383,8 @@ class Reader:
             self._note_shown(ask)
             is_complete = is_whole or request_log.recalls_all_that_is_left()  # What is lost will not be back.
         may_have_lost = not is_whole and request_log.watermark.may_have_lost(ask.from_ms, ask.until_ms)
-        if not ask.takes_over:  # What its disk had will do for an answer that is not final.
-            is_whole = is_whole or request_log.recalls_acceptance(ask.request_id)
+        if not ask.takes_over:  # An old disk lacks what came next, but that changes no such outcome.
+            is_whole = is_whole or request_log.recalls_up_to_outcome(ask.request_id)
         return TellOutcome(ask.question, packed, is_complete, is_whole, may_have_lost)
 
     def _note_shown(self, ask: AskOutcome) -> None:

@@ -28,7 +28,7 @@ from lanternfall.api.metrics import Metrics
 from lanternfall.api.replies import CompletedReplies
 from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed, Pages
 from lanternfall.api.request_log.copies import CopyHolder, CopySender, FarCopySender
-from lanternfall.api.request_log.records import Record, pack, split, unpack
+from lanternfall.api.request_log.records import Record, decisive, pack, split, unpack
 from lanternfall.api.request_log.refill import Refills
 from lanternfall.api.request_log.traces import Receipts, ResumeTraces
 from lanternfall.api.request_log.wal import HOLD_S, SPARE, Safeguard, SpareLog, WriteAheadLog, read
@@ -676,9 +676,14 @@ class Writer:
         if request_id in self._read_back:
             return False
         since_s = self._clock.now_s() - (time.monotonic() - self._recalls_since_s)
-        return int(1000 * since_s) <= arrived_ms or self.recalls_acceptance(request_id)
+        return int(1000 * since_s) <= arrived_ms or self._recalls_acceptance(request_id)
 
-    def recalls_acceptance(self, request_id: str) -> bool:
+    def recalls_up_to_outcome(self, request_id: str) -> bool:
+        """Whether `recall` runs from the acceptance to an outcome that no later connection can replace."""
+        outcome = decisive(unpack(self.recall(request_id)))
+        return outcome is not None and not outcome.is_tentative and self._recalls_acceptance(request_id)
+
+    def _recalls_acceptance(self, request_id: str) -> bool:
         return any(record.event == "accepted" for record in unpack(self.recall(request_id)))
 
     def newest(self, requests: int) -> list[bytes]:
