@@ -14,7 +14,7 @@ import pytest
 from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.client.failover import Endpoints
 from lanternfall.client.journey import ClientState, Journey
-from lanternfall.client.transports import ResumingTransport
+from lanternfall.client.transports import AsyncResumingTransport, ResumingTransport
 from lanternfall.protocol.request import Refusal
 from tests.api.rig import completion, eventually
 
@@ -214,6 +214,40 @@ def test_a_slow_upload_does_not_use_up_the_sdks_timeout_and_is_made_twice_at_mos
     request = httpx2.Request("POST", "http://a/v1/completions", json=body, extensions=limits)
     assert ResumingTransport(["http://a"], inner=Uplink()).handle_request(request).status_code == 200
     assert tries <= 2
+
+
+async def test_the_asyncio_client_does_not_cut_off_an_upload_that_makes_progress(monkeypatch):
+    now_s, tries = time.monotonic(), 0
+    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
+
+    class Uplink(httpx2.AsyncBaseTransport):
+        async def handle_async_request(self, request):
+            nonlocal now_s, tries
+            tries += request.method == "POST"
+            limit_s = request.extensions["timeout"]["write"]
+            async for piece in request.stream:
+                now_s += min(write_s := len(piece) / 100_000, limit_s)
+                if write_s > limit_s:
+                    raise httpx2.WriteTimeout("the limit is on the whole of each write")
+            return httpx2.Response(200)
+
+    body, limits = {"stream": True, "prompt": "a" * 2**22}, {"timeout": httpx2.Timeout(5).as_dict()}
+    request = httpx2.Request("POST", "http://a/v1/completions", json=body, extensions=limits)
+    response = await AsyncResumingTransport(["http://a"], inner=Uplink()).handle_async_request(request)
+    assert (response.status_code, tries) == (200, 1)
+
+
+async def test_its_upload_ends_by_the_deadline_though_a_piece_is_still_on_its_way():
+    class Stalled(httpx2.AsyncBaseTransport):
+        async def handle_async_request(self, request):
+            await asyncio.Event().wait()
+
+    body, headers = {"stream": True, "prompt": "a" * 2**20}, {"X-Deadline-Ms": "300"}
+    request = httpx2.Request("POST", "http://a/v1/completions", json=body, headers=headers)
+    async with asyncio.timeout(20):
+        response = await AsyncResumingTransport(["http://a"], inner=Stalled()).handle_async_request(request)
+    assert response.status_code == 504
 
 
 def test_a_long_prompt_does_not_lengthen_the_sdks_timeout_at_a_frozen_scheduler(monkeypatch):

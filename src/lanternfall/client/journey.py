@@ -303,7 +303,7 @@ class Journey:
         )
 
     def in_pieces(self, body: bytes) -> Iterator[bytes]:
-        """A blocking write's timeout starts again whenever it makes progress, so a slow upload has no limit."""
+        """A write's timeout would set a slow upload no limit if it blocks, and under asyncio would cut it off."""
         began_s = monotonic()
         for start in range(0, len(body), PIECE_BYTES):
             if self.wait_s <= 0:

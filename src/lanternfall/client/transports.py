@@ -211,7 +211,12 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
             if not journey.may_send(has_turn) or endpoint.failed_s > queued_s:
                 return None
             self._watch_for_pauses()
-            return await self._inner.handle_async_request(journey.next_request(endpoint))
+            request = journey.next_request(endpoint)
+            if len(request.content) <= PIECE_BYTES:
+                return await self._inner.handle_async_request(request)
+            request.stream = _Upload(journey, request.content)
+            async with asyncio.timeout(journey.left_s if journey.left_s < math.inf else None):
+                return await self._inner.handle_async_request(request)
         finally:
             if has_turn:
                 turns.release()
@@ -321,12 +326,16 @@ def connect_async(
 
 
 @dataclass
-class _Upload(httpx2.SyncByteStream):
+class _Upload(httpx2.SyncByteStream, httpx2.AsyncByteStream):
     journey: Journey
     body: bytes
 
     def __iter__(self) -> Iterator[bytes]:
         return self.journey.in_pieces(self.body)
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        for piece in self:
+            yield piece
 
 
 @dataclass
