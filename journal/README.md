@@ -414,7 +414,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A disk of an earlier store stopped one that was made anew](bug-new-an-earlier-stores-disk-stopped-a-new-one.md) (**open**)
 - [A disk from before a restore joined with its own messages](bug-new-a-later-backup-kept-its-own-messages.md) (**partly fixed**)
 - [One fast clock at an earlier start put a backup ahead of a restored store](bug-new-a-fast-clock-put-a-backup-ahead.md)
-- [A damaged store node deleted its log before it had copied it](bug-new-a-log-was-deleted-before-it-was-copied.md) (**partly fixed**)
+- [A damaged store node deleted its log before it had copied it](bug-new-a-log-was-deleted-before-it-was-copied.md)
 - [A store node that had waited for a give-back stopped its server while it led](bug-new-a-giver-left-without-handing-over.md)
 - [Records that several disks gave back changed their order](bug-new-given-back-records-changed-their-order.md)
 - [`publish --force` over an unreadable fleet could change `stores`](bug-new-force-skipped-the-guard-on-stores.md)

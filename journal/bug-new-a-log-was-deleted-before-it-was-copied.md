@@ -1,6 +1,6 @@
 # New: A damaged store node deleted its log before it had copied it
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the store's fixes
 
@@ -8,10 +8,11 @@
 
 **Cause.** [To make room for the copy](bug-new-a-second-copy-filled-the-disk.md), it deleted at once what its peers held, however much room there was.
 
-**Fix.** It keeps everything if the disk has room for a second copy. Left to try on a smaller disk: delete each old file only as the copy passes it.
+**Fix.** Setting aside deletes nothing. A disk with room for two copies keeps both. On a smaller one an old record goes only when the new copy on the same disk has it, under the same
+number and date, synced, and within its Raft snapshot; or when a majority has rightly dropped it for room (`cluster/store/room.py`). If the teachers are then lost, the two parts are given back as one log.
+Waiting for room would have been simpler, but a disk of the documented size [would wait for good](bug-new-a-second-copy-filled-the-disk.md).
 
-**Test.** `tests/cluster/store/test_giving_back.py::test_a_disk_needs_no_room_for_a_second_copy_of_what_its_peers_have`. `test_a_small_disk_loses_nothing_if_its_teachers_are_erased_before_it_copies` is expected to fail.
+**Test.** `tests/cluster/store/test_giving_back.py::test_a_small_disk_loses_nothing_if_its_teachers_are_erased_before_it_copies`, and `tests/cluster/store/test_making_room.py`.
+By hand, on a disk of 361 MiB: both peers were erased when 91 of 205 MiB had been copied, and all 52,380 records came back. A full log was copied too, also with three kills on the way, and with an old copy that was 150 MiB behind.
 
-**Cost.** Two copies are on the disk until the new one is whole.
-
-**Known issue.** A store node that must copy its data again, and has no room for two copies, first deletes the records that its peers hold, which are lost if their disks are lost too before the copy ends, so give each store disk room for twice its data.
+**Cost.** A small disk reads both copies once more and rewrites some files, and its server is paused for that while under 32 MiB is free, so it copies more slowly. What the new copy never has, such as another history, still needs room beside it.

@@ -79,34 +79,6 @@ async def test_what_is_given_back_to_a_log_with_little_room(tmp_path, old, new, 
     assert [call.args[0] for call in ask.call_args_list] == [f"log.{n}" for n in expected]
 
 
-# What two peers have of its 35 messages, and the first that it keeps.
-PEERS = {
-    "both have them": (span(1, 50), span(1, 50), 30),
-    "one is behind": (span(1, 50), span(1, 20), 1),
-    "one has a hole": (span(1, 50), span(1, 9) + span(20, 50), 1),
-    "they have written over the last": (*[span(1, 30) + span(31, 50, age_h=1)] * 2, 1),
-}
-
-
-@pytest.mark.parametrize("has_room", [False, True])
-@pytest.mark.parametrize(("second", "third", "first_kept"), PEERS.values(), ids=PEERS)
-async def test_a_disk_needs_no_room_for_a_second_copy_of_what_its_peers_have(
-    tmp_path, monkeypatch, second, third, first_kept, has_room
-):
-    async def reports_with_logs(_, seqs):
-        readers = [Reader(tmp_path / name) for name in "bc"]
-        return [Report("peer", each.read(), dates=each.dates_up_to(seqs)) for each in readers]
-
-    for name, messages in zip("abc", (span(1, 35), second, third), strict=True):
-        write(tmp_path / name, messages, ROOMY)
-    monkeypatch.setattr(keeper, "reports_with_logs", reports_with_logs)
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=2**30 if has_room else 2**20))
-    site = StoreSite("a", 0, "abc", "abc", "", 0, 0, tmp_path / "a", b"secret")
-    await Admission(site)._set_aside("half-learned")
-    (stream,) = disk.streams_in(site.disk, *disk.leftovers(site.disk))
-    assert [each.seq for each in disk.records_of(stream)] == list(range(1 if has_room else first_kept, 36))
-
-
 @pytest.mark.live
 @pytest.mark.parametrize("third_is_empty", [False, True])
 async def test_two_that_have_a_stream_to_make_again_let_the_third_in(store, tmp_path, third_is_empty):
@@ -131,7 +103,6 @@ async def test_two_that_have_a_stream_to_make_again_let_the_third_in(store, tmp_
     store.until_all_hold(range(3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It makes room before it has copied anything.")
 async def test_a_small_disk_loses_nothing_if_its_teachers_are_erased_before_it_copies(tmp_path, monkeypatch):
     write(tmp_path, history(1, 35), ROOMY)
     reader = Reader(tmp_path)

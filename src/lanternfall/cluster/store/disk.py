@@ -23,7 +23,7 @@ import zlib
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
-from itertools import accumulate, pairwise, takewhile
+from itertools import accumulate, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -270,14 +270,26 @@ def _take(content: memoryview, length_format: str) -> tuple[memoryview, memoryvi
 def records_of(folder: Path, *, past_damage: bool = False) -> Iterator[Record]:
     """Only those that are as they were written. NATS itself reads no file past its first bad record."""
     for path in blocks_in(folder):
-        content, key, at = memoryview(read_if_present(path) or b""), checksum_key(path), 0
-        while True:
-            for record in takewhile(partial(_is_intact, key), records_in(content[at:])):
-                yield record
-                at += record.size_bytes
-            if not (past_damage and (following := _LIKE_A_RECORD.search(content, at + 1))):
-                break
-            at = following.start()
+        content = memoryview(read_if_present(path) or b"")
+        yield from (record for _, record in intact_in(path, content, past_damage=past_damage))
+
+
+def intact_in(path: Path, content: memoryview, *, past_damage: bool = False) -> Iterator[tuple[int, Record]]:
+    """The same of one file's content, each with the place where it begins."""
+    key, at = checksum_key(path), 0
+    while True:
+        for record in takewhile(partial(_is_intact, key), records_in(content[at:])):
+            yield at, record
+            at += record.size_bytes
+        if not (past_damage and (following := _LIKE_A_RECORD.search(content, at + 1))):
+            break
+        at = following.start()
+
+
+def first_seq_in(path: Path) -> int:
+    """Unverified, and 0 if the file is empty."""
+    with path.open("rb") as file:
+        return int(_RECORD.unpack(file.read(_RECORD.size).ljust(_RECORD.size, b"\0"))[1]) & ~_NOT_A_MESSAGE
 
 
 def _is_intact(key: bytes, record: Record) -> bool:
@@ -460,18 +472,11 @@ def is_half_learned(disk: Path) -> bool:
     return read_if_present(disk / _SEAL) == _LEARNING and has_data(disk)
 
 
-def set_aside(disk: Path, label: str, held_seqs: Mapping[str, int] | None = None) -> None:
-    """A disk has no room for two full logs, so files go that end before what the peers hold of each stream."""
-    data = f"{label}-{time.time_ns()}"
+def set_aside(disk: Path, label: str) -> None:
     with suppress(FileNotFoundError):
-        (disk / _DATA).rename(disk / data)
+        (disk / _DATA).rename(disk / f"{label}-{time.time_ns()}")
     (disk / _SEAL).unlink(missing_ok=True)
     damage_note(disk).unlink(missing_ok=True)
-    for stream, seq in (held_seqs or {}).items():
-        for path, following in pairwise(blocks_in(disk / data / _STREAMS / stream)):
-            first = next(records_in(memoryview(following.read_bytes())), None)
-            if first and first.seq <= seq and _is_intact(checksum_key(following), first):
-                path.unlink()
 
 
 def leftovers(disk: Path) -> list[str]:

@@ -23,7 +23,6 @@ import hmac
 import logging
 import os
 import secrets
-import shutil
 import signal
 import sys
 import time
@@ -38,7 +37,7 @@ from nats.errors import Error as NatsError
 
 from lanternfall.api.request_log.archive import MIN_RETAINED_BYTES, SLACK_BYTES_PER_SHARD
 from lanternfall.cluster.layout import bind_host_for, lock
-from lanternfall.cluster.store import disk, keeper, salvage
+from lanternfall.cluster.store import disk, keeper, room, salvage
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition, require_capacity, wait_for_room
 from lanternfall.cluster.store.monitor import hang_up
 from lanternfall.cluster.store.peers import (
@@ -82,7 +81,7 @@ from lanternfall.cluster.store.server import (
 from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.config.fleet import STORE_COUNTS, Fleet, InputError
 from lanternfall.runtime.process import log_to, rest
-from lanternfall.runtime.store import MIN_FREE_BYTES, TIMEOUT_S, StoreAway, StoreConnection
+from lanternfall.runtime.store import TIMEOUT_S, StoreAway, StoreConnection
 from lanternfall.runtime.tls import Tls, key_for
 
 log = logging.getLogger(__name__)
@@ -100,6 +99,7 @@ _ROUTES_ABOVE = 2000  # As NATS's usual 6222 is above its 4222.
 
 def become_store(site: StoreSite) -> NoReturn:
     lock_disk(site.disk)
+    room.make_if_full(site.disk)
     wait_for_room(site.disk)
     watch_this_process(site.log_file, disk.damage_note(site.disk) if site.peers else None)
     disk.drop_old_voucher(site.disk)
@@ -580,6 +580,7 @@ class Admission:
                     "the disks that this one was copying may have gone back; it starts again, and keeps what it had"
                 )
                 await self._set_aside("half-learned")
+        await room.make_before_copying(site)
         if not (founds := all_are_blank(peers)):
             disk.note_learning(site.disk)
         else:
@@ -596,7 +597,8 @@ class Admission:
         """Until this node has all that the store has, and the store all that was set aside, here or at a peer."""
         site, me, connection = self.site, self.me, server.connection()
         async with connection.kept():
-            await until_level(connection, site.name, self.reader.read, me.wait_for)
+            copying = until_level(connection, site.name, self.reader.read, me.wait_for)
+            await _first_of(copying, room.make_while_copying(server))
             await server.until_caught_up()
             if me.has_leftovers:
                 me.wait_for("the store to take back what was set aside")
@@ -676,27 +678,7 @@ class Admission:
         return {address: each for address, each in logs.items() if each}
 
     async def _set_aside(self, label: str) -> None:
-        site, reader, held_seqs = self.site, Reader(self.site.disk), {}
-        replicas = await asyncio.to_thread(reader.read)
-        dates = reader.dates_up_to({name: each.last_seq for name, each in replicas.items()})
-        reports = await keeper.reports_with_logs(site, {name: seq for name, (seq, _) in dates.items()})
-        copy_bytes = max(
-            (sum(each.size_bytes for each in report.replicas.values()) for report in reports), default=0
-        )
-        needed_bytes = copy_bytes + SLACK_BYTES_PER_SHARD * len(replicas) + MIN_FREE_BYTES
-        if (
-            shutil.disk_usage(site.disk).free >= needed_bytes
-        ):  # Its teachers may yet be lost, so it keeps all.
-            dates = {}
-        for name, last in dates.items():
-            holders = sum(
-                salvage.is_held_by(replicas[name], last, each.replicas[name], each.dates.get(name))
-                for each in reports
-                if name in each.replicas
-            )
-            if 2 * holders > len(site.client_addresses):
-                held_seqs[name] = last[0]
-        disk.set_aside(site.disk, label, held_seqs)
+        disk.set_aside(self.site.disk, label)
         self._note_what_is_left()
 
     def _note_what_is_left(self) -> None:

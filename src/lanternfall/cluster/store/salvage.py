@@ -8,6 +8,7 @@ Whatever fails its checksum is left out, or one bad disk would spoil the good on
 """
 
 import asyncio
+import heapq
 import logging
 import re
 import shutil
@@ -41,13 +42,17 @@ async def give_back(connection: StoreConnection, root: Path, replicas: Replicas)
     """`replicas` are this node's, which has caught up."""
     current = {folder.name: folder for folder in disk.streams_in(root)}
     for data in disk.leftovers(root):
-        groups, kept = disk.groups_in(root, data), False
+        kept = False
         for folder in disk.streams_in(root, data):
             name = folder.name
             # Nodes list themselves again, and one that has left must not come back.
             if name == MEMBERS_TABLE:
                 continue
-            logs = [group for group, stream in groups.items() if stream == name]
+            is_table = read_limits(current.get(name, folder)).is_table
+            # A log may be in parts, if room was made for a copy that was then set aside too.
+            places = [data] if is_table else disk.leftovers(root)
+            parts = [each for at in places for each in disk.streams_in(root, at) if each.name == name]
+            logs = [group for at in places for group, of in disk.groups_in(root, at).items() if of == name]
             logged = {
                 each.at_ns: each for group in logs for each in disk.logged_writes(group, past_damage=True)
             }
@@ -59,17 +64,18 @@ async def give_back(connection: StoreConnection, root: Path, replicas: Replicas)
                     )
                     kept = True
                 continue
-            if read_limits(current.get(name, folder)).is_table:
+            if is_table:
                 applied = list(_messages(folder))
                 records = _addressed_to(name, [*applied, *logged.values()])
                 in_doubt = logged.keys() - {each.at_ns for each in applied}
                 count = await _restore_keys(connection, name, records, in_doubt)
             else:
-                missing = _owed(folder, logged, current.get(name), replicas.get(name, Replica()))
+                missing = _owed(parts, logged, current.get(name), replicas.get(name, Replica()))
                 count = await _append_all(connection, _addressed_to(name, missing))
             if count:
                 log.warning("gave back what the store had lost", extra={"stream": name, "messages": count})
-            shutil.rmtree(folder)
+            for part in parts:
+                shutil.rmtree(part)
         if not kept:
             shutil.rmtree(root / data)
 
@@ -85,7 +91,7 @@ def _addressed_to(stream: str, records: Iterable[Record]) -> Iterator[Record]:
     return (record for record in records if subject.fullmatch(record.subject))
 
 
-def _owed(old: Path, logged: dict[int, Record], new: Path | None, replica: Replica) -> Iterator[Record]:
+def _owed(old: list[Path], logged: dict[int, Record], new: Path | None, replica: Replica) -> Iterator[Record]:
     """The newest of what is missing, as far as there is room."""
     since_ns = 0
     if new and (max_bytes := replica.limits.max_bytes) > 0:
@@ -119,17 +125,9 @@ def _origin_ns(record: Record) -> int:
     return int(_id_of(record).partition("-")[2])
 
 
-def is_held_by(
-    replica: Replica, dates: tuple[int, int], theirs: Replica, their_dates: tuple[int, int] | None
-) -> bool:
-    """Whether a peer has all that is still kept of a log. The dates are `Reader.dates_up_to` its last message."""
-    if replica.limits.is_table or replica.limits.first_seq != theirs.limits.first_seq or not theirs.runs:
-        return False
-    is_whole = all(gap.start == 1 for gap in theirs.gaps) and not theirs.lacks_any(replica)
-    return is_whole and (dates == their_dates or dates[0] < theirs.first_seq)
-
-
-def _missing(old: Path, logged: dict[int, Record], new: Path | None, replica: Replica) -> Iterator[Record]:
+def _missing(
+    old: list[Path], logged: dict[int, Record], new: Path | None, replica: Replica
+) -> Iterator[Record]:
     """A store that has gone back uses sequence numbers again, so a message is known by its date too."""
     limits = replica.limits
     is_full = 0 < limits.max_bytes < replica.size_bytes + min(MAX_MESSAGE_BYTES, limits.max_bytes // 10)
@@ -139,6 +137,8 @@ def _missing(old: Path, logged: dict[int, Record], new: Path | None, replica: Re
     def is_owed(record: Record) -> bool:
         if _id_of(record) in given:
             return False
+        if len(old) > 1:  # Their ends may overlap.
+            given.add(_id_of(record))
         has_expired = 0 < limits.max_age < time.time_ns() - record.at_ns
         return not has_expired and not (is_full and limits.first_seq <= record.seq < replica.first_seq)
 
@@ -149,7 +149,7 @@ def _missing(old: Path, logged: dict[int, Record], new: Path | None, replica: Re
 
     stored = passing(_messages(new))
     match = next(stored, None)
-    for record in passing(_messages(old)):
+    for record in passing(heapq.merge(*map(_messages, old), key=lambda each: each.seq)):
         while match and match.seq < record.seq:
             match = next(stored, None)
         if not (match and match[:2] == record[:2]) and is_owed(record):
