@@ -311,7 +311,8 @@ async def test_a_slow_reader_is_buffered_as_bare_tokens_and_still_gets_everythin
         site.core.emit(3)
         await asyncio.sleep(0)
         assert connection.transport.get_write_buffer_size() < 2 * http.CONGESTED_BYTES
-    assert connection.congested
+    await eventually(lambda: connection.congested)  # It is not, for one turn, whenever the kernel makes room.
+    assert connection.transport.get_write_buffer_size() < 2 * http.CONGESTED_BYTES
     site.core.stepping = False
     assert (await site.run(completion())).ending == "length"
     await slow.until()
