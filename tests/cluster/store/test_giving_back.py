@@ -12,6 +12,7 @@ import pytest
 
 from lanternfall.cluster.store import disk, keeper, rejoin
 from lanternfall.cluster.store.keeper import Report
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.replicas import Reader
 from lanternfall.cluster.store.salvage import give_back
@@ -124,3 +125,21 @@ async def test_one_that_voted_while_it_gave_back_hands_over_before_its_server_st
     node.me.joined, node.me.has_leftovers = {disk.META_GROUP}, True
     await node._catch_up()
     assert [name for name, *_ in server.method_calls] == ["settle", "hand_over"]
+
+
+async def test_one_that_waits_for_a_give_back_opens_once_most_run_though_a_stream_cannot_commit(
+    tmp_path, monkeypatch
+):
+    """If the stream was just being made, it needs the vote of the giver, which lends it only to open nodes."""
+    server = AsyncMock(raise_on_exit=asyncio.Event().wait)
+    monkeypatch.setattr(rejoin, "restricted_server", lambda *_, **__: nullcontext(server))
+    monkeypatch.setattr(Admission, "_settle", lambda *_: asyncio.Event().wait())
+    node = Admission(StoreSite("a", 0, "abc", "abc", "", 0, 0, tmp_path, b"secret"))
+    giver, third = PeerStatus(DiskStatus.BLANK, has_leftovers=True), PeerStatus(DiskStatus.OLD)
+    node.me.joined, node._peers = {disk.META_GROUP}, [giver, third]
+    monkeypatch.setattr(node, "_hear_all", AsyncMock(return_value=node._peers))
+    opening = asyncio.create_task(node._catch_up())
+    assert not (await asyncio.wait([opening], timeout=0.3))[0]
+    third.disk_status = DiskStatus.RUNNING
+    await asyncio.wait_for(opening, 10)
+    assert node.may_be_behind and server.hand_over.called

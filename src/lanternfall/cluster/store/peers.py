@@ -304,13 +304,16 @@ def groups_gone_on(theirs: dict[str, LogPosition], everyone: Sequence[dict[str, 
     return set(filter(has_gone_on, set().union(*everyone)))
 
 
+def most_run(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
+    return 2 * sum(status.disk_status == DiskStatus.RUNNING for status in (me, *peers)) > len(peers)
+
+
 def awaits_leftovers(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
     """Whether the store would deny what only a peer has, if this node let clients in.
 
     Once most nodes run, that peer needs them open. They had a majority without it, so they lack nothing.
     """
-    running = sum(status.disk_status == DiskStatus.RUNNING for status in (me, *peers))
-    return 2 * running <= len(peers) and any(
+    return not most_run(me, peers) and any(
         peer.disk_status == DiskStatus.BLANK and peer.may_know_more_than(me) for peer in peers
     )
 

@@ -58,6 +58,7 @@ from lanternfall.cluster.store.peers import (
     may_have_to_lend,
     may_learn_first,
     may_need_a_lender,
+    most_run,
     must_start_again,
     need_a_damaged_vote,
     restarts_before,
@@ -537,9 +538,17 @@ class Admission:
             self.may_be_behind = True
             return
         async with restricted_server(site, can_be_dialled=True) as server:
-            await _first_of(self._settle(server), server.raise_on_exit())
+            waits = [self._settle(server), server.raise_on_exit()]
+            if me.joined and not me.has_leftovers:
+                waits.append(self._until_most_run())
+            self.may_be_behind = await _first_of(*waits) == 2
             if me.joined:  # It may be leading, and the others may have no majority without it.
                 await server.hand_over()
+
+    async def _until_most_run(self) -> None:
+        """It then waits for nobody's leftovers. A stream may commit only with a lender, which needs it open."""
+        while not most_run(self.me, await self._hear_all()):
+            await rest(_POLL_S)
 
     async def _drop_superseded(self) -> None:
         """NATS would take two seconds for each entry."""
