@@ -58,6 +58,12 @@ def log_of(site):
     return site.api_server.streams.request_log
 
 
+def has_logged(disk_path, heard) -> bool:
+    """Sizes would not show it: schedulers that start with no store send each other their records again."""
+    records = [each for path in disk_path.glob("ledger/*.records") for each in unpack(path.read_bytes())]
+    return {record.event for record in records if record.id == heard.id} >= {"accepted", "completed"}
+
+
 async def is_held(site, request):
     running = asyncio.ensure_future(request)
     await eventually(lambda: log_of(site).held_endings)
@@ -113,12 +119,12 @@ async def test_a_completion_outlasts_its_schedulers_disk_while_the_store_is_away
     assert (await other.look_up(heard.id)).json()["plan"]
 
 
-async def test_a_completion_outlasts_its_region_while_the_store_is_away(rig, store, monkeypatch):
+async def test_a_completion_outlasts_its_region_while_the_store_is_away(rig, store, tmp_path, monkeypatch):
     monkeypatch.setattr(copies, "ADOPT_S", 0.1)
     await store.kill()
     site, neighbour, far = await rig.start_in_two_regions()
     heard = await site.run(completion())
-    await eventually(lambda: log_of(far).wal.size_bytes == log_of(site).wal.size_bytes)
+    await eventually(lambda: has_logged(tmp_path / "c", heard))
     rig.kill(site)
     rig.kill(neighbour)
     await store.start()
@@ -132,11 +138,9 @@ async def test_it_outlasts_every_disk_if_they_are_lost_in_turn(rig, store, tmp_p
     monkeypatch.setattr(copies, "_ANSWER_S", 60)
     await store.kill()
     sites = await rig.start_in_two_regions()
-    heard, size_bytes = await sites[0].run(completion()), log_of(sites[0]).wal.size_bytes
+    heard = await sites[0].run(completion())
     for name in order:
-        await eventually(
-            lambda: all(log_of(site).wal.size_bytes >= size_bytes for site in rig._sites.values())
-        )
+        await eventually(lambda: all(has_logged(tmp_path / each, heard) for each in "abc"))
         region = rig._sites[name].core.me.region
         rig.kill(rig._sites[name])
         shutil.rmtree(tmp_path / name, ignore_errors=True)
