@@ -4,10 +4,11 @@ import asyncio
 import shutil
 import signal
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
-from lanternfall.cluster.store import disk, keeper
+from lanternfall.cluster.store import disk, eras, keeper
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition
 from lanternfall.cluster.store.keeper import Report, has_what_they_never_had
 from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, cold_era, groups_gone_on, groups_to_join
@@ -17,6 +18,7 @@ from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime.store import Table
 from tests.cluster.live import eventually
 from tests.cluster.store import test_last_copies
+from tests.cluster.store.test_empty_logs import empty
 from tests.cluster.store.test_last_copies import Store
 from tests.cluster.store.test_rejoin import greeting, stored_at
 from tests.cluster.store.test_replicas import ROOMY, TABLE, keys, span, write
@@ -116,15 +118,7 @@ async def leave_a_history(store: Store, tmp_path: Path, fate: str) -> None:
 @pytest.mark.live
 @pytest.mark.parametrize(
     ("fate", "restarted"),
-    [
-        ("restored", (1, 2)),
-        ("restored", (0, 1, 2)),
-        pytest.param(
-            "made anew",
-            (0, 1, 2),
-            marks=pytest.mark.xfail(raises=AssertionError, reason="At times the disks never come level."),
-        ),
-    ],
+    [("restored", (1, 2)), ("restored", (0, 1, 2)), ("made anew", (0, 1, 2))],
     ids=["with one", "with both", "in a new store"],
 )
 async def test_nor_does_it_if_the_others_restart_with_it(store, tmp_path, fate, restarted):
@@ -137,6 +131,30 @@ async def test_nor_does_it_if_the_others_restart_with_it(store, tmp_path, fate, 
         assert (await patiently(Table(connection, "control").get, "both")).value == b"<wednesday>"
     for name in store.names[:2]:
         assert "this disk is damaged" not in (store.cluster.state / "logs" / f"{name}.log").read_text()
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("lacks", ["a log", "everything"])
+async def test_a_disk_of_an_earlier_store_gives_back_all_that_it_has_where_a_peer_lacks(
+    store, tmp_path, lacks
+):
+    """Its vote is needed. If it heard the new store's list of streams, NATS would delete its own."""
+    await store.append(range(4))
+    store.until_all_hold(range(4))
+    with store.stopped(signal.SIGTERM, 0, 1, 2):
+        shutil.copytree(store.disks[2], tmp_path / "earlier")
+        for node in range(3):
+            store.erase(node)
+    await store.append(range(4, 8))
+    store.until_all_hold(range(4, 8))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        empty(store.disks[1]) if lacks == "a log" else store.erase(1)
+        restore(store, 2, tmp_path / "earlier")
+    assert not await store.denied(range(4, 8))
+    store.until_all_hold(range(8))
+    eventually(
+        lambda: all(eras.read(each).keys() >= eras.read(store.disks[0]).keys() for each in store.disks)
+    )
 
 
 @pytest.mark.live
@@ -231,17 +249,63 @@ async def test_a_later_backup_does_not_join_with_its_own_messages_beside_an_empt
         assert node._has_lost == (node is tuesday)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its value looks like the later one.")
+def after_a_cold_start(root: Path, messages: list, limits: dict, ends: dict[str, LogPosition]) -> Admission:
+    node = waiting_with(root, messages, 2, limits)
+    eras.begin(root, 2, [ends])
+    return node
+
+
+MONDAY = {group: each._replace(last_index=8) for group, each in logs_in(1, 1).items()}
+
+
 async def test_nor_if_only_a_table_differs_and_they_share_no_number_in_it(tmp_path):
     tuesday = waiting_with(tmp_path / "tuesday", keys("a", start=3), 1, TABLE)
-    current = waiting_with(tmp_path / "current", keys("a", start=2) + keys("b", start=4), 2, TABLE)
+    current = after_a_cold_start(tmp_path / "current", keys("a", start=2) + keys("b", start=4), TABLE, MONDAY)
     await compare(tuesday, current)
     assert tuesday._has_lost
+    await compare(current, tuesday)
+    assert not current._has_lost and current._left_behind
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The two stores share no number.")
+async def test_nor_is_it_then_vouched_for(tmp_path, monkeypatch):
+    report = Report("peer", logs=logs_in(2, 2), notes={2: MONDAY})
+    monkeypatch.setattr(keeper, "reports_with_logs", AsyncMock(return_value=[report]))
+    assert not await waiting_with(tmp_path, keys("a", start=3), 1, TABLE)._may_take_the_word()
+
+
 async def test_a_disk_of_an_earlier_store_does_not_join_beside_an_empty_disk(tmp_path):
     earlier = waiting_with(tmp_path / "earlier", TUESDAY, 1)
-    current = waiting_with(tmp_path / "current", span(1001, 1025), 2, ROOMY | {"first_seq": 1001})
+    current = after_a_cold_start(tmp_path / "current", span(1001, 1025), ROOMY | {"first_seq": 1001}, {})
+    current.me.positions["its own"] = current.me.positions.pop("group")
     await compare(earlier, current)
     assert earlier._has_lost
+    earlier._logs_of_open_peers = AsyncMock(return_value={})
+    assert await earlier._can_make_way([current.me])
+
+
+async def test_a_cold_start_notes_the_furthest_of_all_logs(tmp_path):
+    node = waiting_with(tmp_path, [], 1)
+    node.me.era, node.me.positions = 5, dict(MONDAY)
+    ahead = PeerStatus(DiskStatus.OLD, positions=logs_in(1, 1), era=5)
+    assert not await node._compare_histories({"b": ahead, "c": PeerStatus(DiskStatus.OLD, era=5)})
+    assert not eras.read(tmp_path)  # That one had yet to read its disk.
+    assert await node._compare_histories({"b": ahead, "c": PeerStatus(DiskStatus.BLANK, era=5)})
+    assert eras.read(tmp_path) == {5: logs_in(1, 1)}
+
+
+# Its logs, the notes of a peer of era 3, and whether their histories have parted.
+NOTES = {
+    "it has only missed an era": (logs_in(1, 1), {2: logs_in(1, 1)}, False),
+    "it went further": (logs_in(1, 1), {2: MONDAY}, True),
+    "the store has restarted since": (logs_in(1, 1), {2: MONDAY, 3: logs_in(2, 2)}, True),
+    "it has restarted since": (logs_in(2, 2), {3: MONDAY}, True),
+    "it has a stream that the store never had": (logs_in(1, 0), {2: logs_in(1, None)}, True),
+    "it has gone on in one group": (logs_in(1, 2), {2: logs_in(1, 1)}, False),
+    "it was there": (logs_in(2, 0), {2: {}}, False),
+    "the peer has not reached that era": (logs_in(1, 1), {4: MONDAY}, False),
+}
+
+
+@pytest.mark.parametrize(("logs", "notes", "expected"), NOTES.values(), ids=NOTES)
+def test_what_the_notes_of_eras_give_away(logs, notes, expected):
+    assert (eras.left_at(logs, logs_in(3, 3), notes) is not None) == expected

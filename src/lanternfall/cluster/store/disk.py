@@ -457,9 +457,12 @@ def vouch_if_all_new(disks: list[Path]) -> None:
             (disk / _VOUCHER).write_text(str(era))
 
 
-def found_if_vouched_for(disk: Path) -> None:
-    if (era := read_if_present(disk / _VOUCHER) or b"").isdigit():
-        found_in(disk, min(int(era), current_era()))
+def found_if_vouched_for(disk: Path) -> int:
+    """Gives the new store's era, or 0 if it is not new."""
+    if not (voucher := read_if_present(disk / _VOUCHER) or b"").isdigit():
+        return 0
+    found_in(disk, era := min(int(voucher), current_era()))
+    return era
 
 
 def note_learning(disk: Path) -> None:

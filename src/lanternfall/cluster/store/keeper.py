@@ -24,7 +24,7 @@ from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
-from lanternfall.cluster.store import disk, salvage
+from lanternfall.cluster.store import disk, eras, salvage
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out, superseded_from
 from lanternfall.cluster.store.queries import add_copies, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
@@ -50,6 +50,7 @@ class Report(Struct):
     term_starts: dict[str, dict[int, int]] = {}  # The same.
     term_ends: dict[str, dict[int, int]] = {}
     dates: dict[str, tuple[int, int]] = {}  # See `Reader.dates_up_to`.
+    notes: eras.Notes = {}  # With its logs, or to a keeper that lacks them.
 
 
 async def ask(
@@ -86,6 +87,12 @@ def has_other_dates(reader: Reader, theirs: dict[str, tuple[int, int]]) -> bool:
     """Whether a peer has another message under one of this disk's numbers. No one history has both."""
     mine = reader.dates_up_to({name: seq for name, (seq, _) in theirs.items()})
     return any(seq == theirs[name][0] and at_ns != theirs[name][1] for name, (seq, at_ns) in mine.items())
+
+
+def has_left(report: Report, logs: eras.Logs, reader: Reader) -> bool:
+    """Whether that peer's history and this disk's have parted. Dates tell where a note is missing."""
+    is_noted = eras.left_at(logs, report.logs, report.notes) is not None
+    return is_noted or has_other_dates(reader, report.dates)
 
 
 def has_what_they_never_had(
@@ -329,7 +336,13 @@ class Keeper:
             )
             if request.subject != _EVERY_KEEPER:
                 report.roster = read_roster(self._site.disk, self._site.client_addresses)
+            elif request.data:
+                known = msgspec.msgpack.decode(request.data, type=set[int])
+                report.notes = {
+                    era: ends for era, ends in eras.read(self._site.disk).items() if era not in known
+                }
             if request.data.startswith(_WITH_LOGS):
+                report.notes = eras.read(self._site.disk)
                 seqs = msgspec.msgpack.decode(request.data.removeprefix(_WITH_LOGS), type=dict[str, int])
                 report.dates = self._reader.dates_up_to(seqs)
                 last_seqs = {name: replica.last_seq for name, replica in report.replicas.items()}
@@ -348,6 +361,8 @@ class Keeper:
         async def hear(reply: Msg) -> None:
             if (report := msgspec.msgpack.decode(reply.data, type=Report)).name != self._site.name:
                 heard.append(report)
+                with suppress(OSError):
+                    eras.add(self._site.disk, report.notes)
 
         while True:
             with suppress(StoreAway, NatsError, OSError):
@@ -357,7 +372,8 @@ class Keeper:
                 await client.subscribe(DISK_SIZES, cb=tell_size)
                 inbox = await client.subscribe(client.new_inbox(), cb=hear)
                 while client.is_connected:
-                    await client.publish(_EVERY_KEEPER, b"", inbox.subject)
+                    known = msgspec.msgpack.encode(list(eras.read(self._site.disk)))
+                    await client.publish(_EVERY_KEEPER, known, inbox.subject)
                     size_bytes = len(msgspec.msgpack.encode(self._good))
                     await rest(max(_EXCHANGE_S, size_bytes / _EXCHANGE_BYTES_PER_S))
                     self._reports, heard[:] = heard[:], []

@@ -37,8 +37,9 @@ from nats.errors import Error as NatsError
 
 from lanternfall.api.request_log.archive import MIN_RETAINED_BYTES, SLACK_BYTES_PER_SHARD
 from lanternfall.cluster.layout import bind_host_for, lock
-from lanternfall.cluster.store import disk, keeper, room, salvage
+from lanternfall.cluster.store import disk, eras, keeper, room, salvage
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition, require_capacity, wait_for_room
+from lanternfall.cluster.store.eras import era_of
 from lanternfall.cluster.store.monitor import hang_up
 from lanternfall.cluster.store.peers import (
     DiskStatus,
@@ -107,8 +108,8 @@ def become_store(site: StoreSite) -> NoReturn:
     admission = Admission(site)
     if site.peers and not disk.is_vouched_for(site.disk):
         asyncio.run(admission.run())
-    elif site.peers:
-        disk.found_if_vouched_for(site.disk)
+    elif site.peers and (era := disk.found_if_vouched_for(site.disk)):
+        eras.begin(site.disk, era, [])
     disk.seal(site.disk)
     site = behind_our_monitor(site)
     if site.peers:
@@ -140,6 +141,8 @@ class Admission:
         self._logs_seen: dict[str, dict[str, LogPosition]] = {}  # By address: the last that each has shown.
         self._callers: list[asyncio.StreamWriter] = []  # Oldest first.
         self._left_behind: set[str] = set()  # The peers that waited with disks of a history that was left.
+        self._was_left = False  # This is such a disk.
+        self._strays: set[str] = set()  # Then, its Raft groups that are no part of the store's history.
         self._replicas_request = f"{key_for('store-replicas', site.secret)}\r\n".encode()
         self._dates_request = self._replicas_request[:-2] + b"?\n"  # As long. A line of numbers follows.
 
@@ -192,7 +195,10 @@ class Admission:
                 request = await reader.read(len(self._replicas_request))
                 if hmac.compare_digest(request, self._dates_request):
                     seqs = msgspec.json.decode(await reader.readline() or b"{}", type=dict[str, int])
-                    writer.write(msgspec.json.encode(self.reader.dates_up_to(seqs)))
+                    dates, notes = self.reader.dates_up_to(seqs), eras.read(self.site.disk)
+                    writer.write(
+                        msgspec.json.encode(keeper.Report(logs=self.me.logs, dates=dates, notes=notes))
+                    )
                     request = b""
             if request:  # 0.2.0 asks for something else.
                 is_ours = hmac.compare_digest(request, self._replicas_request)
@@ -215,18 +221,19 @@ class Admission:
             return True
         if reports := await keeper.reports_with_logs(site, self._last_seqs()):
             logs = {group: position for group, position in me.logs.items() if group not in me.joined}
-            is_wrong = any(keeper.has_other_dates(self.reader, each.dates) for each in reports)
-            if is_wrong := is_wrong or keeper.has_replaced_commits(site.disk, logs, reports):
+            is_wrong = any(keeper.has_left(each, me.logs, self.reader) for each in reports)
+            if is_wrong or keeper.has_replaced_commits(site.disk, logs, reports):
                 log.error(
                     "`vouched` is refused: the store was restored or made anew since this disk was in it"
                 )
                 disk.drop_old_voucher(site.disk)
-            return not is_wrong
-        for peer in (await self._ask_peers()).values():
-            theirs = peer.logs.get(META_GROUP, LogPosition())
-            if peer.disk_status == DiskStatus.OLD and theirs.era > me.logs[META_GROUP].era:
-                me.wait_for(f"{peer.name} to open or be vouched for too, since its disk is later")
                 return False
+        else:
+            for peer in (await self._ask_peers()).values():
+                if peer.disk_status == DiskStatus.OLD and era_of(peer.logs) > era_of(me.logs):
+                    me.wait_for(f"{peer.name} to open or be vouched for too, since its disk is later")
+                    return False
+        eras.begin(site.disk, me.era, [me.logs, *self._logs_seen.values(), *(each.logs for each in reports)])
         return True
 
     async def _require_a_place(self) -> None:
@@ -300,11 +307,12 @@ class Admission:
                     elif open_count == len(peers) == len(logs := await self._logs_of_open_peers()):
                         more |= groups_that_need(me.positions, list(logs.values()))
                     ask_at_s = time.monotonic() + _STRANDED_S
-                if more := more - me.joined:
-                    # If it joined, it might lead, and deny what it has lost.
-                    if self._has_lost and not me.joined and await self._is_superfluous(peers):
-                        makes_way = True
-                        return
+                more -= me.joined
+                # If it joined, it might lead, and deny what it has lost.
+                if (more or self._was_left) and await self._can_make_way(peers):
+                    makes_way = True
+                    return
+                if more:
                     groups.update(heard_of)
                     for group, term in terms_of_learners(peers, more).items():
                         used_terms[group] = max(term, self._cold_era * ERA_TERMS)
@@ -396,6 +404,7 @@ class Admission:
         }
         logs |= {group: me.logs[group] for group in strays}
         is_other = keeper.has_what_they_never_had(replicas, logs, self.reader, reports, len(site.peers))
+        is_other = is_other or any(keeper.has_left(each, me.logs, self.reader) for each in reports)
         if is_other := is_other or keeper.has_replaced_commits(site.disk, logs, reports):
             log.error(_IS_OF_ANOTHER_HISTORY)
         return is_other
@@ -414,6 +423,7 @@ class Admission:
     async def _until_superfluous(self) -> None:
         """With a second bad disk, the others cannot commit before this one has begun to copy."""
         positions = await asyncio.to_thread(self._read_positions, {})
+        positions = {group: each for group, each in positions.items() if group not in self._strays}
         while not any(holds_all(logs, positions) for logs in (await self._logs_of_open_peers()).values()):
             await rest(_DECIDING_S)
 
@@ -425,11 +435,14 @@ class Admission:
             if any(peer.server_name for peer in peers) and need_a_damaged_vote(peers):
                 return
 
-    async def _is_superfluous(self, peers: list[PeerStatus]) -> bool:
-        """Whether a peer has every confirmed write that this node had at its start."""
+    async def _can_make_way(self, peers: Collection[PeerStatus]) -> bool:
+        """Whether it must be copied again, and a peer has every confirmed write that it owes the store."""
+        if not self._has_lost or self.me.joined:
+            return False
         waiting = [peer.positions for peer in peers if peer.disk_status == DiskStatus.OLD]
         running = (await self._logs_of_open_peers()).values()
-        return any(holds_all(logs, self.me.positions) for logs in (*waiting, *running))
+        positions = {group: each for group, each in self.me.positions.items() if group not in self._strays}
+        return any(holds_all(logs, positions) for logs in (*waiting, *running))
 
     def _read_positions(self, replicas: Replicas) -> dict[str, LogPosition]:
         return disk.read_positions(self.site.disk, {name: each.last_seq for name, each in replicas.items()})
@@ -463,31 +476,42 @@ class Admission:
     async def _compare_histories(self, peers: dict[str, PeerStatus]) -> bool:
         """Before it may be needed for a majority, since NATS would keep the messages under the numbers that it has.
 
-        Of two disks with different messages under one number, that of the earlier era is of a history that was
-        left. False if a peer could not be asked yet.
+        Of two disks whose histories have parted, that of the earlier era was left. False if a peer could not be
+        asked yet.
         """
-
-        def era_of(logs: dict[str, LogPosition]) -> int:
-            return logs.get(META_GROUP, LogPosition()).era
-
-        era, others = era_of(self.me.logs), []
-        if 0 < sum(bool(peer.server_name) for peer in peers.values()) < len(self.site.peers):
-            reports = await keeper.reports_with_logs(self.site, self._last_seqs())
-            others = [each.dates for each in reports if era_of(each.logs) > era]
+        site, me, reports = self.site, self.me, []
+        if any(peer.era and peer.disk_status == DiskStatus.OLD and not peer.logs for peer in peers.values()):
+            return False  # It has yet to read its disk.
+        if any(peer.server_name for peer in peers.values()):
+            reports = await keeper.reports_with_logs(site, self._last_seqs())
         for address, peer in peers.items():
-            if peer.disk_status == DiskStatus.OLD and era_of(peer.logs) != era:
-                if (dates := await self._dates_of(address)) is None:
+            if peer.logs and peer.disk_status != DiskStatus.BLANK and era_of(peer.logs) != era_of(me.logs):
+                if (report := await self._history_of(address)) is None:
                     return False
-                if era_of(peer.logs) > era:
-                    others.append(dates)
-                elif keeper.has_other_dates(self.reader, dates):
+                reports.append(report)
+                if era_of(peer.logs) < era_of(me.logs) and (
+                    eras.left_at(peer.logs, me.logs, eras.read(site.disk)) is not None
+                    or keeper.has_other_dates(self.reader, report.dates)
+                ):
                     self._left_behind.add(address)
-        if any(keeper.has_other_dates(self.reader, dates) for dates in others):
-            log.error(_IS_OF_ANOTHER_HISTORY)
-            self._has_lost = True
+        self._see_if_left(reports)
+        # No peer can join before this one has compared, unless it did so before this one restarted.
+        all_wait = len(peers) == len(site.peers) and not any(peer.joined for peer in peers.values())
+        if all_wait and (era := cold_era(me, list(peers.values()))):
+            eras.begin(site.disk, era, [each.logs for each in (me, *peers.values())])
         return True
 
-    async def _dates_of(self, address: str) -> dict[str, tuple[int, int]] | None:
+    def _see_if_left(self, reports: Sequence[keeper.Report]) -> None:
+        logs = self.me.logs
+        for report in reports:
+            if era_of(report.logs) > era_of(logs) and keeper.has_left(report, logs, self.reader):
+                if not self._was_left:
+                    log.error(_IS_OF_ANOTHER_HISTORY)
+                self._has_lost = self._was_left = True
+                if (ends := eras.left_at(logs, report.logs, report.notes)) is not None:
+                    self._strays = logs.keys() - ends.keys() - report.logs.keys()
+
+    async def _history_of(self, address: str) -> keeper.Report | None:
         with suppress(OSError, msgspec.DecodeError):
             async with asyncio.timeout(_COMPARING_S):
                 reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
@@ -495,7 +519,7 @@ class Admission:
                     await reader.readline()
                     writer.write(self._dates_request + msgspec.json.encode(self._last_seqs()) + b"\n")
                     answer = await reader.read()  # 0.2.0 gives none.
-                    return msgspec.json.decode(answer or b"{}", type=dict[str, tuple[int, int]])
+                    return msgspec.json.decode(answer or b"{}", type=keeper.Report)
         return None
 
     def compare_with(self, theirs: Replicas) -> None:
@@ -593,7 +617,8 @@ class Admission:
         if not (founds := all_are_blank(peers)):
             disk.note_learning(site.disk)
         else:
-            disk.found_in(site.disk, cold_era(me, peers))
+            disk.found_in(site.disk, era := cold_era(me, peers))
+            eras.begin(site.disk, era, [])
         me.positions = {}
         async with restricted_server(site, can_be_dialled=founds) as server:
             ending = await _first_of(self._settle(server), until_overtaken(), server.raise_on_exit())
@@ -672,7 +697,13 @@ class Admission:
             peers = await self._ask_peers()
             if len(peers) < len(self.site.peers) or not may_need_a_lender(me, list(peers.values())):
                 continue
-            if loan := choose_loan(me, peers, await self._logs_of_open_peers()):
+            if not (loan := choose_loan(me, peers, await self._logs_of_open_peers())):
+                continue
+            if me.disk_status != DiskStatus.OLD:
+                return loan
+            # A lender hears the store's list of streams, and NATS deletes each of its own that is not in that.
+            self._see_if_left(await keeper.reports_with_logs(self.site, self._last_seqs()))
+            if not (self._was_left and await self._can_make_way(peers.values())):
                 return loan
 
     async def _logs_of_open_peers(self) -> dict[str, dict[str, LogPosition]]:
