@@ -411,8 +411,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Records that an old disk gave back pushed out all later ones](bug-new-old-records-pushed-out-new-ones.md)
 - [A restart during a give-back stopped the store for good](bug-new-a-restart-during-a-give-back-stopped-the-store.md)
 - [A replacement that began its copy again filled its disk](bug-new-a-second-copy-filled-the-disk.md)
-- [A disk of an earlier store stopped one that was made anew](bug-new-an-earlier-stores-disk-stopped-a-new-one.md) (**open**)
-- [A disk from before a restore joined with its own messages](bug-new-a-later-backup-kept-its-own-messages.md) (**partly fixed**)
+- [A disk of an earlier store stopped one that was made anew](bug-new-an-earlier-stores-disk-stopped-a-new-one.md)
+- [A disk from before a restore joined with its own messages](bug-new-a-later-backup-kept-its-own-messages.md)
 - [One fast clock at an earlier start put a backup ahead of a restored store](bug-new-a-fast-clock-put-a-backup-ahead.md)
 - [A damaged store node deleted its log before it had copied it](bug-new-a-log-was-deleted-before-it-was-copied.md)
 - [A store node that had waited for a give-back stopped its server while it led](bug-new-a-giver-left-without-handing-over.md)

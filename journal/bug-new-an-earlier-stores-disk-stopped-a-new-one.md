@@ -1,19 +1,20 @@
 # New: A disk of an earlier store stopped one that was made anew
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a developer, while fixing how a later backup joins
 
-**How it showed.** A store that had been made anew started from cold with one disk of the earlier store, a current one and an empty one. The first two were admitted, and no stream had a leader when the run ended, over 75 s later.
-In two runs from before dates were compared, the same two were admitted, the old disk's keeper later ended its server, and the store was whole after 38 and 70 s, with no wrong answer.
-Of two more runs since, one came back like that after 72 s, and one had not after 75 s. Whether the comparison makes it slower is not known.
+**How it showed.** A store that had been made anew started from cold with one disk of the earlier store, a current one and an empty one. No stream had a leader for 38 s, or for over 120 s.
+Beside two current disks, `test_nor_does_it_if_the_others_restart_with_it[in a new store]` failed in 2 of 27 runs on busy cores. In one, the earlier store's records were lost. In the other, a stream of the new store never got a leader.
 
-**Cause.** By reading: the old disk is needed for a majority, so it joins unchecked. [Comparing dates](bug-new-a-later-backup-kept-its-own-messages.md) does not give it away, and its streams have other Raft groups, in which it stays.
+**Cause.** The old disk's streams have other Raft groups. So even when it knew that it was of another history, no peer seemed to hold all that it had, and it stayed in those groups instead of making way.
+Beside an empty disk, the store then had no majority. Beside two current ones, a stream that was made just before the restart could have an empty log on one of them, and want every vote. The old disk lent its own, for which it hears
+the store's list of streams. NATS then deleted the old disk's streams before they had been set aside, or kept them and never made the new group.
 
-**Fix.** None has been tried. Left to try: count a disk as damaged if a peer of a later era has one of its streams in another group, and let it make way though no peer has its groups.
+**Fix.** A new store [notes that it began with nothing](bug-new-a-later-backup-kept-its-own-messages.md), which gives away every disk of an earlier era. Such a disk does not owe the store the groups that neither the note nor the peer has.
+It makes way at once, before it joins or lends, whether or not its vote is needed. It then copies the store, and gives back what it had.
 
-**Test.** `tests/cluster/store/test_other_histories.py::test_a_disk_of_an_earlier_store_does_not_join_beside_an_empty_disk`, which is expected to fail. It shows that the disk is not noticed, and not the stall. `test_nor_does_it_if_the_others_restart_with_it[in a new store]` failed once in three runs of the suite: the new store's writes were served, but after 120 s not every disk held both stores' records. That is not traced, so the case is unchanged and expected to fail at times.
+**Test.** In `tests/cluster/store/test_other_histories.py`, `test_a_disk_of_an_earlier_store_gives_back_all_that_it_has_where_a_peer_lacks` shows the loss and the stall on real nodes.
+`test_a_disk_of_an_earlier_store_does_not_join_beside_an_empty_disk` now gives the new store its note and a group of its own, as a real one has.
 
-**Cost.** None.
-
-**Known issue.** A store that was made anew can stop for over a minute if it starts with a disk of the earlier store beside an empty one, and beside two current ones it at times fails to bring every disk level, so never start a node on a disk or backup of an earlier store: give it an empty disk.
+**Cost.** A node that restarts beside open peers has them read their Raft logs once more, and so does one that is about to lend its vote.
