@@ -22,5 +22,5 @@ On vLLM the tester's case now gives `502` for the adapter, and exact replies of 
 
 **Cost.** Three more short calls to a CPU engine for each call with an adapter, and for those endings. Once the last slot is filled,
 base requests can fail until a second after the last adapter's call has ended, and an unstreamed one is not cut short. Such an engine
-must be restarted once it has loaded as many adapters as it has slots. As in [W3](bug-w3-another-model-was-spliced-in.md), a
-stream may be sent wrong tokens before it fails.
+must be restarted once it has loaded as many adapters as it has slots. Since [W3](bug-w3-another-model-was-spliced-in.md)'s last fix, a
+stream's tokens wait for such a check too.

@@ -19,10 +19,15 @@ answer came, the engine's start time and its count of calls that load weights. N
 one may still lead to the old engine. Adapters are identified and
 remembered as the model is. One that differs fails only its own requests, and changes the cache salts. vLLM's
 metrics leave out the route that loads an adapter, so an engine that has it is asked for the adapter's logprobs again at each
-answer and ending. That costs a step each time. A stream that is running during such a load has the new adapter's tokens
-until that is noticed, and then fails. That failure is permanent, since plain sampling was at first continued from those
+answer and ending. That costs a step each time. A stream that is running during such a load fails
+once that is noticed. That failure is permanent, since plain sampling was at first continued from the new adapter's
 tokens on another engine, and completed. An engine with development routes can load the model's own weights too, also
 by `/collective_rpc`, and a reply that was running used to complete. So there each ending is checked as well.
+
+To check the ending was not enough. A reply still completed with the new weights' tokens if a scheduler ended it at a stop string, if its engine died first and plain sampling went on
+from them, or if the old weights were put back before the examination. So on an engine that can load, each token is now held until a look, begun after it came, has shown no load:
+at the count of loads, at each adapter's path, and on a CPU at the slots. After one load the stream waits for the examination. After two it is made again, and any load changes the cache salts.
+On vLLM, with weights or an adapter loaded under a stream, and put back or not, every token that was sent was the original's.
 
 Logprobs may differ by four times the engine's own noise, and no longer by a fixed 0.3. Noise is measured by comparing
 a decode step with a prefill. In bfloat16 on a CPU that gave exactly 0, though the engine does not repeat itself, so
@@ -42,19 +47,21 @@ again after each answer, as such an adapter is.
 
 What is left cannot be seen from outside. Only vLLM's development routes show the weights, and a change that is smaller
 than the rounding moves no answer more than the rounding does, so any limit that caught it would shut honest engines
-out. A load is counted only once it is over, and an adapter's never, so no look can vouch for the token before it.
+out. An adapter that is loaded again from the same path moves no count and no listing, so only an examination shows it. One for every few tokens would take most of an engine's steps,
+and would still miss an adapter that was put back between two. So that stream is checked only at its ending, and has the three ways round that check. A load of weights is counted
+only once vLLM has answered it, so a look relies on the API server's doing that before it has passed on a later token and answered the look. With several API servers that is not certain.
 
 **Test.** `tests/engine/vllm/test_one_model.py`, in which
-`test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed` is expected to fail. The review's
+`test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed` is expected to fail, and `tests/engine/vllm/test_loads.py`, in which the row for the same path is. The review's
 `engine_with_another_model_is_spliced_in` now exits with 0.
 
 **Cost.** Engines must be started with the same `--model` and precision, and the model changes only when all pods and schedulers stop
 together. A scheduler makes no offer for 0.4 s after it first hears of an engine. Each status and offer has about 400
 more bytes, and a status 350 for each adapter. Each call to an engine has a connection of its own, and is followed by a read of two metrics (1 ms), and an
-examination takes 0.4 s on a CPU. With no start time, each first token waits for a shorter one. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
+examination takes 0.4 s on a CPU. With no start time, each first token waits for a shorter one. On an engine with development routes, or for a stream with or on a CPU beside an adapter that can be reloaded, tokens wait for up to 50 ms and one look of one to three short calls, which all streams share. They also wait while the engine does not answer those. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
 `Serving` meanwhile, and requests got `503`. It now waits for its pods, for up to 2 minutes
 (`tests/cluster/test_without_the_lab.py::test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_it`).
 
 **Known issue.** Give each version of a model its own path, and restart an engine to change its weights: new weights at the same path
 are taken for the original if they move its logprobs by little more than its own rounding does, and a stream that is
-running while weights or an adapter are loaded may be sent their tokens before it fails.
+running while its adapter is loaded again from the same path may be sent the new one's tokens, and in rare cases complete with them.

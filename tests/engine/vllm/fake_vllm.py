@@ -23,6 +23,7 @@ from aiohttp import web
 
 WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
 EOS, _EOS_AT = 1, 99_000
+LOADED_TOKEN = 6001
 SAYS_SPARE_TOKENS, SPARE_TOKENS = 99_001, 200_000  # After that prompt, its ids are beyond any tokenizer's.
 CPU_CONFIG = 'block_size="128",kv_cache_memory_bytes="1073741824",user_specified_block_size="False"'
 GPU_CONFIG = 'block_size="16",kv_cache_memory_bytes="None",user_specified_block_size="False"'
@@ -148,6 +149,7 @@ class FakeVllm:
         self.rounding: Callable[[list[int]], float] = lambda _: 0.0  # How far it moves a prompt's logprobs.
         self.spoils_top_logprobs = False  # Of all the requests in a batch, once it has had such a call.
         self.weight_loads: int | None = None  # Calls to the route for that, if it has one.
+        self.loads_reach_streams = False  # If so, one says only `LOADED_TOKEN` while it has other weights.
         self.compiled: asyncio.Event | None = None  # If there is one, a new grammar takes until it is set.
         self.compiling, self._grammars = 0, set[str]()
         self.boots = 0  # When this rises, what it was doing stops without a word, as at a power cut.
@@ -199,6 +201,9 @@ class FakeVllm:
         await asyncio.sleep(seconds)
         while self.is_paused or boots != self.boots or time.monotonic() < self.steps_again_s:
             await asyncio.sleep(0.01)
+
+    def weights_now(self, body: dict[str, Any]) -> float:
+        return self.weights + self.adapter_weights * (body["model"] == "adapter")
 
     def _next_quirk(self) -> int:
         return self.quirk if self.repeats_itself else next(_QUIRKS)
@@ -305,7 +310,7 @@ class FakeVllm:
             forced = [int(token) for token in body["logit_bias"]]
             said = {"text": self.say(forced), "token_ids": forced, "finish_reason": "length"}
             return web.json_response({"choices": [said]})
-        if weights := self.weights + self.adapter_weights * (body["model"] == "adapter"):
+        if weights := self.weights_now(body):
             body["weights"] = weights
         if self.bad_gateways and body.get("stream"):
             self.bad_gateways -= 1
@@ -452,6 +457,8 @@ class FakeVllm:
             for start in range(0, len(tokens), step):
                 count = min(start + step, len(tokens))
                 await self._take_time(self.token_s)
+                if self.weights_now(body) != body.get("weights", 0) and self.loads_reach_streams:
+                    tokens[start:count] = [LOADED_TOKEN] * (count - start)
                 self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
                 self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
                 await send({"choices": [choice_for(body, tokens, start, count, self.spelling)]})

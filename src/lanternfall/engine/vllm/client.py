@@ -15,6 +15,7 @@ import time
 from array import array
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import aclosing, asynccontextmanager, contextmanager, nullcontext, suppress
+from math import inf
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
@@ -109,6 +110,7 @@ class Output(NamedTuple):
     delta: Delta | None = None  # Only a passthrough reply has one.
     ends_choice: bool = False  # Another choice follows, from the same prompt.
     ends_prefill: bool = False  # An unstreamed reply has no first token to show that its prefill is over.
+    came_s: float = inf  # It had reached the pod by then, on the monotonic clock.
 
 
 class PrefillResult(NamedTuple):
@@ -217,7 +219,10 @@ class VllmClient:
             raise EngineError("it lists no base model with a `max_model_len`")
         self.model, self.window_tokens = base.id, base.max_model_len
         self.model_source = base.root or base.id
-        self.adapters = {model.id: model.root or "" for model in models if model.parent is not None}
+        adapters = {model.id: model.root or "" for model in models if model.parent is not None}
+        if any(self.adapters.get(name, source) != source for name, source in adapters.items()):
+            self.leases.start_era()  # An examination would miss one that has been put back by then.
+        self.adapters = adapters
 
     async def has_died(self) -> bool:
         """Whether it has exited, or says that it is dead. One that only does not answer may be paused."""
@@ -428,7 +433,7 @@ class VllmClient:
                 vouch,
             ):
                 yield Output([])
-                async for last, data in _answers(events):
+                async for last, data, came_s in _answers(events):
                     if not is_prompt_checked:
                         check_prompt(last.prompt_token_ids, prompt)
                         is_prompt_checked = True
@@ -440,8 +445,8 @@ class VllmClient:
                         tokens, delta = choice.token_ids or [], None
                         if passthrough:
                             *pieces, (tokens, delta) = deltas_of(data, index)
-                            held += [Output(ids, delta=piece) for ids, piece in pieces]
-                        output = Output(tokens, _ENDS[choice.finish_reason], delta=delta)
+                            held += [Output(ids, delta=piece, came_s=came_s) for ids, piece in pieces]
+                        output = Output(tokens, _ENDS[choice.finish_reason], delta=delta, came_s=came_s)
                         is_fetching &= not (choice.token_ids or choice.finish_reason)
                         while held and not is_fetching:
                             yield held.pop(0)
@@ -484,7 +489,8 @@ class VllmClient:
                 self._spoiled_s = now_s
             self.has_spare_slot, self._clean_s = False, now_s
             raise
-        self.has_spare_slot, self._clean_s = True, max(self._clean_s, asked_s)
+        if asked_s > self._clean_s:  # Or a later check has overtaken this one.
+            self.has_spare_slot, self._clean_s = True, asked_s
 
     def may_be_touched_by_adapter(self, opened_s: float) -> bool:
         """Whether a request may have shared a step with one, or hit the cache of another that had.
@@ -648,11 +654,16 @@ def _options_for(generation: Generation) -> dict[str, Any]:
     return options | (_WHOLE if generation.sampling.is_whole else _STREAMED)
 
 
-async def _answers(events: aiohttp.ClientResponse) -> AsyncIterator[tuple[_Answer, bytes]]:
+async def _answers(events: aiohttp.ClientResponse) -> AsyncIterator[tuple[_Answer, bytes, float]]:
+    """Gives each event with a time by which it had come. That is the same for all that had waited together."""
+    read_bytes = come_bytes = 0
+    came_s = inf
     async for line in events.content:
+        if (read_bytes := read_bytes + len(line)) > come_bytes:
+            come_bytes, came_s = events.content.total_bytes, time.monotonic()
         if line.startswith(b"data: {"):
             data = line.removeprefix(b"data:")
-            yield _checked(data), data
+            yield _checked(data), data, came_s
 
 
 def _checked(data: bytes) -> _Answer:

@@ -12,7 +12,7 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
 from functools import partial
 
@@ -23,7 +23,7 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import endpoints_in
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, PrefillChunk, Progress
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.vllm.client import Output, VllmClient, may_have_grammar
+from lanternfall.engine.vllm.client import Generation, Output, VllmClient, may_have_grammar
 from lanternfall.engine.vllm.errors import (
     LOADED_MIDWAY,
     OTHER_ADAPTER,
@@ -506,10 +506,8 @@ class VllmEngine(Engine[VllmSequence]):
         length = prompt_tokens
         self._grow(sequence, length)
         try:
-            async with aclosing(self._client.generate(generation)) as outputs:
+            async with aclosing(self._checked_outputs(sequence, generation)) as outputs:
                 async for output in outputs:
-                    sequence.accept()
-                    await self._check_for_loads(sequence, has_ended=output.end != GOES_ON)
                     if output.end != GOES_ON:
                         # A decode engine counts what it fetched as cached, though another has just computed it.
                         sequence.note_request(
@@ -524,11 +522,46 @@ class VllmEngine(Engine[VllmSequence]):
         finally:
             self._steps.add_streams(-(sequence.outputs > 0 and not sequence.is_whole), self._io.now_s())
 
-    async def _check_for_loads(self, sequence: VllmSequence, *, has_ended: bool) -> None:
+    async def _checked_outputs(
+        self, sequence: VllmSequence, generation: Generation
+    ) -> AsyncGenerator[Output, None]:
+        """Holds each token back until a look has shown no load before it. To check only the ending is too late:
+        a scheduler may end the reply at a stop string, or go on from its last token on another engine.
+        """
+        health, held = self._health, list[Output]()
+        weight_loads = health.weight_loads
+        async with aclosing(self._client.generate(generation)) as outputs:
+            async for output in outputs:
+                sequence.accept()
+                held.append(output)
+                has_ended = output.end != GOES_ON
+                waits = (output.tokens or len(held) > 1) and self._may_meet_a_load(sequence)
+                if waits and not (await health.look_for_loads(output.came_s) or has_ended):
+                    continue  # It reads on, since only the stream can show whether the engine has died.
+                has_loaded = health.weight_loads != weight_loads
+                await self._check_for_loads(sequence, has_ended=has_ended, has_loaded=has_loaded)
+                if has_loaded or (has_ended and health.weight_loads != weight_loads):
+                    # The examination has passed. That clears one load, but a second may have undone the first.
+                    has_looked = await health.look_for_loads(time.monotonic())
+                    if not (has_looked and health.weight_loads == weight_loads + 1):
+                        raise EngineError("it may have loaded weights more than once during a reply")
+                    weight_loads += 1
+                for each in held:
+                    yield each
+                held.clear()
+
+    def _may_meet_a_load(self, sequence: VllmSequence) -> bool:
+        client = self._client
+        is_beside_adapter = client.is_cpu and client.may_be_touched_by_adapter(sequence.opened_s)
+        meets_adapter = bool(sequence.offer.adapter) or is_beside_adapter
+        return self._health.reloads_weights or (self._health.reloads_adapters and meets_adapter)
+
+    async def _check_for_loads(self, sequence: VllmSequence, *, has_ended: bool, has_loaded: bool) -> None:
         """An adapter can be replaced under a running reply, and on some engines so can the model's weights."""
         health, offer = self._health, sequence.offer
+        may_be_other = has_loaded or health.has_loaded_other_weights
         try:
-            if health.has_loaded_other_weights or (has_ended and (offer.adapter or health.reloads_weights)):
+            if may_be_other or (has_ended and (offer.adapter or health.reloads_weights)):
                 await health.confirm_model(offer.adapter)
             self._check_adapter(offer)
             await self._check_slots(sequence, has_ended=has_ended)

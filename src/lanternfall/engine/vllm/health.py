@@ -8,6 +8,7 @@ serves. Once the pod has had work for the fleet's model, an engine that comes ba
 Behind a proxy an engine can be replaced without one failed call. So no answer is used until a look at the engine's
 *stamp*, begun after that answer came, shows that it has not been. Loading an adapter over another leaves no trace,
 so where the engine allows that, the adapter is examined again too. So is the model, if the stamp has no start time.
+On an engine that can load weights under a stream, each later token waits for a look too: see `look_for_loads`.
 """
 
 import asyncio
@@ -23,7 +24,7 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from lanternfall.engine.vllm.client import VllmClient
-from lanternfall.engine.vllm.errors import EngineAway, EngineError
+from lanternfall.engine.vllm.errors import EngineAway, EngineError, NoSpareSlot
 from lanternfall.engine.vllm.identity import (
     OtherModel,
     identify,
@@ -83,6 +84,7 @@ CHECK_INTERVAL_S = 0.5
 SCRAPE_INTERVAL_S = 2.0  # Each costs the engine's HTTP server over 10 ms, during which it sends no token.
 SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
 _ASK_AGAIN_S = 0.25  # On a new connection each time, while a health check is slow.
+_LOOK_INTERVAL_S = 0.05  # Between the looks that tokens wait for, since each takes the engine's time.
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
 LONG_PROMPT_S = 60.0  # The same for each long prompt of an examination, whatever the profile says.
@@ -139,6 +141,9 @@ class EngineHealth:
         self._long_stamp: object = None  # The last under which it answered long prompts as it should.
         self._sliding_window, self._long_wait_s = "", 0.0
         self._looking, self._looked_s = asyncio.Lock(), -inf
+        self.weight_loads = 0  # How many calls that may have loaded weights its stamp counts.
+        self._awaiting_loads, self._rests_until_s = asyncio.Lock(), -inf
+        self._loads_asked_s = self._loads_seen_s = -inf  # When the last look began, and the last that worked.
         self._examining, self._examined_s = asyncio.Lock(), dict[str, float]()
         self._is_pinned = False  # Whether `_model` is the fleet's, and so is kept whatever the engine does.
         self._doubt: EngineError | None = None  # Why it may have restarted since its model was last seen.
@@ -171,7 +176,9 @@ class EngineHealth:
     def has_other_adapter(self, wanted: EngineModel | None) -> bool:
         """One that it lacks is no matter here, since the engine refuses it."""
         return any(
-            name not in self._adapters or self._adapters[name].difference_from(adapter)
+            name not in self._adapters
+            or self._adapters[name].difference_from(adapter)
+            or self._client.adapters[name] != adapter.source  # This shows before it has been examined.
             for name, adapter in (wanted.adapters.items() if wanted else ())
             if name in self._client.adapters
         )
@@ -196,6 +203,28 @@ class EngineHealth:
             await self._examine_again("")
         if adapter and self.reloads_adapters:
             await self._examine_again(adapter)
+
+    async def look_for_loads(self, came_s: float) -> bool:
+        """Reads all that shows a load, after that time. False if it could not. Callers share this too."""
+        client, came_s = self._client, min(came_s, time.monotonic())
+        if self._loads_seen_s > came_s:
+            return True
+        async with self._awaiting_loads:
+            if self._loads_asked_s <= came_s:
+                await asyncio.sleep(max(self._rests_until_s - time.monotonic(), 0))
+                began_s = time.monotonic()
+                try:
+                    if self.reloads_adapters and client.may_be_touched_by_adapter(inf):
+                        with suppress(NoSpareSlot):  # The client remembers that.
+                            await (client.check_adapters_are_safe() if client.is_cpu else client.check())
+                    if self.reloads_weights:
+                        await self._look()
+                    self._loads_seen_s = began_s
+                except EngineError as error:
+                    if isinstance(error, EngineAway):  # As in `confirm_model`.
+                        self._note_away(time.monotonic())
+                self._loads_asked_s, self._rests_until_s = began_s, time.monotonic() + _LOOK_INTERVAL_S
+        return self._loads_seen_s > came_s
 
     async def _examine_again(self, name: str) -> None:
         """Callers share this too, or a burst of answers would fill the engine's steps with examinations."""
@@ -231,7 +260,12 @@ class EngineHealth:
                     self._note_away(began_s)
                 self._started, self._started_seen_s = started, began_s
                 self._forget_lease()
-            stamp = (started, sorted(_LOADS.findall(page)), client.model_source), client.adapters
+            loads = sorted(_LOADS.findall(page))
+            count = sum([int(float(line.split()[-1])) for line in loads if 'method="POST"' in line])
+            if count != self.weight_loads:
+                client.leases.start_era()  # An examination would miss weights that have been put back by then.
+            self.weight_loads = count
+            stamp = (started, loads, client.model_source), client.adapters
             if stamp != self._stamp:
                 self._is_known, self._doubt = False, self._doubt or EngineError("it may have another model")
             self._stamp, self._looked_s, self._shows_start = stamp, began_s, bool(started)

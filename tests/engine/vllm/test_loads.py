@@ -1,0 +1,84 @@
+"""Some engines can load weights under a running stream. It is sent no token of theirs, however it then ends."""
+
+import asyncio
+
+import pytest
+
+from tests.api.rig import TOKENIZER, completion, eventually
+from tests.engine.vllm.fake_vllm import LOADED_TOKEN, reply_to
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+from tests.engine.vllm.test_slow_engines import outcome
+
+ADAPTED = {"model": "adapter"}
+LOADS = {
+    "weights": ({}, {"weights": 1, "weight_loads": 1}),
+    "an adapter": (ADAPTED, {"adapter_weights": 1, "adapter_source": "maker/other"}),
+}
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows such a load.")
+ALL_LOADS = [
+    *[pytest.param(*row, id=name) for name, row in LOADS.items()],
+    pytest.param(ADAPTED, {"adapter_weights": 1}, id="an adapter at the same path", marks=UNSEEN),
+]
+
+
+async def start_stream(rig, **fields):
+    """Each engine has only the route that the stream's own weights are loaded by."""
+    rig.set_all(**{"reloads_adapters": True} if "model" in fields else {"weight_loads": 0})
+    site = await rig.start(adapters=("adapter",))
+    rig.set_all(token_s=0.01, loads_reach_streams=True)
+    heard = await (await site.open(completion(1000, **fields))).until(lambda heard: heard.tokens)
+    return heard, next(engine for engine in rig.engines if engine.calls)
+
+
+async def after_a_token_of_the_load(engine) -> None:
+    await eventually(lambda: LOADED_TOKEN in engine.replies[0])
+
+
+@pytest.mark.parametrize(("fields", "load"), ALL_LOADS)
+async def test_no_stop_string_in_their_tokens_completes_a_reply(rig, fields, load):
+    """A scheduler finds that, so the pod's check of the reply's ending never comes."""
+    del rig.engines[1]
+    heard, engine = await start_stream(rig, stop=[TOKENIZER.texts[LOADED_TOKEN] * 2], **fields)
+    vars(engine).update(load)
+    await after_a_token_of_the_load(engine)
+    engine.token_s = 0.0
+    assert ((await heard.until()).ending, LOADED_TOKEN in heard.tokens) == ("engine_error", False)
+
+
+@pytest.mark.parametrize(("fields", "load"), LOADS.values(), ids=LOADS)
+async def test_plain_sampling_does_not_go_on_from_them_if_the_engine_dies_before_it_is_examined(
+    rig, fields, load
+):
+    rig.set_all(repeats_itself=False)
+    heard, engine = await start_stream(rig, **fields)
+    vars(engine).update(load, first_scoring_s=60, dies_as_it_breaks=True)
+    await after_a_token_of_the_load(engine)
+    engine.breaks_after = engine.replies[0].index(LOADED_TOKEN) + 200
+    rig.set_all(token_s=0.0)
+    assert LOADED_TOKEN not in (await heard.until()).tokens
+
+
+async def test_weights_that_are_loaded_and_then_put_back_leave_no_tokens_and_no_cache(rig):
+    del rig.engines[1]
+    heard, engine = await start_stream(rig, temperature=0)
+    engine.weights = 1
+    real_weights_now = engine.weights_now
+
+    def put_back_after_one_step(body):
+        weights, engine.weights, engine.weight_loads, engine.token_s = real_weights_now(body), 0, 2, 0.0
+        return weights
+
+    engine.weights_now = put_back_after_one_step
+    assert outcome(await heard.until()) == reply_to(completion(1000, temperature=0))
+    assert engine.calls[-1]["cache_salt"] != engine.calls[0]["cache_salt"]
+
+
+async def test_a_stream_is_only_held_up_while_its_pod_cannot_look_for_loads(rig):
+    del rig.engines[1]
+    rig.set_all(repeats_itself=False)
+    heard, engine = await start_stream(rig, seed=1)
+    engine.hangs_up = True
+    await eventually(lambda: rig.pods[0].engine.fault)
+    await asyncio.sleep(0.2)
+    engine.hangs_up, engine.token_s = False, 0.0
+    assert [outcome(await heard.until())] == engine.replies
