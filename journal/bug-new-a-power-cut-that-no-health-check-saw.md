@@ -11,7 +11,7 @@ only a failed health check made it count as away. If the cut caught the look at 
 answer, the check waited behind that look, and then passed. And a new start time alone did not count either.
 
 **Fix.** Both now count as an absence. At first such a request still missed a deadline of 12 s: the lost check was waited for for 5 s, and the request might then be silent for as long again,
-since TCP can need that after a real outage. So while a check is slow the pod also asks on new connections, and the time in which those are answered is no part of the absence. Nor is the examination that follows.
+since TCP can need that after a real outage. So while a check is slow the pod also asks on new connections, and the time in which those are answered is no part of the absence. Nor is the examination that follows, and aiohttp no longer rounds the 5 s up to 6.
 
 **Test.** `tests/engine/vllm/test_vanished_engines.py::test_so_is_one_whose_engine_went_away_while_its_pod_was_reading_its_start_time`,
 and the three after it. The fake engine's power cut used to catch a look or a health check by chance. Now a test says which.

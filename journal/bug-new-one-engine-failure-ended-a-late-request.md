@@ -8,8 +8,8 @@
 
 **Cause.** A request avoids the pod that has failed it, so there was no plan. One that was already late was then refused, and nothing made it forget that pod first.
 
-**Fix.** It forgets which pods to avoid, and asks again 0.2 s later. The limit of seven failures still holds.
+**Fix.** It forgets which pods to avoid, and asks again 0.2 s later. So it does while the only pods have closed, but are still on the scheduler's short lists. The limit of seven failures still holds.
 
-**Test.** `tests/engine/vllm/test_one_model.py::test_a_request_that_is_already_late_is_tried_again_after_its_only_engine_has_failed_it`.
+**Test.** `tests/engine/vllm/test_one_model.py::test_a_request_that_is_already_late_is_tried_again_after_its_only_engine_has_failed_it`, and the one after it.
 
 **Cost.** A late request that its engines keep failing takes about 4 s to get its error.

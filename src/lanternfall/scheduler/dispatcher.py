@@ -203,7 +203,7 @@ class Dispatcher:
             return  # Its queue asks again.
         elif self._is_adapter_away(stream):
             self._wait_for_adapter(stream, now_s)
-        elif stream.engine_failure and stream.missed_slo and stream.avoid:
+        elif stream.engine_failure and stream.missed_slo and (stream.avoid or self._have_all_just_closed()):
             stream.avoid.clear()  # The engine that failed it may be the only one, and has yet to be tried again.
             self._wait(stream, now_s + STATUS_INTERVAL_S)
         elif self._awaits_news() or self._awaits_waking_pods(stream):
@@ -772,6 +772,11 @@ class Dispatcher:
 
     def has_pods(self) -> bool:
         return any(pod.up for region in self._cluster_state.regions.values() for pod in region.decoders)
+
+    def _have_all_just_closed(self) -> bool:
+        """`has_pods` learns of that only when their regions are next ranked."""
+        regions = self._cluster_state.regions.values()
+        return self.has_pods() and not any(pod.usable for region in regions for pod in region.decoders)
 
     def can_serve(self) -> bool:
         """A pod that has all but stopped is no more reason for clients to stay here than a frozen one."""

@@ -292,6 +292,14 @@ async def test_a_request_that_is_already_late_is_tried_again_after_its_only_engi
     assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
 
 
+async def test_so_is_one_whose_pod_has_closed_since_its_region_was_last_ranked(rig):
+    del rig.engines[1]
+    site = await rig.start(objectives=Objectives(ttft_base_ms=1))
+    site.core.cluster_state.rank = lambda *_: None
+    rig.set_all(bad_gateways=1, first_scoring_s=0.6)
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+
+
 async def test_a_request_for_an_adapter_whose_only_engine_is_dead_fails_and_is_not_told_of_an_overload(rig):
     rig.engines[1].has_adapter = False
     site = await rig.start(adapters=("adapter",))

@@ -559,7 +559,10 @@ class VllmClient:
         return PrefillResult(None if params in (b"null", b"{}") else params, answer.cached_tokens)
 
     async def _get(self, path: str) -> bytes:
-        async with self._call("GET", path, timeout=aiohttp.ClientTimeout(total=_CHECK_S)) as response:
+        timeout = aiohttp.ClientTimeout(
+            total=_CHECK_S, ceil_threshold=inf
+        )  # Or it is rounded up by a second.
+        async with self._call("GET", path, timeout=timeout) as response:
             return await response.read()
 
     @asynccontextmanager

@@ -332,11 +332,12 @@ class EngineHealth:
         """Runs beside a check. If that was only lost with its connection, the wait for it is no absence."""
         await asyncio.sleep(SLOW_ANSWER_S)
         self._set_fault(self.fault or "its engine is slow to answer a health check")
-        had_answered = False
+        last_s = None
         while True:
-            has_answered = await self._client.answers_at_once()
-            self._reached_s += _ASK_AGAIN_S * (had_answered and has_answered)
-            had_answered = has_answered
+            answered_s = time.monotonic() if await self._client.answers_at_once() else None
+            if last_s and answered_s:
+                self._reached_s += answered_s - last_s
+            last_s = answered_s
             await asyncio.sleep(_ASK_AGAIN_S)
 
     async def _check(self) -> None:
