@@ -11,10 +11,10 @@ only a failed health check made it count as away. If the cut caught the look at 
 answer, the check waited behind that look, and then passed. And a new start time alone did not count either.
 
 **Fix.** Both now count as an absence. At first such a request still missed a deadline of 12 s: the lost check was waited for for 5 s, and the request might then be silent for as long again,
-since TCP can need that after a real outage. So while a check is slow the pod also asks on new connections, and the time in which those are answered is no part of the absence. Nor is the examination that follows, and aiohttp no longer rounds the 5 s up to 6.
+since TCP can need that after a real outage. So while a check is slow the pod also asks on new connections, and the time in which those are answered is no part of the absence. After 1.5 s of that the check is given up. The examination that follows is no part of it either, and aiohttp no longer rounds the 5 s up to 6.
 
 **Test.** `tests/engine/vllm/test_vanished_engines.py::test_so_is_one_whose_engine_went_away_while_its_pod_was_reading_its_start_time`,
 and the three after it. The fake engine's power cut used to catch a look or a health check by chance. Now a test says which.
 
-**Cost.** As in A7, a long passthrough reply that is not streamed may start afresh in those cases too. A lost check is still waited for for 5 s, since an engine that is only busy can take that long,
-so a request is tried again after about 7.5 s and one examination. On vLLM, behind a relay that lost its connections, that came to 12 s on a machine so busy that an examination took 4 s.
+**Cost.** As in A7, a long passthrough reply that is not streamed may start afresh in those cases too. A request is tried again after about 5.5 s and one examination.
+An engine that leaves a check unanswered for 3 s while it answers others at once, as one of several API servers might, is examined again. That took 5 s before.

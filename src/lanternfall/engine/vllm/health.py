@@ -83,7 +83,8 @@ def cache_metrics(page: str) -> CacheMetrics:
 CHECK_INTERVAL_S = 0.5
 SCRAPE_INTERVAL_S = 2.0  # Each costs the engine's HTTP server over 10 ms, during which it sends no token.
 SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
-_ASK_AGAIN_S = 0.25  # On a new connection each time, while a health check is slow.
+_ASK_AGAIN_S = 0.2  # On a new connection each time, while a health check is slow.
+_LOST_S = 1.5  # Once those have been answered for this long, the check's own connection is taken to be lost.
 _LOOK_INTERVAL_S = 0.05  # Between the looks that tokens wait for, since each takes the engine's time.
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
@@ -328,25 +329,31 @@ class EngineHealth:
         self.lease.stop()
         self.lease = LeaseMeter(self._client)
 
-    async def _suspect(self) -> None:
+    async def _suspect(self, limit: asyncio.Timeout) -> None:
         """Runs beside a check. If that was only lost with its connection, the wait for it is no absence."""
         await asyncio.sleep(SLOW_ANSWER_S)
         self._set_fault(self.fault or "its engine is slow to answer a health check")
         last_s = None
-        while True:
+        while self._reached_s < _LOST_S:
+            await asyncio.sleep(_ASK_AGAIN_S)
             answered_s = time.monotonic() if await self._client.answers_at_once() else None
             if last_s and answered_s:
                 self._reached_s += answered_s - last_s
             last_s = answered_s
-            await asyncio.sleep(_ASK_AGAIN_S)
+        limit.reschedule(0)
 
     async def _check(self) -> None:
-        self._reached_s, suspicion = 0.0, asyncio.create_task(self._suspect())
+        self._reached_s = 0.0
         try:
-            await self._client.check()
-            await self._look()
-        finally:
-            suspicion.cancel()
+            async with asyncio.timeout(None) as limit:
+                suspicion = asyncio.create_task(self._suspect(limit))
+                try:
+                    await self._client.check()
+                    await self._look()
+                finally:
+                    suspicion.cancel()
+        except TimeoutError:
+            raise EngineAway("it answers new calls, but not one that was made before them") from None
         self._answered_s = time.monotonic()
         metrics, is_known = "", self._is_known
         if not is_known or time.monotonic() - self._scraped_s > SCRAPE_INTERVAL_S:
