@@ -1,6 +1,6 @@
 # New: A request hung after a power cut that no health check saw
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** a developer, while tracing a test that had failed once on busy cores
 
@@ -18,3 +18,7 @@ and the three after it. The fake engine's power cut used to catch a look or a he
 
 **Cost.** As in A7, a long passthrough reply that is not streamed may start afresh in those cases too. A request is tried again after about 5.5 s and one examination.
 An engine that leaves a check unanswered for 3 s while it answers others at once, as one of several API servers might, is examined again. That took 5 s before.
+
+**Known issue.** If a fleet's only engine loses its connections without a word, as at a power cut, its requests are usually tried again after about 6 s, but now and then only after more than 11 s, so give them long deadlines.
+In 3 of 64 runs on busy cores the pod gave the request up after 5 s as usual, but its scheduler then found no plan before the deadline, though it was avoiding no pod. That has not been traced.
+Left to try: see whether the stalled stream makes the pod report itself as slow. `test_it_is_made_again_within_12_s_though_the_power_cut_catches_a_health_check` is expected to fail now and then.
