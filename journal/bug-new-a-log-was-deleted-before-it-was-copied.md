@@ -16,3 +16,4 @@ Waiting for room would have been simpler, but a disk of the documented size [wou
 By hand, on a disk of 361 MiB: both peers were erased when 91 of 205 MiB had been copied, and all 52,380 records came back. A full log was copied too, also with three kills on the way, and with an old copy that was 150 MiB behind.
 
 **Cost.** A small disk reads both copies once more and rewrites some files, and its server is paused for that while under 32 MiB is free, so it copies more slowly. What the new copy never has, such as another history, still needs room beside it.
+So does a whole stream while it is given back to erased peers: a disk that fills then waits for room, and loses nothing.
