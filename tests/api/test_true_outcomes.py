@@ -15,14 +15,15 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.ids import FleetClock
+from lanternfall.api.request_log import archive as pages
 from lanternfall.api.request_log import writer
 from lanternfall.api.request_log.archive import RETENTION_S
-from lanternfall.api.request_log.records import Record, timeline
+from lanternfall.api.request_log.records import Record, pack, timeline
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.runtime.store import StoreConnection, Table
 from tests.api import rig as rig_module
 from tests.api import test_request_log
-from tests.api.rig import PLACEMENT, completion, eventually
+from tests.api.rig import FLEET, PLACEMENT, completion, eventually
 from tests.api.test_request_log import (
     UNKNOWN,
     begun,
@@ -350,6 +351,24 @@ async def test_nor_does_one_whose_old_disk_has_only_the_acceptance(rig, store, t
     await rig.start("a")
     resumed = await second.open(completion(), last_event_id=heard.marks[0][0])
     assert (resumed.response.status_code, (await second.look_up(heard.id)).status_code) == (200, 503)
+
+
+async def test_a_scheduler_that_only_reads_does_not_skip_what_a_restored_store_is_given(rig, store, tmp_path):
+    writing, reading = (pages.Archive(rig.store, FLEET) for _ in range(2))
+    first, lost, later = (Record("id", 0, "resumed", at_ms) for at_ms in range(3))
+    await writing.prepare()
+    await writing.append(0, pack(first))
+    await store.kill()
+    shutil.copytree(tmp_path / "store", tmp_path / "backup")
+    await store.start()
+    await writing.append(0, pack(lost))
+    assert await reading.read(0, "id") == [first, lost]
+    await store.kill()
+    shutil.rmtree(tmp_path / "store")
+    (tmp_path / "backup").rename(tmp_path / "store")
+    await store.start()
+    await writing.append(0, pack(later))
+    assert await reading.read(0, "id") == [first, later]
 
 
 async def test_without_the_store_no_answer_rests_on_a_move_that_a_final_one_may_lack(rig, store):

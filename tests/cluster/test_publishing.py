@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from contextlib import closing
+from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -15,10 +16,12 @@ import pytest
 import typer
 from msgspec.structs import replace
 
-from lanternfall.api.tokenizer import text_digest
+from lanternfall.api.tokenizer import load_tokenizer, text_digest
 from lanternfall.cli import serve
 from lanternfall.cli.options import find_cluster
 from lanternfall.cluster import config_sync
+from lanternfall.cluster.config_sync import SETTINGS_KEY, BootstrapConfig, Settings
+from lanternfall.cluster.layout import lay_out
 from lanternfall.cluster.manifest import BOOTSTRAP_KEY, StoreAccess, read_manifest, retry_in_store
 from lanternfall.cluster.store import server
 from lanternfall.cluster.store.server import StoreSite
@@ -118,6 +121,27 @@ def test_and_keeps_them_though_the_published_fleet_is_unreadable_and_is_replaced
     assert asyncio.run(retry_in_store(access.connection(), lambda table: table.put(BOOTSTRAP_KEY, old), 60))
     with pytest.raises(InputError, match="must stay 1"):
         config_sync.publish(fleet, access, force=True, check=True)
+
+
+@pytest.mark.live
+def test_a_publication_that_revives_a_key_of_a_later_fleet_file_is_reported_as_a_change(bare):
+    async def leave_as_up_would(table):
+        await table.put(BOOTSTRAP_KEY, msgspec.msgpack.encode(bootstrap))
+        return await table.put(SETTINGS_KEY, msgspec.msgpack.encode(revocation))
+
+    first, leaked = tenant("first"), tenant("leaked")
+    fleet = replace(FLEET, tenants=(first, leaked))
+    layout = lay_out(fleet, ["127.0.0.1"], count(10_000).__next__)
+    bootstrap = BootstrapConfig(
+        layout, load_tokenizer(fleet.tokenizer).alphabet.tobytes(), 200, text_digest(fleet)
+    )
+    revocation = Settings(
+        100, "of an earlier file", (first,), fleet.objectives, revoked_sha256=frozenset(leaked.key_sha256)
+    )
+    bare.publish(FLEET)
+    access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+    assert asyncio.run(retry_in_store(access.connection(1), leave_as_up_would, 60))
+    assert config_sync.publish(fleet, access, check=True).changes == ["tenants"]
 
 
 @pytest.mark.live

@@ -399,6 +399,10 @@ def _served_fleet(settings: Settings, layout: Layout, fleet_serial: int, secret:
     revoked = settings.revoked_sha256
     if settings.basis == layout.settings_basis:
         revoked |= _keys_of(fleet) - _keys_of(published)  # 0.2.0 did not list them.
+    return _without_keys(fleet, revoked)
+
+
+def _without_keys(fleet: Fleet, revoked: frozenset[str]) -> Fleet:
     tenants = (
         replace(tenant, key_sha256=tuple(key for key in tenant.key_sha256 if key not in revoked))
         for tenant in fleet.tenants
@@ -469,7 +473,8 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         with suppress(msgspec.DecodeError):
             old = msgspec.msgpack.decode(stored_settings.value, type=Settings)
             old_serial, revoked, history = max(old_serial, old.serial), old.revoked_sha256, old.history
-            old_fleet = old.over(old_fleet) if _is_in_force(old, layout, before.serial) else old_fleet
+            is_in_force = _is_in_force(old, layout, before.serial)
+            old_fleet = old.over(old_fleet) if is_in_force else _without_keys(old_fleet, revoked)
         changes = changed_keys(old_fleet, fleet)
         is_same_model = models_agree(before.model_digest, wanted.model_digest)
         if not (is_same_model or any(incompatibilities(old_fleet, fleet))):

@@ -72,10 +72,14 @@ def _pods(fleet: Fleet) -> int:
 @dataclass
 class Page:
     through: int = 0  # The sequence number of the last message read.
+    connection: int = 0  # Which one those numbers are from. A store that was restored since uses them again.
     read_s: float = 0.0
     packed: bytearray = field(default_factory=bytearray)
     reading: asyncio.Lock = field(default_factory=asyncio.Lock)
     given_back: list[tuple[int, int]] = field(default_factory=list)  # First numbers, and offsets in `packed`.
+
+    def clear(self) -> None:
+        self.through, self.packed, self.given_back = 0, bytearray(), []
 
     def add(self, records: bytes, first_sequence: int) -> None:
         """Several disks may each give back a part, so such messages go by the numbers that they first had."""
@@ -200,6 +204,9 @@ class Archive:
         with self._errors_as_away():
             through = through or await self._last_sequence(number)
             async with page.reading:
+                if page.connection != self.connection.count:
+                    page.connection = self.connection.count
+                    page.clear()
                 while page.through < through:
                     before = page.through
                     await self._read_on(number, page)
@@ -282,7 +289,7 @@ class Archive:
                 return
             cached_bytes -= len(self._pages.pop(number).packed)
             if not page.reading.locked():  # A cancelled read's traceback keeps the page, in a cycle.
-                page.through, page.packed, page.given_back = 0, bytearray(), []
+                page.clear()
 
     async def _last_sequence(self, page: int, may_create: bool = True) -> int:
         reply = await self.connection.ask_for_last(self._stream(self.shard_of(page)), self._subject(page))
