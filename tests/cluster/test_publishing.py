@@ -141,7 +141,7 @@ def test_a_publication_that_revives_a_key_of_a_later_fleet_file_is_reported_as_a
     bare.publish(FLEET)
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
     assert asyncio.run(retry_in_store(access.connection(1), leave_as_up_would, 60))
-    assert config_sync.publish(fleet, access, check=True).changes == ["tenants"]
+    assert config_sync.publish(fleet, access, check=True).changed_keys == ["tenants"]
 
 
 @pytest.mark.live
