@@ -450,6 +450,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One event with over 2 MiB of logprobs broke a stream](bug-new-one-large-event-broke-a-stream.md)
 - [Over a slow uplink, the blocking client sent a long prompt again and again](bug-new-a-slow-upload-was-sent-again-and-again.md)
 - [Slow uploads used up the SDK's timeout](bug-new-slow-uploads-used-up-the-timeout.md)
+- [A slow or shared uplink passed for a scheduler's silence](bug-new-a-shared-uplink-passed-for-silence.md)
+- [An unstreamed call raised after its deadline](bug-new-a-whole-reply-raised-after-its-deadline.md)
+- [Behind nginx, one dead machine failed a tenth of the shipped client's calls](bug-new-a-proxys-504-ended-a-call.md)
 - [After two partitions, a stream waited 34 s with every node well](bug-new-stalls-were-waited-out-after-they-ended.md)
 - [After a link fell, requests were accepted and then late](bug-new-late-behind-a-recovery.md) (**partly fixed**)
 - [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bug-new-an-edit-at-the-upgrade-revives-a-key.md) (**open**)

@@ -13,4 +13,4 @@ doomed, and that fix let each upload nearly everything. Their time counted again
 
 **Test.** `tests/api/test_heartbeats.py::test_a_slow_upload_does_not_use_up_the_sdks_timeout_and_is_made_twice_at_most`, and the one after it.
 
-**Cost.** After a slow upload, a call takes as long as that upload to leave a scheduler that has paused. Such a prompt is still sent twice.
+**Cost.** After a slow upload, a call takes as long as that upload to leave a scheduler that has paused. Such a prompt was still sent twice, until [a later fix](bug-new-a-shared-uplink-passed-for-silence.md).

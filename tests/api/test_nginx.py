@@ -221,8 +221,12 @@ async def test_behind_it_our_client_leaves_a_frozen_scheduler_that_has_not_answe
             front(tmp_path, [site, away]) as nginx,
             connect_async([nginx.url], "ada", max_retries=0) as client,
         ):
+            # It must not be saved by this nginx's short timeout, which the shipped one does not have.
+            headers = {} if stream else {"X-Deadline-Ms": "2800"}
             for _ in range(2):  # One of them is given to each.
-                reply = await client.completions.create(model=FLEET.model, prompt=[1, 2, 3], stream=stream)
+                reply = await client.completions.create(
+                    model=FLEET.model, prompt=[1, 2, 3], stream=stream, extra_headers=headers
+                )
                 assert [chunk async for chunk in reply] if stream else reply.choices
 
 

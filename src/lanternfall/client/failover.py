@@ -137,6 +137,7 @@ class Endpoint:
     readmitted_s: float = float("-inf")
     answered_s: float = float("-inf")
     heard_s: float = float("-inf")  # On any stream.
+    acked_s: float = float("-inf")  # When its machine last took more of a slow upload.
     failed_s: float = float("-inf")
     is_only_slow: bool = False  # It was ejected on its own advice, and has failed nothing since.
     can_serve: bool = True  # False if its last answer to a probe was that it has no pod.

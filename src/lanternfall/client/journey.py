@@ -42,8 +42,14 @@ from lanternfall.client.failover import (
     last_try_s,
     with_delivered_text,
 )
+from lanternfall.client.wire import Wire
 
-PIECE_BYTES = 2**15
+PIECE_BYTES = 2**13  # A socket that has room takes this much without blocking.
+_SLOW_UPLOAD_S = 0.3  # One that still makes progress after this long is held up by the link.
+_BUSY_FOR_S = 1.0  # How long the link counts as full after such progress.
+_MAX_CROWDED_OUT_S = 10.0  # On a full link, TCP can leave one connection idle for seconds.
+_MIN_LOOK_GAP_S, _MAX_LOOK_GAP_S = 0.001, 0.05
+_PROXY_ROUNDS = 12  # Each may be given to a dead machine, perhaps every second one.
 _FIRST_SDK_BACKOFF_S, _MAX_SDK_BACKOFF_S = 0.5, 8.0
 _MAX_EVENTS_KEPT = 1024  # Then only their text is.
 _RAISING_S, _RAISING_SHARE = 0.05, 0.025  # The end of a deadline is kept for raising in.
@@ -87,6 +93,23 @@ class ClientState:
 
     is_closed: bool = False
     _due_s: deque[float] = field(default_factory=deque)
+    _busy_s: float = 0.0
+    _acked_s: float = -math.inf
+
+    @property
+    def is_link_full(self) -> bool:
+        return monotonic() - self._acked_s < _BUSY_FOR_S
+
+    @property
+    def quiet_s(self) -> float:
+        """A clock that stands still while uploads fill the link, since silence then says little of a scheduler."""
+        return monotonic() - self._busy_s
+
+    def note_slow_progress(self) -> None:
+        now_s = monotonic()
+        gap_s, self._acked_s = now_s - self._acked_s, now_s
+        if 0 < gap_s < _BUSY_FOR_S:
+            self._busy_s += gap_s
 
     def work_ahead_s(self, deadline_s: float) -> float:
         """Streams that break just before their deadlines raise one at a time, so each is given a slot."""
@@ -133,7 +156,8 @@ class Journey:
         self._patient_until_s = monotonic() + self._patience_s
         self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
         self._failures = self._timeouts_seen = self._redirects = self._mute_connections = 0
-        self._failing_since_s, self._short_tries = 0.0, 0
+        self._failing_since_s, self._short_tries = 0.0, 0  # That time and the next are by the quiet clock.
+        self._began_s, self._has_proxy_failed = client.quiet_s, False
         self._heard_if_open_s = math.inf  # A longer try has had `102` lines, or a slow upload.
         self._upload_s = 0.0  # How long the kernel last took to accept a whole body.
         self._moves: threading.Semaphore | None = None
@@ -172,6 +196,15 @@ class Journey:
     @property
     def _can_move(self) -> bool:
         return self._timeouts.follows_hints and len(self._endpoints.all) > 1
+
+    @property
+    def _may_ask_proxy_again(self) -> bool:
+        """It may choose another scheduler next time. The call's key keeps all the tries one request."""
+        return (
+            self._has_proxy_failed
+            and self._failures < _PROXY_ROUNDS * len(self._endpoints.all)
+            and self._client.quiet_s - self._began_s < self._timeouts.outage_s / 4
+        )
 
     def may_try(self) -> bool:
         """If not, `no_answer` is the answer. Raises where the stock SDK's transport would."""
@@ -302,18 +335,47 @@ class Journey:
             extensions={**first.extensions, "timeout": limits},
         )
 
-    def in_pieces(self, body: bytes) -> Iterator[bytes]:
-        """A write's timeout would set a slow upload no limit if it blocks, and under asyncio would cut it off."""
+    def in_pieces(self, body: bytes, wire: Wire) -> Iterator[bytes | float]:
+        """The pieces to write, and between them the seconds to sleep.
+
+        A write's timeout would set a slow upload no limit if it blocks, and under asyncio would cut it off.
+        """
         began_s = monotonic()
         for start in range(0, len(body), PIECE_BYTES):
+            yield from self._while_sending(wire, began_s, is_last=False)
             if self.wait_s <= 0:
                 raise httpx2.WriteTimeout("time ran out while the request was being sent")
             handed_s = monotonic()
             yield body[start : start + PIECE_BYTES]
             self._patient_until_s += monotonic() - handed_s  # As in the stock SDK, progress is not a wait.
         self._upload_s = monotonic() - began_s
+        yield from self._while_sending(wire, began_s, is_last=True)
         if self.wait_s < (self._timeout.get("read") or math.inf):
             self._timeout["read"] = max(self.wait_s, 0.001)
+
+    def _while_sending(self, wire: Wire, began_s: float, *, is_last: bool) -> Iterator[float]:
+        """Waits for room for a piece, or for the last to arrive. Only time with no progress is silence."""
+        endpoint, limit_s = self.endpoint, self._timeout.get("write") or math.inf
+        sending, moved_s = wire.sending(), monotonic()
+        while endpoint and sending and not (sending.is_all_acked if is_last else sending.has_room):
+            heard_s = moved_s
+            if not sending.is_peer_full:  # If that machine takes other uploads, this one is only crowded out.
+                heard_s = max(moved_s, min(endpoint.acked_s, moved_s + _MAX_CROWDED_OUT_S))
+            until_s = heard_s + limit_s
+            if sending.is_peer_full and sending.has_answer:
+                until_s = min(until_s, moved_s + self._timeouts.admission_s)
+            if (wait_s := min(until_s - monotonic(), self.wait_s)) <= 0 or self.is_closed:
+                if sending.has_answer and not self.is_closed:  # Perhaps a refusal, which needs no more of it.
+                    return
+                raise httpx2.WriteTimeout("no more of the request was taken")
+            yield min(max((monotonic() - began_s) / 8, _MIN_LOOK_GAP_S), _MAX_LOOK_GAP_S, wait_s)
+            before, sending, now_s = sending, wire.sending(), monotonic()
+            if sending and sending.acked_bytes > before.acked_bytes:
+                self._patient_until_s += now_s - moved_s
+                moved_s = now_s
+                if now_s - began_s > _SLOW_UPLOAD_S:
+                    endpoint.acked_s = now_s
+                    self._client.note_slow_progress()
 
     def _ask_to_resume(self, headers: httpx2.Headers) -> bytes:
         """Adds to the headers, and returns the body."""
@@ -347,7 +409,11 @@ class Journey:
             return False
         if self.begun and (status in (408, 429) or status >= 500):
             return False
+        is_proxys = status in (502, 504) and not _is_from_scheduler(response)
+        self._has_proxy_failed |= is_proxys and (self.streamed or self._waits_for_reply)
         if _is_unavailable(response) and self._failures + 1 < len(self._endpoints.all):
+            return False
+        if is_proxys and self._may_ask_proxy_again:
             return False
         if status >= 400 and self.left_s < _MAX_SDK_BACKOFF_S:
             retry_after_s = _seconds(response.headers.get("retry-after-ms")) or _MAX_SDK_BACKOFF_S
@@ -398,7 +464,10 @@ class Journey:
         if not self.begun and now_s > self._heard_if_open_s:
             self._failures, self._heard_if_open_s = 0, math.inf
         if not self._failures:
-            self._failing_since_s = now_s
+            self._failing_since_s = self._client.quiet_s
+        failing_s = self._client.quiet_s - self._failing_since_s
+        is_crowded_out = self._client.is_link_full and not self.endpoint  # A full link loses probes too.
+        gets_another_round = is_crowded_out or self._may_ask_proxy_again
         # A search that found nobody has tried them all.
         self._failures += 1 if self.endpoint else count - self._failures % count
         if isinstance(error, httpx2.TimeoutException):
@@ -417,9 +486,11 @@ class Journey:
         max_silent_s = self._max_silent_s()
         self.endpoint = self.hint = None
         if self.begun:
-            gives_up = now_s - self._failing_since_s > self._timeouts.outage_s
+            gives_up = failing_s > self._timeouts.outage_s
         elif (self.streamed or self._waits_for_reply) and isinstance(error, httpx2.TimeoutException):
-            gives_up = now_s - self._failing_since_s > max_silent_s
+            gives_up = failing_s > max_silent_s
+        elif gets_another_round:
+            gives_up = False
         else:  # It gets one round, since the SDK has its own retries, unless those could outlast the deadline.
             gives_up = self._failures >= count and self.left_s > _MAX_SDK_BACKOFF_S
         if gives_up:

@@ -38,6 +38,7 @@ from lanternfall.client.journey import (
     note_probe,
     probe_request,
 )
+from lanternfall.client.wire import Wire, tapped, tapped_async, watching
 
 if TYPE_CHECKING:
     from openai import AsyncOpenAI, OpenAI
@@ -109,10 +110,11 @@ class ResumingTransport(httpx2.BaseTransport):
         try:
             if not journey.may_send(has_turn) or endpoint.failed_s > queued_s:
                 return None
-            request = journey.next_request(endpoint)
+            request, wire = tapped(journey.next_request(endpoint)), Wire(lambda: journey.left_s)
             if len(request.content) > PIECE_BYTES:
-                request.stream = _Upload(journey, request.content)
-            return self._inner.handle_request(request)
+                request.stream = _Upload(journey, request.content, wire)
+            with watching(wire):
+                return self._inner.handle_request(request)
         finally:
             if has_turn:
                 turns.release()
@@ -130,7 +132,7 @@ class ResumingTransport(httpx2.BaseTransport):
     def _probe(self, endpoint: Endpoint) -> futures.Future[bool]:
         def ask() -> bool:
             with suppress(Exception):
-                response = self._inner.handle_request(probe_request(endpoint))
+                response = self._inner.handle_request(tapped(probe_request(endpoint)))
                 response.read()
                 return note_probe(endpoint, response)
             return endpoint.note_probe(monotonic(), answered=False)
@@ -211,12 +213,13 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
             if not journey.may_send(has_turn) or endpoint.failed_s > queued_s:
                 return None
             self._watch_for_pauses()
-            request = journey.next_request(endpoint)
-            if len(request.content) <= PIECE_BYTES:
-                return await self._inner.handle_async_request(request)
-            request.stream = _Upload(journey, request.content)
-            async with asyncio.timeout(journey.left_s if journey.left_s < math.inf else None):
-                return await self._inner.handle_async_request(request)
+            request, wire = tapped_async(journey.next_request(endpoint)), Wire(lambda: journey.left_s)
+            with watching(wire):
+                if len(request.content) <= PIECE_BYTES:
+                    return await self._inner.handle_async_request(request)
+                request.stream = _Upload(journey, request.content, wire)
+                async with asyncio.timeout(journey.left_s if journey.left_s < math.inf else None):
+                    return await self._inner.handle_async_request(request)
         finally:
             if has_turn:
                 turns.release()
@@ -249,7 +252,7 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
             for _ in range(_PROBES_WHILE_PAUSED):
                 self._watch_for_pauses()
                 with suppress(Exception):
-                    response = await self._inner.handle_async_request(probe_request(endpoint))
+                    response = await self._inner.handle_async_request(tapped_async(probe_request(endpoint)))
                     await response.aread()
                     return note_probe(endpoint, response)
                 if not self.pauses.was_paused(monotonic()):
@@ -329,13 +332,21 @@ def connect_async(
 class _Upload(httpx2.SyncByteStream, httpx2.AsyncByteStream):
     journey: Journey
     body: bytes
+    wire: Wire
 
     def __iter__(self) -> Iterator[bytes]:
-        return self.journey.in_pieces(self.body)
+        for step in self.journey.in_pieces(self.body, self.wire):
+            if isinstance(step, bytes):
+                yield step
+            else:
+                sleep(step)
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
-        for piece in self:
-            yield piece
+        for step in self.journey.in_pieces(self.body, self.wire):
+            if isinstance(step, bytes):
+                yield step
+            else:
+                await asyncio.sleep(step)
 
 
 @dataclass

@@ -1,0 +1,24 @@
+# New: A slow or shared uplink passed for a scheduler's silence
+
+**Status:** partly fixed
+
+**Found by:** an independent tester of the clients, and of the fix for [slow uploads](bug-new-slow-uploads-used-up-the-timeout.md)
+
+**How it showed.** At 5 Mb/s, with prompts of 222 KB, the asyncio client lost 47 of 100 accepted streams after one scheduler was killed. With no fault it failed
+about half of 40 calls, and with `timeout=10` the blocking client failed 17. They sent about four times their bytes. The stock SDK completed all 40.
+
+**Cause.** The wait of 0.6 s for a sign of life also timed each write, which under asyncio was the whole body. Sending it in pieces was not enough (34 of 100 were
+still lost): on a shared link a socket that is draining has no room for longer than that, and the wait for an answer began with the body still in the kernel.
+Uploads that were cut off began again and filled the link, which then lost probes. All that time counted towards giving up.
+
+**Fix.** Both clients send a body of over 8 KiB in pieces, and judge it by the bytes that the other machine has acknowledged. The wait for an answer begins when all have been.
+An upload that stalls is left as soon as before if its peer's window is shut, as a frozen scheduler's is, or if that machine takes no other upload either. Otherwise it has 10 s more.
+While slow uploads make progress, the time does not count towards giving up, and lost probes do not end a call. The deadline still does.
+All 100 streams now complete, and so do the 40 calls, in the stock SDK's time and with 1.1 times their bytes.
+
+**Test.** `tests/api/test_slow_links.py`, and for the pieces `tests/api/test_heartbeats.py::test_the_asyncio_client_does_not_cut_off_an_upload_that_makes_progress` and the one after it.
+
+**Cost.** The HTTP library does not show which socket a request uses, so `client/wire.py` wraps the reads and writes of each connection that its `trace` extension reports.
+An upload is polled, which can delay its answer by an eighth of the time that it took, and by 50 ms at most. On a slow link a frozen scheduler is noticed only once its kernel's buffer is full.
+
+**Known issue.** Where the client's kernel is not Linux 5.4 or later, or a proxy on the near side of a slow link buffers its uploads, the shipped client cannot see them arrive, and many calls at once can time out on that link, as can hundreds with bodies under 8 KiB, so raise `ClientTimeouts.admission_s` to the time that they take to send.

@@ -1,0 +1,253 @@
+"""The shipped client when its own link is slow, or a proxy cannot reach a scheduler."""
+
+import asyncio
+import socket
+import sys
+import threading
+import time
+from contextlib import ExitStack, suppress
+from random import Random
+
+import httpx2
+import pytest
+
+from lanternfall.client import AsyncResumingTransport, ClientTimeouts, ResumingTransport
+from lanternfall.client.failover import Endpoints
+from lanternfall.client.journey import ClientState, Journey
+from lanternfall.client.wire import Sending, Wire
+
+EMPTY = b"HTTP/1.1 %d Said\r\nContent-Length: 0\r\n\r\n"
+PROMPT = "a" * 200_000
+both_clients = pytest.mark.parametrize("is_async", [False, True])
+
+
+def kernel_counts_acks():
+    with socket.create_server(("127.0.0.1", 0)) as far, socket.create_connection(far.getsockname()) as near:
+        return sys.platform == "linux" and any(
+            near.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 232)[228:]
+        )
+
+
+needs_acks = pytest.mark.skipif(not kernel_counts_acks(), reason="this kernel does not say what has arrived")
+
+
+def post(url, prompt=PROMPT, *, stream=True, deadline_ms=20_000, timeout_s=600, **extensions):
+    return httpx2.Request(
+        "POST",
+        f"{url}/v1/completions",
+        json={"stream": stream, "prompt": prompt},
+        headers={"X-Deadline-Ms": str(deadline_ms)},
+        extensions={"timeout": httpx2.Timeout(timeout_s).as_dict(), **extensions},
+    )
+
+
+def last_status(is_async, urls, *requests, inner=None):
+    async def ask():
+        async with AsyncResumingTransport(urls, inner=inner) as transport:
+            for request in requests:
+                await (response := await transport.handle_async_request(request)).aread()
+        return response.status_code
+
+    if is_async:
+        return asyncio.run(ask())
+    with ResumingTransport(urls, inner=inner) as transport:
+        for request in requests:
+            (response := transport.handle_request(request)).read()
+    return response.status_code
+
+
+@pytest.fixture
+def serve():
+    """Starts a server that takes little at a time. `answer` is given each POST once its head has been read."""
+
+    def talk(connection, answer):
+        with suppress(OSError), connection.makefile("rb", buffering=0) as reader:
+            while head := b"".join(iter(lambda: reader.readline().strip(b"\r\n"), b"")):
+                if head.startswith(b"POST"):
+                    length = head.lower().partition(b"content-length: ")[2]
+                    answer(connection, int(length[: len(length) - len(length.lstrip(b"0123456789"))]))
+                else:
+                    connection.sendall(EMPTY % 200)
+
+    def accept(listener, answer):
+        with suppress(OSError):
+            while True:
+                connection = stack.enter_context(listener.accept()[0])
+                threading.Thread(target=talk, args=(connection, answer), daemon=True).start()
+
+    def start(answer):
+        listener = stack.enter_context(socket.socket())
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        listener.bind(("127.0.0.1", 0))
+        listener.listen()
+        stack.callback(listener.shutdown, socket.SHUT_RDWR)
+        threading.Thread(target=accept, args=(listener, answer), daemon=True).start()
+        return f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+    with ExitStack() as stack:
+        yield start
+
+
+def reading(uploads, bytes_per_s):
+    def answer(connection, length):
+        uploads.append(length)
+        while length and (data := connection.recv(min(length, 4096))):
+            length -= len(data)
+            time.sleep(len(data) / bytes_per_s)
+        connection.sendall(EMPTY % 400)
+
+    return answer
+
+
+@needs_acks
+@both_clients
+@pytest.mark.parametrize("opener", ["itself", "another request"])
+def test_an_upload_that_is_still_arriving_is_made_once_and_outlasts_the_sdks_timeout(serve, is_async, opener):
+    url = serve(reading(uploads := [], 130_000))
+    earlier = [] if opener == "itself" else [httpx2.Request("GET", f"{url}/v1/models")]
+    assert last_status(is_async, [url], *earlier, post(url, timeout_s=1)) == 400
+    assert len(uploads) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-new-a-shared-uplink-passed-for-silence.md")
+def test_it_is_made_once_where_the_kernel_does_not_say_what_has_arrived(serve, monkeypatch):
+    monkeypatch.setattr(Wire, "sending", lambda self: None)
+    url = serve(reading(uploads := [], 130_000))
+    assert last_status(False, [url], post(url, deadline_ms=2500)) == 400
+    assert len(uploads) == 1
+
+
+@both_clients
+@pytest.mark.parametrize("prompt_bytes", [200_000, 8_000_000])
+def test_a_scheduler_that_takes_no_more_of_an_upload_is_left(serve, is_async, prompt_bytes):
+    def swallow(connection, length):
+        connection.makefile("rb").read(length)
+        connection.sendall(EMPTY % 400)
+
+    thawed = threading.Event()
+    urls, began_s = [serve(lambda *_: thawed.wait(30)), serve(swallow)], time.monotonic()
+    assert last_status(is_async, urls, post(urls[0], "a" * prompt_bytes)) == 400
+    assert time.monotonic() - began_s < 8
+    thawed.set()
+
+
+@both_clients
+def test_a_refusal_is_heard_though_the_rest_of_the_upload_is_never_taken(serve, is_async):
+    def refuse(connection, length):
+        connection.sendall(EMPTY % 413)
+        done.wait(30)
+
+    url, done, began_s = serve(refuse), threading.Event(), time.monotonic()
+    assert last_status(is_async, [url], post(url, "a" * 20_000, stream=False)) == 413
+    assert time.monotonic() - began_s < 8
+    done.set()
+
+
+@both_clients
+def test_the_time_taken_to_connect_comes_out_of_the_wait_for_a_whole_reply(serve, is_async):
+    def connect_slowly(event, info):
+        if event.endswith("connect_tcp.complete"):
+            time.sleep(1.2)
+
+    async def connect_slowly_async(event, info):
+        connect_slowly(event, info)
+
+    thawed = threading.Event()
+    url, trace = serve(lambda *_: thawed.wait(30)), connect_slowly_async if is_async else connect_slowly
+    began_s = time.monotonic()
+    assert last_status(is_async, [url], post(url, "a", stream=False, deadline_ms=1900, trace=trace)) == 504
+    assert time.monotonic() - began_s < 2.8  # The two waits came to 3.05 s.
+    thawed.set()
+
+
+class Link:
+    """Two journeys of one client in virtual time, of which the second may be uploading."""
+
+    def __init__(self, monkeypatch):
+        self.now_s = self.began_s = 1000.0
+        monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: self.now_s)
+        endpoints, client = Endpoints.of(["http://a", "http://b"], Random(0)), ClientState()
+        self.endpoint = endpoints.all[0]
+        self.endpoint.sends_early_heartbeats = True
+        self.journey, other = (
+            Journey(post("http://a", deadline_ms=600_000), endpoints, ClientTimeouts(), client) for _ in "ab"
+        )
+        self.others_upload = self.upload(other, lambda: int(self.now_s * 1000), is_peer_full=False)
+
+    def upload(self, journey, acked_bytes, *, is_peer_full):
+        class Kernel:
+            def sending(self):
+                return Sending(acked_bytes(), False, False, is_peer_full, False)
+
+        journey.next_request(self.endpoint)
+        return journey.in_pieces(b"a", Kernel())
+
+    def upload_for(self, seconds):
+        until_s = self.now_s + seconds
+        while self.now_s < until_s:
+            self.now_s += next(self.others_upload)
+
+
+@pytest.mark.parametrize(("is_peer_full", "least_s", "most_s"), [(False, 10, 11), (True, 0.6, 0.8)])
+def test_an_upload_waits_while_others_crowd_it_out_but_not_at_a_frozen_scheduler(
+    monkeypatch, is_peer_full, least_s, most_s
+):
+    link = Link(monkeypatch)
+    with pytest.raises(httpx2.WriteTimeout):
+        for gap_s in link.upload(link.journey, lambda: 1, is_peer_full=is_peer_full):
+            link.upload_for(gap_s)
+    assert least_s <= link.now_s - link.began_s < most_s
+
+
+@pytest.mark.parametrize(("is_accepted", "limit_s"), [(True, 60), (False, 1)])
+def test_probes_that_a_full_link_loses_do_not_count_towards_giving_up(monkeypatch, is_accepted, limit_s):
+    link = Link(monkeypatch)
+    if is_accepted:
+        link.journey.takes(httpx2.Response(200, headers={"X-Resume-From": "id"}))
+    link.journey.endpoint = None
+    for _ in range(100):
+        link.upload_for(1)
+        link.journey.move_on()
+    with pytest.raises(httpx2.ReadError):
+        for _ in range(limit_s + 1):
+            link.now_s += 1
+            link.journey.move_on()
+
+
+@pytest.fixture
+def no_pauses(monkeypatch):
+    monkeypatch.setattr("lanternfall.client.journey.random.uniform", lambda *_: 0.0)
+
+
+@both_clients
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize("status", [502, 504])
+@pytest.mark.parametrize(("failures", "tries"), [(5, 6), (100, 13)])
+def test_the_only_proxy_is_asked_again_for_the_same_call(
+    no_pauses, is_async, stream, status, failures, tries
+):
+    def proxy(request):
+        sent.append(request.headers)
+        return httpx2.Response(status if len(sent) <= failures else 400)
+
+    sent, request = [], post("http://a", "a", stream=stream)
+    answer = last_status(is_async, ["http://a"], request, inner=httpx2.MockTransport(proxy))
+    assert (answer, len(sent)) == (400 if failures < tries else status, tries)
+    assert len({headers["X-Call-Key"] for headers in sent}) == 1
+    assert [int(headers.get("X-Sent-Before", 0)) for headers in sent] == list(range(tries))
+
+
+@pytest.mark.parametrize("why", ["the scheduler's own", "after a long wait", "with no call key"])
+def test_some_504s_are_still_the_answer(monkeypatch, why):
+    now_s, tries = time.monotonic(), 0
+    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+
+    def proxy(request):
+        nonlocal now_s, tries
+        now_s, tries = now_s + 60 * (why == "after a long wait"), tries + 1
+        return httpx2.Response(504, json={}, headers={"X-Request-Id": "id"} if "own" in why else {})
+
+    request = post("http://a", "a", deadline_ms=600_000)
+    if why == "with no call key":
+        request = httpx2.Request("POST", "http://a/v1/other")
+    assert (last_status(False, ["http://a"], request, inner=httpx2.MockTransport(proxy)), tries) == (504, 1)
