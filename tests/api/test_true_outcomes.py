@@ -20,6 +20,7 @@ from lanternfall.api.request_log import writer
 from lanternfall.api.request_log.archive import RETENTION_S
 from lanternfall.api.request_log.records import Record, pack, timeline
 from lanternfall.protocol.node import ClusterConfig
+from lanternfall.runtime.process import CrashNote
 from lanternfall.runtime.store import StoreConnection, Table
 from tests.api import rig as rig_module
 from tests.api import test_request_log
@@ -332,7 +333,9 @@ async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(ri
     assert statuses == [503, 503]
 
 
-async def test_nor_does_one_whose_old_disk_has_only_the_acceptance(rig, store, tmp_path):
+@pytest.mark.parametrize("has_supervisor", [False, True])
+async def test_nor_does_one_whose_old_disk_has_only_the_acceptance(rig, store, tmp_path, has_supervisor):
+    rig.crash_notes = {"a": CrashNote()} if has_supervisor else {}
     first, second = await registered(rig, "a", "b")
     await store.kill()
     heard = await begun(first, 5)
@@ -351,6 +354,20 @@ async def test_nor_does_one_whose_old_disk_has_only_the_acceptance(rig, store, t
     await rig.start("a")
     resumed = await second.open(completion(), last_event_id=heard.marks[0][0])
     assert (resumed.response.status_code, (await second.look_up(heard.id)).status_code) == (200, 503)
+
+
+async def test_but_one_whose_supervisor_shows_that_its_disk_lacks_no_ending_is_believed(rig, store):
+    rig.crash_notes = {"a": CrashNote()}
+    first, second = await registered(rig, "a", "b")
+    await store.kill()
+    await hang_up(first, await begun(first, 5))
+    heard = await begun(first, 5)
+    await test_request_log.left_memory(first)
+    rig.kill(first)
+    await rig.start("a")
+    second.core.stepping = False
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    assert await outcome(second, heard) == ("completed", False, 20)
 
 
 async def test_a_scheduler_that_only_reads_does_not_skip_what_a_restored_store_is_given(rig, store, tmp_path):

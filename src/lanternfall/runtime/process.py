@@ -199,6 +199,9 @@ class CrashNote(ctypes.Structure):
         ("traced_process", ctypes.c_uint64),  # See `api.request_log.traces`.
         ("receipts", ctypes.c_char * 1024),  # Likewise.
         ("is_listed_as_running", ctypes.c_bool),  # The store cannot be taking it to have stopped.
+        # A disk that has the record with this checksum, or any if that is 0, has every ending since that time.
+        ("last_ending_crc", ctypes.c_uint32),
+        ("endings_since_s", ctypes.c_double),  # Monotonic, and 0 until a process has run.
     )
 
     @classmethod

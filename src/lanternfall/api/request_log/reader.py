@@ -383,7 +383,8 @@ class Reader:
             self._note_shown(ask)
             is_complete = is_whole or request_log.recalls_all_that_is_left()  # What is lost will not be back.
         may_have_lost = not is_whole and request_log.watermark.may_have_lost(ask.from_ms, ask.until_ms)
-        if not ask.takes_over:  # An old disk lacks what came next, but that changes no such outcome.
+        if not ask.takes_over:  # A disk will do if no outcome in the store can rest on what it lacks.
+            is_whole = is_whole or request_log.recalls_endings(ask.request_id, ask.from_ms)
             is_whole = is_whole or request_log.recalls_up_to_outcome(ask.request_id)
         return TellOutcome(ask.question, packed, is_complete, is_whole, may_have_lost)
 

@@ -11,6 +11,7 @@ import math
 import os
 import struct
 import time
+import zlib
 from collections import OrderedDict
 from collections.abc import Callable
 from contextlib import suppress
@@ -28,7 +29,7 @@ from lanternfall.api.metrics import Metrics
 from lanternfall.api.replies import CompletedReplies
 from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed, Pages
 from lanternfall.api.request_log.copies import CopyHolder, CopySender, FarCopySender
-from lanternfall.api.request_log.records import Record, decisive, pack, split, unpack
+from lanternfall.api.request_log.records import ENDINGS, Record, decisive, pack, split, unpack
 from lanternfall.api.request_log.refill import Refills
 from lanternfall.api.request_log.traces import Receipts, ResumeTraces
 from lanternfall.api.request_log.wal import HOLD_S, SPARE, Safeguard, SpareLog, WriteAheadLog, read
@@ -608,10 +609,19 @@ class Writer:
         metrics.store_writable = lambda: self.store_is_writable
         metrics.unlogged_records = lambda: self.wal.unlogged_records
         metrics.wal_bytes = lambda: self.wal.size_bytes
+        self._crash_note = crash_note
+        self._read_disk_back()
+        self._read_back = frozenset(self._recent)  # The disk may be an old one, which lacks what came next.
+
+    def _read_disk_back(self) -> None:
+        note = self._crash_note
+        has_last_ending = not note.last_ending_crc
         for segment in [each for each in self.wal.closed if each.path.suffix != SPARE][-32:]:
             for record in unpack(read(segment)):
-                self._remember(record.id, pack(record))
-        self._read_back = frozenset(self._recent)  # The disk may be an old one, which lacks what came next.
+                self._remember(record.id, packed := pack(record))
+                has_last_ending |= zlib.crc32(packed) == note.last_ending_crc
+        if not (has_last_ending and note.endings_since_s):
+            note.last_ending_crc, note.endings_since_s = 0, time.monotonic()
 
     @property
     def store_is_writable(self) -> bool:
@@ -621,6 +631,8 @@ class Writer:
     def write(self, record: Record) -> None:
         packed, self._written_s = pack(record), time.monotonic()
         self._remember(record.id, packed)
+        if record.event in ENDINGS:
+            self._crash_note.last_ending_crc = zlib.crc32(packed) or 1
         if record.event == "resumed":
             self._traces.note_resume(self._written_s)
         elif record.verdict == "completed":
@@ -633,6 +645,7 @@ class Writer:
         if not self.wal.append(packed):
             self._metrics.dropped_records += 1
             self.watermark.note_loss(since_s=self._written_s)
+            self._crash_note.endings_since_s = self._written_s
 
     def note_call(self, key: bytes, event_id: bytes) -> None:
         self.calls.note(key, event_id)
@@ -670,6 +683,11 @@ class Writer:
     def recalls_all_that_is_left(self) -> bool:
         """Whether each record that this scheduler still has is in the store, or can be recalled."""
         return self._refills.has_shipped and self._forgotten_s < self._caught_up_s
+
+    def recalls_endings(self, request_id: str, arrived_ms: int) -> bool:
+        """Whether the `CrashNote` shows that `recall` lacks no ending of a request that was accepted here."""
+        since_s = self._clock.now_s() - (time.monotonic() - self._crash_note.endings_since_s)
+        return int(1000 * since_s) <= arrived_ms and self._recalls_acceptance(request_id)
 
     def recalls_whole(self, request_id: str, arrived_ms: int) -> bool:
         """Whether `recall` gives all that this scheduler has written of the request, stored or not."""
