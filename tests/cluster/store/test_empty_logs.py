@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.store.disk import groups_of, read_positions
+from lanternfall.cluster.store.disk import META_GROUP, groups_in, groups_of, read_positions
 from tests.cluster.live import eventually, named, small_fleet
 from tests.cluster.store.test_last_copies import Store
 from tests.cluster.store.test_rejoin import greeting
@@ -121,3 +121,22 @@ async def test_a_node_with_an_earlier_log_lends_its_vote_too(start_cluster, tmp_
         store.erase(1)
         shutil.copytree(tmp_path / "backup", store.disks[1], dirs_exist_ok=True)
     store.until_all_hold(range(2))
+
+
+@pytest.mark.parametrize("givers", [(0,), (0, 2)], ids=["one is closed", "none is open"])
+async def test_a_node_that_stays_closed_to_give_back_is_lent_a_vote(start_cluster, givers):
+    """Only it has a log of `members`. It still gives back before it opens."""
+    store = started(start_cluster, 3)
+    await store.freeze(1)
+    await store.append(range(3))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        for node in givers:
+            shutil.copytree(store.disks[node] / "jetstream", store.disks[node] / "damaged-1")
+        for node in (1, 2):
+            empty(store.disks[node], "members")
+        for group in groups_in(store.disks[1]):  # So that it is the one left out, in every group.
+            if group.name != META_GROUP:
+                shutil.rmtree(group)
+    eventually(lambda: greeting(store.cluster, 0) == b"INFO", within_s=120)
+    assert not (store.disks[0] / "damaged-1").exists()
+    store.until_all_hold(range(3))

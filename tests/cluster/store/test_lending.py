@@ -161,3 +161,20 @@ async def test_one_of_five_can_go_on_though_two_vote_in_different_groups_and_a_s
     node._ask_peers, node._logs_of_open_peers = AsyncMock(return_value=peers), AsyncMock(return_value=logs)
     assert await asyncio.wait_for(node._rejoin(), 10)
     assert node.me.joined == {META_GROUP, "stranded"}
+
+
+async def test_a_closed_node_is_judged_by_the_logs_that_it_has_now(tmp_path, monkeypatch):
+    """Those that it names on its port are from its start. An answer that fails must not pass for an empty one."""
+    closed = rejoin.Admission(StoreSite("closed", 0, "abc", "abc", "", 0, 0, tmp_path, b"secret"))
+    closed.me.positions = {META_GROUP: EARLIER}
+    monkeypatch.setattr(disk, "read_positions", lambda *_: {META_GROUP: LATER})
+    async with await asyncio.start_server(closed._greet, "127.0.0.1", 0) as port:
+        at = f"127.0.0.1:{port.sockets[0].getsockname()[1]}"
+        node = rejoin.Admission(StoreSite("me", 0, ["me", at], [], "", 0, 0, tmp_path, b"secret"))
+        assert await node._logs_of_open_peers() == {}
+        closed.me.disk_status = DiskStatus.RUNNING
+        assert await node._logs_of_open_peers() == {at: {META_GROUP: LATER}}
+        monkeypatch.setattr(disk, "read_positions", Mock(side_effect=OSError))
+        assert await node._history_of(at) is None
+    peers = {name: PeerStatus(DiskStatus.RUNNING, positions=LOGS[name]) for name in ("holder", "second")}
+    assert not choose_loan(node.me, peers, {"holder": LOGS["holder"]})

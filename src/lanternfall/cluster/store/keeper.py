@@ -53,6 +53,16 @@ class Report(Struct):
     notes: eras.Notes = {}  # With its logs, or to a keeper that lacks them.
 
 
+def add_logs(report: Report, root: Path, reader: Reader, seqs: dict[str, int]) -> None:
+    """As they are now, to a report whose replicas have just been read."""
+    report.notes, report.dates = eras.read(root), reader.dates_up_to(seqs)
+    last_seqs = {name: replica.last_seq for name, replica in report.replicas.items()}
+    positions = disk.read_positions(root, last_seqs)
+    report.term_starts, report.term_ends = disk.term_starts(root), disk.term_ends(root)
+    in_use = disk.groups_of(root, set(last_seqs))
+    report.logs = {group: each for group, each in positions.items() if each.last_index or group in in_use}
+
+
 async def ask(
     site: StoreSite, address: str, name: str, *, with_logs: bool = False, seqs: dict[str, int] | None = None
 ) -> Report:
@@ -342,17 +352,8 @@ class Keeper:
                     era: ends for era, ends in eras.read(self._site.disk).items() if era not in known
                 }
             if request.data.startswith(_WITH_LOGS):
-                report.notes = eras.read(self._site.disk)
                 seqs = msgspec.msgpack.decode(request.data.removeprefix(_WITH_LOGS), type=dict[str, int])
-                report.dates = self._reader.dates_up_to(seqs)
-                last_seqs = {name: replica.last_seq for name, replica in report.replicas.items()}
-                positions = disk.read_positions(self._site.disk, last_seqs)
-                report.term_starts = disk.term_starts(self._site.disk)
-                report.term_ends = disk.term_ends(self._site.disk)
-                in_use = disk.groups_of(self._site.disk, set(last_seqs))
-                report.logs = {
-                    group: each for group, each in positions.items() if each.last_index or group in in_use
-                }
+                add_logs(report, self._site.disk, self._reader, seqs)
             await request.respond(msgspec.msgpack.encode(report))
 
         async def tell_size(request: Msg) -> None:

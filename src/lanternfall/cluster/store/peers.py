@@ -72,6 +72,10 @@ class PeerStatus(Struct):
         return f"waits for {self.waits_for or 'the other store nodes'}{silence}"
 
     @property
+    def runs(self) -> bool:
+        return self.disk_status == DiskStatus.RUNNING
+
+    @property
     def logs(self) -> dict[str, LogPosition]:
         """The positions that are not empty."""
         return {group: each for group, each in self.positions.items() if each.last_index}
@@ -147,8 +151,8 @@ def groups_that_need(mine: dict[str, LogPosition], running: Sequence[dict[str, L
 
 
 def may_need_a_lender(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
-    """Whether most nodes are open, and the logs of the rest are known."""
-    return 2 * sum(bool(peer.server_name) for peer in peers) > len(peers) and all(
+    """Whether most nodes run, and the logs of the rest are known. One may stay closed until it has been lent to."""
+    return 2 * sum(peer.runs for peer in peers) > len(peers) and all(
         each.has_compared for each in (me, *peers) if each.disk_status == DiskStatus.OLD
     )
 
@@ -178,8 +182,8 @@ def stranded_groups(logs: dict[str, dict[str, LogPosition]]) -> dict[str, set[st
 def choose_loan(
     me: PeerStatus, peers: dict[str, PeerStatus], running: dict[str, dict[str, LogPosition]]
 ) -> Loan | None:
-    """`peers` are all of them, and `running` has the logs of those that are open. Both are by address."""
-    if any(peer.server_name and at not in running for at, peer in peers.items()):
+    """`peers` are all of them, and `running` has the present logs of those that run. Both are by address."""
+    if any(peer.runs and at not in running for at, peer in peers.items()):
         return None
     logs = {at: running.get(at) or peer.logs for at, peer in peers.items()}
 
@@ -190,9 +194,9 @@ def choose_loan(
         return group not in me.joined and (not mine.last_index or (mine.looks_whole and mine <= theirs))
 
     holders = {
-        group: are_open
+        group: holding
         for group, latest in stranded_groups(logs).items()
-        if (are_open := latest & running.keys()) and may_follow(group, are_open)
+        if (holding := latest & running.keys()) and may_follow(group, holding)
     }
     if not (holders and (teachers := latest_in(META_GROUP, logs) & running.keys())):
         return None

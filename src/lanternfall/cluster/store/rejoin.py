@@ -27,7 +27,7 @@ import signal
 import sys
 import time
 from collections.abc import Callable, Collection, Coroutine, Sequence
-from contextlib import closing, suppress
+from contextlib import closing, nullcontext, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
@@ -143,6 +143,7 @@ class Admission:
         self._left_behind: set[str] = set()  # The peers that waited with disks of a history that was left.
         self._was_left = False  # This is such a disk.
         self._strays: set[str] = set()  # Then, its Raft groups that are no part of the store's history.
+        self._on_routes = asyncio.Lock()  # For a relay or a loan. Peers refuse a second server of one name.
         self._replicas_request = f"{key_for('store-replicas', site.secret)}\r\n".encode()
         self._dates_request = self._replicas_request[:-2] + b"?\n"  # As long. A line of numbers follows.
 
@@ -195,10 +196,8 @@ class Admission:
                 request = await reader.read(len(self._replicas_request))
                 if hmac.compare_digest(request, self._dates_request):
                     seqs = msgspec.json.decode(await reader.readline() or b"{}", type=dict[str, int])
-                    dates, notes = self.reader.dates_up_to(seqs), eras.read(self.site.disk)
-                    writer.write(
-                        msgspec.json.encode(keeper.Report(logs=self.me.logs, dates=dates, notes=notes))
-                    )
+                    writer.write(b" ")  # If the rest fails, it must not pass for the silence of 0.2.0.
+                    writer.write(msgspec.json.encode(await self._report(seqs)))
                     request = b""
             if request:  # 0.2.0 asks for something else.
                 is_ours = hmac.compare_digest(request, self._replicas_request)
@@ -208,6 +207,17 @@ class Admission:
                 await writer.wait_closed()
         hang_up(writer)
         self._callers = [each for each in self._callers if each is not writer]
+
+    async def _report(self, seqs: dict[str, int]) -> keeper.Report:
+        """Once it runs, its logs grow, so it says what a keeper would. Only then does it give its name."""
+        root = self.site.disk
+        if not self.me.runs:
+            return keeper.Report(
+                logs=self.me.logs, dates=self.reader.dates_up_to(seqs), notes=eras.read(root)
+            )
+        report = keeper.Report(self.site.name, await asyncio.to_thread(self.reader.read))
+        keeper.add_logs(report, root, self.reader, seqs)
+        return msgspec.structs.replace(report, replicas={})
 
     async def _until_vouched_for(self) -> None:
         while not (disk.is_vouched_for(self.site.disk) and await self._may_take_the_word()):
@@ -295,16 +305,11 @@ class Admission:
                     me.has_compared = await self._compare(dict(zip(site.peers, peers, strict=True)))
                     await rest(0 if me.has_compared else _POLL_S)
                     continue
-                more, open_count = (
-                    groups_to_join(me, peers, heard_of),
-                    sum(bool(p.server_name) for p in peers),
-                )
-                if time.monotonic() > ask_at_s and open_count and not self._has_lost:
-                    if 2 * open_count <= len(
-                        peers
-                    ):  # Too few for a lender. They may have a stream that is new.
+                more, running = groups_to_join(me, peers, heard_of), sum(peer.runs for peer in peers)
+                if time.monotonic() > ask_at_s and running and not self._has_lost:
+                    if 2 * running <= len(peers):  # Too few for a lender. They may have a stream that is new.
                         heard_of.update(*(await self._logs_of_open_peers()).values())
-                    elif open_count == len(peers) == len(logs := await self._logs_of_open_peers()):
+                    elif running == len(peers) == len(logs := await self._logs_of_open_peers()):
                         more |= groups_that_need(me.positions, list(logs.values()))
                     ask_at_s = time.monotonic() + _STRANDED_S
                 more -= me.joined
@@ -570,7 +575,7 @@ class Admission:
                 await server.hand_over()
 
     async def _until_most_run(self) -> None:
-        """It then waits for nobody's leftovers. A stream may commit only with a lender, which needs it open."""
+        """It then waits for nobody's leftovers."""
         while not most_run(self.me, await self._hear_all()):
             await rest(_POLL_S)
 
@@ -653,9 +658,11 @@ class Admission:
         site, me = self.site, self.me
 
         async def lend(loan: Loan) -> None:
-            connection = site.connection_to(site.peers)
-            async with connection.kept():
-                await list_streams(connection)
+            is_open = any(peer.server_name for peer in (await self._ask_peers()).values())
+            async with nullcontext() if is_open else relay(site) as server:
+                connection = server.connection() if server else site.connection_to(site.peers)
+                async with connection.kept():
+                    await list_streams(connection)
             async with restricted_server(
                 site, can_be_dialled=False, deaf_to=loan.groups - {META_GROUP}, only=loan.teachers
             ):
@@ -670,7 +677,7 @@ class Admission:
                 await rest(_LENDING_S)
 
         async def until_one_restarts(addresses: Collection[str]) -> None:
-            while all(peer.server_name for at, peer in (await self._ask_peers()).items() if at in addresses):
+            while all(peer.runs for at, peer in (await self._ask_peers()).items() if at in addresses):
                 await rest(_POLL_S)
 
         while True:
@@ -679,7 +686,8 @@ class Admission:
             disk.note_learning(site.disk)
             me.is_learning = True
             try:
-                await _first_of(lend(loan), until_one_restarts(loan.running))
+                async with self._on_routes:
+                    await _first_of(lend(loan), until_one_restarts(loan.running))
             finally:
                 if me.disk_status == DiskStatus.OLD:  # It may have confirmed writes.
                     now = self._read_positions(self.reader.read())
@@ -702,12 +710,16 @@ class Admission:
             if me.disk_status != DiskStatus.OLD:
                 return loan
             # A lender hears the store's list of streams, and NATS deletes each of its own that is not in that.
-            self._see_if_left(await keeper.reports_with_logs(self.site, self._last_seqs()))
+            reports = await keeper.reports_with_logs(self.site, self._last_seqs())
+            closed = [await self._history_of(at) for at in loan.running if not peers[at].server_name]
+            if None in closed:
+                continue
+            self._see_if_left([*reports, *filter(None, closed)])
             if not (self._was_left and await self._can_make_way(peers.values())):
                 return loan
 
     async def _logs_of_open_peers(self) -> dict[str, dict[str, LogPosition]]:
-        """By address, and then by Raft group. It leaves out a peer that does not say."""
+        """By address, and then by Raft group. Also of any that runs closed, but of none that does not say."""
         logs = {}
         for address, peer in (await self._ask_peers()).items():
             with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
@@ -715,6 +727,8 @@ class Admission:
                     if peer.server_name:
                         report = await keeper.ask(self.site, address, peer.server_name, with_logs=True)
                         logs[address] = report.logs
+                    elif peer.runs and (history := await self._history_of(address)) and history.name:
+                        logs[address] = history.logs
         return {address: each for address, each in logs.items() if each}
 
     async def _set_aside(self, label: str) -> None:
@@ -742,11 +756,12 @@ class Admission:
         async def until_shut_out(wanted: bool) -> None:
             while True:
                 await rest(_STRANDED_S if wanted else _POLL_S)
-                if keep_clients_out((await self._ask_peers()).values(), len(self.site.peers)) == wanted:
+                is_shut_out = keep_clients_out((await self._ask_peers()).values(), len(self.site.peers))
+                if (is_shut_out and not self.me.is_learning) == wanted:  # A relay makes way for a loan.
                     return
 
         while await _first_of(act(None), until_shut_out(True)):
-            async with relay(self.site) as server:
+            async with self._on_routes, relay(self.site) as server:
                 if await _first_of(act(server), until_shut_out(False), server.raise_on_exit()) == 0:
                     return
 
