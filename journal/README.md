@@ -384,6 +384,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The Kubernetes job could undo a later publication](bug-new-the-publish-job-undoes-a-later-publication.md)
 - [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
 - [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)
+- [A mended store node led a stream, and answered no purge](bug-new-a-mended-store-node-answered-no-purge.md)
 - [A final record had the usage of a reply that no client received](bug-new-two-completions-of-one-reply.md) (**partly fixed**)
 - [A stream that moved back to its first pod had a final record with no plan](bug-new-a-move-back-left-no-plan.md)
 - [The upgrade changed answers that were already final](bug-new-the-upgrade-changed-final-answers.md)

@@ -26,7 +26,7 @@ from nats.errors import NoRespondersError
 
 from lanternfall.cluster.store import disk, eras, salvage
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out, superseded_from
-from lanternfall.cluster.store.queries import add_copies, until_level
+from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
 from lanternfall.cluster.store.roster import Roster, read_roster
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads, lifelines
@@ -160,18 +160,33 @@ def _subject(name: str) -> str:
     return f"replicas.{key_digest(name.encode())}"
 
 
-def start(site: StoreSite, reader: Reader, *, may_be_behind: bool, unheard: Sequence[str]) -> None:
+def start(
+    site: StoreSite,
+    reader: Reader,
+    *,
+    may_be_behind: bool,
+    unheard: Sequence[str],
+    replays: int | None = None,
+) -> None:
     """Call just before this process becomes the server. It forks, so that nothing need be read again."""
-    keeper = Keeper(site, reader, os.getpid(), unheard)
+    keeper = Keeper(site, reader, os.getpid(), unheard, replays)
     with lifelines():  # Or the node would run on, and serve whatever became of its files.
         if os.fork() == 0:
             keeper.become(may_be_behind)
 
 
 class Keeper:
-    def __init__(self, site: StoreSite, reader: Reader, server_pid: int, unheard: Sequence[str] = ()) -> None:
+    def __init__(
+        self,
+        site: StoreSite,
+        reader: Reader,
+        server_pid: int,
+        unheard: Sequence[str] = (),
+        replays: int | None = None,
+    ) -> None:
         self._site, self._reader, self._server_pid = site, reader, server_pid
         self._unheard = unheard  # The peers that were silent when this node was let in.
+        self._replays = replays  # The pipe from `watchdog`.
         self._connection = site.local_connection(site.own_address)
         self._at_start = self._good = reader.read()  # The latest in which nothing was wrong.
         self._spoiled_at_start: set[Path] = set()
@@ -228,6 +243,7 @@ class Keeper:
                 self._end_if_a_twin,
                 self._make_way_if_behind,
                 self._restart_if_superseded,
+                self._restart_if_replayed,
                 self._keep_every_stream_on_every_node,
             )
             jobs = [group.create_task(chore()) for chore in chores]
@@ -305,6 +321,32 @@ class Keeper:
             if groups & before:
                 self._end_server("it has many writes that were never confirmed", "makes way")
             before = groups
+
+    async def _restart_if_replayed(self) -> None:
+        """NATS replays a snapshot that it has no leader to catch up from, and may then never end its recovery.
+
+        As that stream's leader it would answer no purge, which every read and every waiting peer needs.
+        """
+        told = b""
+        while self._replays is not None:
+            await rest(_LOOK_S)
+            with suppress(BlockingIOError):
+                told += os.read(self._replays, 2**16)
+            if not (groups := told.decode().split()):
+                continue
+            held = disk.groups_in(self._site.disk).items()
+            streams = {stream for group, stream in held if stream and group.name in groups}
+            replicas = self._reader.read()
+            if not streams or any(
+                self._is_catching_up(replicas.get(name, Replica(name))) for name in streams
+            ):
+                continue  # The next server would replay it too.
+            if all(await self._ask_peers()):  # Otherwise it could not come back.
+                self._end_server(f"it has replayed a snapshot of {', '.join(sorted(streams))}", "makes way")
+                return
+            for name in streams:
+                with suppress(StoreAway):
+                    await step_down_if_mute(self._connection, name, self._site.name)
 
     async def _keep_every_stream_on_every_node(self) -> None:
         """0.2.0 made as many copies as the fleet said, and `rejoin` counts on one at every node."""

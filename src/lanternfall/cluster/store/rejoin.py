@@ -103,7 +103,7 @@ def become_store(site: StoreSite) -> NoReturn:
     lock_disk(site.disk)
     room.make_if_full(site.disk)
     wait_for_room(site.disk)
-    watch_this_process(site.log_file, disk.damage_note(site.disk) if site.peers else None)
+    replays = watch_this_process(site.log_file, disk.damage_note(site.disk) if site.peers else None)
     disk.drop_old_voucher(site.disk)
     admission = Admission(site)
     if site.peers and not disk.is_vouched_for(site.disk):
@@ -116,7 +116,11 @@ def become_store(site: StoreSite) -> NoReturn:
         reached_seqs = sum(replica.last_seq for replica in admission.reader.read().values())
         site = replace(site, admitted_at=(reached_seqs, time.time_ns()))
         keeper.start(
-            site, admission.reader, may_be_behind=admission.may_be_behind, unheard=admission.me.absent
+            site,
+            admission.reader,
+            may_be_behind=admission.may_be_behind,
+            unheard=admission.me.absent,
+            replays=replays,
         )
     become_server(site, may_be_behind=admission.may_be_behind)
 

@@ -5,6 +5,8 @@ whatever started it, waits for room, and recovers as from any crash. It says so 
 cannot hold, so the log comes here through a pipe. NATS also stays up without a stream whose Raft snapshot is
 corrupt. Then it is killed too, and a note on its disk has it copy everything again. And it stays up
 with a file of messages that it cannot parse, denying them. Killed, it is compared with its peers as it starts.
+A server that has replayed a snapshot must start again too, since it may answer no purge of that stream. A
+restricted one is killed if it comes to lead the stream. An open one is left to `keeper`, which picks the moment.
 
 This runs as a script, in an interpreter of its own that imports nothing else of ours, and ends when the pipe does.
 """
@@ -25,16 +27,25 @@ _WRITE_FAILED = re.compile(
 )
 _SPOILED = re.compile(rb"\[\d+\] \S+ \S+ \[WRN\] Filestore \[[^]]*\] indexCacheBuf corrupt")
 _CORRUPT = re.compile(rb"\[\d+\] \S+ \S+ \[WRN\] RAFT \[[^]]*\] Snapshot corrupt")
+_REPLAYED = re.compile(rb"\[(\d+)\] \S+ \S+ \[WRN\] RAFT \[\S+ - (\S+)\] Draining and replaying snapshot")
+# Of these two, the first comes just before a replay. Each gives the server and the stream.
+_GAVE_UP = re.compile(rb"\[(\d+)\] \S+ \S+ \[ERR\] Error applying stream entries to '([^']+)': catchup ")
+_LEADS = re.compile(rb"\[(\d+)\] \S+ \S+ \[INF\] JetStream cluster new stream leader for '([^']+)'")
 
 
-def watch_this_process(log_file: Path | None, damage_note: Path | None) -> None:
-    """From now on its standard error, and so that of any server that it starts or becomes, goes to a watchdog."""
-    reading, writing = os.pipe()
+def watch_this_process(log_file: Path | None, damage_note: Path | None) -> int:
+    """From now on its standard error, and so that of any server that it starts or becomes, goes to a watchdog.
+
+    Returns a pipe, with a line for each Raft group whose snapshot is replayed by the server that it becomes.
+    """
+    (reading, writing), (replays, telling) = os.pipe(), os.pipe()
     arguments = [str(os.getpid()), str(log_file or ""), str(damage_note or "")]
-    subprocess.Popen([sys.executable, "-I", "-S", __file__, *arguments], stdin=reading)
+    subprocess.Popen([sys.executable, "-I", "-S", __file__, *arguments], stdin=reading, stdout=telling)
     os.dup2(writing, 2)
-    os.close(reading)
-    os.close(writing)
+    for end in (reading, writing, telling):
+        os.close(end)
+    os.set_blocking(replays, False)
+    return replays
 
 
 def is_write_failure(line: bytes) -> bool:
@@ -44,12 +55,21 @@ def is_write_failure(line: bytes) -> bool:
 def _watch(pid: int, log_file: str, damage_note: str) -> None:
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # The server must keep its log to the end.
         signal.signal(number, signal.SIG_IGN)
+    told = set[bytes]()  # Once each, so that the pipe never fills.
+    gave_up = set[tuple[bytes, ...]]()  # Of restricted servers.
     for line in sys.stdin.buffer:
+        if (replay := _REPLAYED.match(line)) and int(replay[1]) == pid and replay[2] not in told:
+            told.add(replay[2])
+            with suppress(OSError):
+                os.write(1, replay[2] + b"\n")
+        if (catch_up := _GAVE_UP.match(line)) and int(catch_up[1]) != pid:
+            gave_up.add(catch_up.groups())
+        may_be_mute = (lead := _LEADS.match(line)) and lead.groups() in gave_up
         if is_corrupt := damage_note and _CORRUPT.match(line):
             with suppress(OSError):
                 Path(damage_note).touch()
         if (
-            is_corrupt or (damage_note and _SPOILED.match(line)) or is_write_failure(line)
+            is_corrupt or may_be_mute or (damage_note and _SPOILED.match(line)) or is_write_failure(line)
         ) and os.getppid() == pid:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
