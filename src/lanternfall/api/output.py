@@ -33,7 +33,7 @@ from lanternfall.api.request_log.records import (
 from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.stream import LATE_MARGIN_S, ResponseStream, escape_vocabulary
-from lanternfall.api.tenants import Account
+from lanternfall.api.tenants import Account, CpuBudget
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.tracing import Tracer
 from lanternfall.native.events import SseEncoder, write_rows
@@ -168,9 +168,11 @@ class OutputProcessor:
     """
 
     # The request log's `Reader` has these. It is built later, since it needs these streams.
-    find_completion: Callable[[RequestId, Record | None], Awaitable[Record | None]]
-    find_first_prefill: Callable[[RequestId, Callable[[Record | None], None]], Awaitable[Record | None]]
-    take_over: Callable[[RequestId, float, bool, int, bool], Awaitable[tuple[list[Record], Known]]]
+    find_completion: Callable[[RequestId, Record | None, CpuBudget], Awaitable[Record | None]]
+    find_first_prefill: Callable[
+        [RequestId, Callable[[Record | None], None], CpuBudget], Awaitable[Record | None]
+    ]
+    take_over: Callable[[RequestId, float, bool, int, bool, CpuBudget], Awaitable[tuple[list[Record], Known]]]
     hearing_s: Callable[[], float]
 
     def __init__(
@@ -292,6 +294,9 @@ class OutputProcessor:
         task.add_done_callback(self._inquiries.discard)
         return task
 
+    def _completion_of(self, parsed: ParsedRequest, before: Record | None = None) -> Awaitable[Record | None]:
+        return self.find_completion(parsed.signed_id, before, parsed.account.quota.cpu)
+
     def _ask_for_final_hit(
         self, stream: ResponseStream, find: Callable[[], Awaitable[Record | None]]
     ) -> None:
@@ -317,13 +322,13 @@ class OutputProcessor:
             stream.awaits_hit.add(find)
 
     def ask_for_billed_hit(self, stream: ResponseStream) -> None:
-        self._ask_for_final_hit(stream, lambda: self.find_completion(stream.parsed.signed_id, None))
+        self._ask_for_final_hit(stream, lambda: self._completion_of(stream.parsed))
 
     def _look_for_hit_later(self, stream: ResponseStream, wait_s: float) -> None:
         """A fault may hide a completion when a resume begins, and be over long before that ends."""
 
         async def look() -> None:
-            stream.note_hit_of(await self.find_completion(stream.parsed.signed_id, None))
+            stream.note_hit_of(await self._completion_of(stream.parsed))
 
         def begin() -> None:
             if not (stream.closed or stream.end or stream.is_hit_billed):
@@ -351,7 +356,12 @@ class OutputProcessor:
         try:
             async with asyncio.timeout(left_s if needs_moves else None):  # It may wait twice.
                 records, known = await self.take_over(
-                    stream.parsed.signed_id, within_s, needs_moves, stream.reply_turn, stream.is_latest
+                    stream.parsed.signed_id,
+                    within_s,
+                    needs_moves,
+                    stream.reply_turn,
+                    stream.is_latest,
+                    stream.parsed.account.quota.cpu,
                 )
         except TimeoutError:
             records, known = [], Known.SOME
@@ -438,7 +448,7 @@ class OutputProcessor:
             stream.parsed.account.quota.cpu.charge_delivery(started_s)
 
     async def _extend_if_completed(self, parsed: ParsedRequest) -> Record | None:
-        if completion := await self.find_completion(parsed.signed_id, None):
+        if completion := await self._completion_of(parsed):
             request = parsed.request
             request.margin_s = min(LATE_MARGIN_S, request.deadline_s - request.give_up_s)
         return completion
@@ -497,7 +507,7 @@ class OutputProcessor:
             return
         self._being_counted.add(completion.id)
         try:
-            if not await self.find_completion(stream.parsed.signed_id, completion):
+            if not await self._completion_of(stream.parsed, before=completion):
                 self._count_ending(stream, completion)
         finally:
             self._being_counted.remove(completion.id)
@@ -703,8 +713,9 @@ class OutputProcessor:
             stream.parsed.resume_token.position or stream.parsed.request.sampling or stream.is_hit_final
         ):
             # A twin of this resume may have prefilled elsewhere. On real engines each ends the other.
+            signed_id, cpu = stream.parsed.signed_id, stream.parsed.account.quota.cpu
             self._ask_for_final_hit(
-                stream, lambda: self.find_first_prefill(stream.parsed.signed_id, stream.note_hit_of)
+                stream, lambda: self.find_first_prefill(signed_id, stream.note_hit_of, cpu)
             )
 
     def _free_slot(self, stream: ResponseStream) -> None:

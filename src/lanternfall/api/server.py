@@ -565,10 +565,10 @@ class ApiServer:
 
         async def look_up() -> None:
             try:
-                answer = await self._reader.describe(signed_id)
+                answer = await self._reader.describe(signed_id, connection.quota.cpu)
             except LongHistory:  # A tenant can cause this by resuming again and again.
                 answer = await self._task_pool.in_turn(
-                    connection, partial(self._reader.describe, signed_id, inf)
+                    connection, partial(self._reader.describe, signed_id, connection.quota.cpu, inf)
                 )
             if not signed and answer["status"] == "unknown" and not answer["last_known"]:
                 raise replace(NOT_FOUND)

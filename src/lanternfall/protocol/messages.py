@@ -387,6 +387,7 @@ class AskOutcome(Message):
     takes_over: bool = False  # The sender has a resume of it, so any other connection must end first.
     wants_copies: bool = False  # Also what it holds of other schedulers' records.
     shown: bytes = b""  # A completion that may be made final on this answer, so later resumes are held to it.
+    is_brief: bool = False  # Of a long history, it needs only the first completion and the open connections.
 
 
 class TellOutcome(Message):

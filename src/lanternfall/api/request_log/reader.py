@@ -16,6 +16,7 @@ shown the completion as it is asked, and holds any later resume to that, even if
 
 import asyncio
 import random
+import time
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
@@ -41,6 +42,7 @@ from lanternfall.api.request_log.records import (
     decisive,
     final_prefix,
     final_record_for,
+    first_with,
     is_disputed,
     may_have_parted,
     pack,
@@ -51,6 +53,7 @@ from lanternfall.api.request_log.records import (
 )
 from lanternfall.api.request_log.writer import WatermarkReader
 from lanternfall.api.stream import usage
+from lanternfall.api.tenants import CpuBudget
 from lanternfall.protocol.messages import AskOutcome, TellOutcome
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.request import Placement
@@ -65,6 +68,10 @@ MAX_DOUBT_S = 6 * 3600.0
 _MAX_SHOWN = 65_536
 _MAX_COMPARED = 4
 USUAL_RECORDS = 64  # Each connection of a request writes two. This many cost about what a look-up is charged.
+# What a resume is charged covers this many, so one that a fault has caused is charged no more.
+_COVERED_RECORDS = 16
+_RECORD_CPU_S = 20e-6  # To decode one and weigh it, here and at the peer that sent it. Half of that is slack.
+_BRIEF_BYTES = 4096  # A history that is no longer than this is always told whole.
 NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
 )
@@ -82,12 +89,31 @@ _UNKNOWN = ApiError(
 
 
 @dataclass
+class Meter:
+    """Charges a tenant for the records that are read for it, since it can make a history long.
+
+    Its next requests wait for that. The reading itself never does, or a scheduler might be taken for silent.
+    """
+
+    cpu: CpuBudget | None = None
+    covered_records: int = _COVERED_RECORDS
+
+    def count(self, records: list[Record]) -> list[Record]:
+        beyond = len(records) - self.covered_records
+        self.covered_records = max(-beyond, 0)
+        if self.cpu and beyond > 0:
+            self.cpu.charge(time.monotonic(), beyond * _RECORD_CPU_S)
+        return records
+
+
+@dataclass
 class Question:
     """One look-up's query to the schedulers, and their answers so far."""
 
     silent: set[str]
     records: list[Record]
     is_enough: Callable[[list[Record]], object]  # To settle it while some are silent.
+    meter: Meter
     # By each that has answered: whether it recalls all that it wrote of the request.
     recalls_whole: dict[str, bool] = field(default_factory=dict)
     # The schedulers that have reported, or stored, all that they wrote.
@@ -96,7 +122,7 @@ class Question:
     settled: asyncio.Event = field(default_factory=asyncio.Event)
 
     def hear(self, scheduler: str, tell: TellOutcome) -> None:
-        self.records += unpack(tell.records)
+        self.records += self.meter.count(unpack(tell.records))
         self.silent.discard(scheduler)
         self.recalls_whole[scheduler] = tell.is_whole
         if tell.is_complete:
@@ -122,7 +148,9 @@ class Reader:
         self._shown: OrderedDict[str, bytes] = OrderedDict()  # Completions that may have been made final.
         node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
 
-    async def describe(self, signed_id: RequestId, max_records: float = USUAL_RECORDS) -> dict[str, Any]:
+    async def describe(
+        self, signed_id: RequestId, cpu: CpuBudget, max_records: float = USUAL_RECORDS
+    ) -> dict[str, Any]:
         """Raises `LongHistory`, having done little, if the answer needs more of the store's records than that."""
         if self._clock.now_s() - signed_id.arrived_ms / 1000 > RETENTION_S - 3600:
             raise replace(_EXPIRED)
@@ -134,7 +162,7 @@ class Reader:
             async with asyncio.timeout(2 * ASK_S + STORE_S + _STORE_TRIPS * self._longest_rtt_s()):
                 return await self._settle(signed_id, max_records)
         except (StoreAway, TimeoutError):
-            return await self._without_store(signed_id)
+            return await self._without_store(signed_id, Meter(cpu, USUAL_RECORDS))
 
     def _longest_rtt_s(self) -> float:
         return max((link.rtt_ms for link in self._node.config.fleet.links), default=0) / 1000
@@ -143,17 +171,23 @@ class Reader:
         """How long it can take, with no fault, to hear from every scheduler and read the store."""
         return max(_MIN_HEARING_S, _READ_TRIPS * self._longest_rtt_s())
 
-    async def find_completion(self, signed_id: RequestId, before: Record | None = None) -> Record | None:
+    async def find_completion(
+        self, signed_id: RequestId, before: Record | None, cpu: CpuBudget
+    ) -> Record | None:
         """A record that the reply was written whole, from the store or a scheduler, whichever shows one first."""
+        meter, wants_any = Meter(cpu), before is None
 
         def among(records: list[Record]) -> Record | None:
             return next((r for r in records if r.event == "completed" and _comes_before(r, before)), None)
 
         async def told() -> list[Record]:
             # Copies are slow to search, and only a resume that waits for the answer is worth that.
-            return (await self._ask(signed_id, among, wants_copies=before is None)).records
+            question = await self._ask(
+                signed_id, among, wants_copies=wants_any, is_brief=wants_any, meter=meter
+            )
+            return question.records
 
-        sources = [asyncio.ensure_future(each) for each in (told(), self._first_stored(signed_id))]
+        sources = [asyncio.ensure_future(each) for each in (told(), self._first_stored(signed_id, meter))]
         try:
             for source in asyncio.as_completed(sources, timeout=STORE_S):
                 with suppress(StoreAway, TimeoutError):
@@ -166,7 +200,7 @@ class Reader:
             await asyncio.gather(*sources, return_exceptions=True)
 
     async def find_first_prefill(
-        self, signed_id: RequestId, note: Callable[[Record | None], None]
+        self, signed_id: RequestId, note: Callable[[Record | None], None], cpu: CpuBudget
     ) -> Record | None:
         """All find the same. `note` is told the best so far, since an ending cannot wait for one that is silent."""
 
@@ -174,23 +208,34 @@ class Reader:
             note(_first_prefill(records))
             return decisive(records)
 
-        return _first_prefill((await self._ask(signed_id, is_enough)).records)
+        return _first_prefill(
+            (await self._ask(signed_id, is_enough, is_brief=True, meter=Meter(cpu))).records
+        )
 
     async def take_over(
-        self, signed_id: RequestId, within_s: float, needs_moves: bool, reply_turn: int, is_latest: bool
+        self,
+        signed_id: RequestId,
+        within_s: float,
+        needs_moves: bool,
+        reply_turn: int,
+        is_latest: bool,
+        cpu: CpuBudget,
     ) -> tuple[list[Record], Known]:
         """Ends its connections to other schedulers, and gives the records that come in time and bind its resume."""
         within_s, records = min(within_s, max(ASK_S, self.hearing_s())), list[Record]()
         in_fleet = sum(region.schedulers for region in self._node.config.fleet.regions)
+        meter = Meter(cpu)
 
         async def read() -> None:
             with suppress(StoreAway, TimeoutError):
                 async with asyncio.timeout(within_s):
-                    records.extend(await self._archive.read(signed_id.page, signed_id.id))
+                    records.extend(meter.count(await self._archive.read(signed_id.page, signed_id.id)))
 
         async with asyncio.TaskGroup() as tasks:
             reading = tasks.create_task(read())
-            question = await self._ask(signed_id, takes_over=True, wants_copies=True, within_s=within_s)
+            question = await self._ask(
+                signed_id, takes_over=True, wants_copies=True, within_s=within_s, meter=meter
+            )
             has_all = not question.silent and all(question.recalls_whole.values())
             if has_all and len(question.recalls_whole) >= in_fleet:  # One that is cut off is soon unlisted.
                 reading.cancel()
@@ -209,16 +254,18 @@ class Reader:
         if needs_moves and unheard <= (0 if signed_id.has_call_key else 1):
             with suppress(StoreAway, TimeoutError):
                 async with asyncio.timeout(within_s):
-                    found += await self._archive.read(signed_id.page, signed_id.id)
+                    found += meter.count(await self._archive.read(signed_id.page, signed_id.id))
                     known = Known.SOME if may_have_parted(found, reply_turn) else Known.MOVES
                     return binding(found, reply_turn, is_latest=is_latest), known
         return records, Known.SOME
 
-    async def _first_stored(self, signed_id: RequestId) -> list[Record]:
+    async def _first_stored(self, signed_id: RequestId, meter: Meter) -> list[Record]:
         try:
-            return await self._archive.read(signed_id.page, signed_id.id, max_records=USUAL_RECORDS)
+            return meter.count(
+                await self._archive.read(signed_id.page, signed_id.id, max_records=USUAL_RECORDS)
+            )
         except LongHistory as history:
-            return history.first if decisive(history.first) else []
+            return history.first if decisive(meter.count(history.first)) else []
 
     async def _settle(
         self, signed_id: RequestId, max_records: float, heard: Sequence[Record] = ()
@@ -326,11 +373,11 @@ class Reader:
             return _response(signed_id, prefix, is_final=True)
         raise StoreAway  # It has lost the write already.
 
-    async def _without_store(self, signed_id: RequestId) -> dict[str, Any]:
-        stored = self._archive.known(signed_id.page, signed_id.id)
+    async def _without_store(self, signed_id: RequestId, meter: Meter) -> dict[str, Any]:
+        stored = meter.count(self._archive.known(signed_id.page, signed_id.id))
         if prefix := final_prefix(stored):
             return _response(signed_id, prefix, is_final=_has_acceptance(prefix))
-        question = await self._ask(signed_id, lambda _: False)
+        question = await self._ask(signed_id, lambda _: False, meter=meter)
         records = stored + question.records
         has_all = all(map(question.recalls_whole.get, self._watermarks.may_be_serving()))
         is_sure = _is_sole(records) or (has_all and _agree(signed_id, records))
@@ -351,13 +398,17 @@ class Reader:
         wants_copies: bool = False,
         within_s: float = 0.0,
         shown: Record | None = None,
+        is_brief: bool = False,
+        meter: Meter | None = None,
     ) -> Question:
         """What the schedulers know of the request."""
         io, number = self._node.io, random.getrandbits(63)
         others = set(self._node.names_of("scheduler")) - {io.me.name}
         packed = pack(shown) if shown else b""
-        ask = AskOutcome(number, signed_id.id, *_lifetime_ms(signed_id), takes_over, wants_copies, packed)
-        question = Question(set(others), [], is_enough)
+        ask = AskOutcome(
+            number, signed_id.id, *_lifetime_ms(signed_id), takes_over, wants_copies, packed, is_brief
+        )
+        question = Question(set(others), [], is_enough, meter or Meter())
         question.hear(io.me.name, self._answer(ask))
         if question.settled.is_set():
             return question
@@ -372,11 +423,14 @@ class Reader:
 
     def _answer(self, ask: AskOutcome) -> TellOutcome:
         request_log = self._streams.request_log
-        packed = request_log.recall(ask.request_id) + b"".join(
-            map(pack, self._streams.progress(ask.request_id, takes_over=ask.takes_over))
-        )
+        packed = request_log.recall(ask.request_id)
+        if is_cut := ask.is_brief and len(packed) > _BRIEF_BYTES:
+            packed = first_with("completed", packed, ask.request_id)
+        packed += b"".join(map(pack, self._streams.progress(ask.request_id, takes_over=ask.takes_over)))
         if ask.wants_copies:
             packed += request_log.recall_copies(ask.request_id) + self._shown.get(ask.request_id, b"")
+        if is_cut:
+            return TellOutcome(ask.question, packed, is_complete=False, is_whole=False)
         is_complete = request_log.recalls_all_unstored(ask.from_ms, ask.until_ms)
         is_whole = request_log.recalls_whole(ask.request_id, ask.from_ms)
         if ask.shown:

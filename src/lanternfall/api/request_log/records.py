@@ -226,6 +226,8 @@ def final_prefix(stored: list[Record]) -> list[Record]:
     A resume's completion may be stored before the acceptance, or the move, which has its plan. It then waits for
     that, or for a reader that has looked for it.
     """
+    if not any(r.verdict or (r.event == "completed" and not r.is_tentative) for r in stored):
+        return []  # This is asked again at each scheduler's answer, and a history may be long.
     is_decided = is_accepted = False
     awaited: Outline | None = None
     plans: set[Record] = set()
@@ -342,6 +344,15 @@ def salvage(damaged: bytes) -> bytes:
 
 def unpack(packed: bytes) -> list[Record]:
     return [_decode(record[_HEADER.size :]) for _, record in split(packed)]
+
+
+def first_with(event: Event, history: bytes, request_id: str) -> bytes:
+    """The first such among one request's records, or nothing. None is decoded."""
+    page = _HEADER.unpack_from(history)[2] if history else 0
+    if (at := history.find(_encode(request_id) + _encode(page) + _encode(event))) < 0:
+        return b""
+    start = at - 1  # As in `find`.
+    return history[start - _HEADER.size : start + _HEADER.unpack_from(history, start - _HEADER.size)[0]]
 
 
 def is_from(record: bytes, schedulers: list[str]) -> bool:

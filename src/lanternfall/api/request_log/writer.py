@@ -29,7 +29,7 @@ from lanternfall.api.metrics import Metrics
 from lanternfall.api.replies import CompletedReplies
 from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed, Pages
 from lanternfall.api.request_log.copies import CopyHolder, CopySender, FarCopySender
-from lanternfall.api.request_log.records import ENDINGS, Record, decisive, pack, split, unpack
+from lanternfall.api.request_log.records import ENDINGS, Record, decisive, first_with, pack, split, unpack
 from lanternfall.api.request_log.refill import Refills
 from lanternfall.api.request_log.traces import Receipts, ResumeTraces
 from lanternfall.api.request_log.wal import HOLD_S, SPARE, Safeguard, SpareLog, WriteAheadLog, read
@@ -698,11 +698,11 @@ class Writer:
 
     def recalls_up_to_outcome(self, request_id: str) -> bool:
         """Whether `recall` runs from the acceptance to an outcome that no later connection can replace."""
-        outcome = decisive(unpack(self.recall(request_id)))
-        return outcome is not None and not outcome.is_tentative and self._recalls_acceptance(request_id)
+        outcome = decisive(unpack(self.recall(request_id))) if self._recalls_acceptance(request_id) else None
+        return outcome is not None and not outcome.is_tentative
 
     def _recalls_acceptance(self, request_id: str) -> bool:
-        return any(record.event == "accepted" for record in unpack(self.recall(request_id)))
+        return bool(first_with("accepted", self.recall(request_id), request_id))
 
     def newest(self, requests: int) -> list[bytes]:
         return [packed for _, packed in islice(reversed(self._recent.values()), requests)]

@@ -1,0 +1,81 @@
+"""A tenant can make a request's history long by resuming it. Reading that must be cheap, or charged to it."""
+
+from collections import Counter
+
+import pytest
+
+from lanternfall.api.request_log import reader, records
+from lanternfall.api.request_log.records import Record, pack
+from lanternfall.api.tenants import CpuBudget
+from tests.api import test_request_log
+from tests.api.rig import completion, eventually
+from tests.api.test_request_log import begun, hang_up, outcome, registered
+
+pytestmark = pytest.mark.live
+store = test_request_log.store
+RESUMES = 40
+
+
+async def with_long_history(site):
+    await hang_up(site, heard := await begun(site, 5))
+    for _ in range(RESUMES):
+        await hang_up(site, await site.open(completion(), last_event_id=heard.marks[-1][0]))
+    return heard
+
+
+@pytest.mark.parametrize("is_completed", [False, True])
+async def test_a_resume_from_the_start_is_told_only_the_completion(rig, monkeypatch, is_completed):
+    first, other = await registered(rig, "a", "b")
+    heard, told = await with_long_history(first), []
+    if is_completed:
+        first.core.stepping = False
+        for _ in range(2):
+            await first.run(completion(), last_event_id=heard.marks[-1][0])
+    history, hear = (
+        records.unpack(first.api_server.streams.request_log.recall(heard.id)),
+        reader.Question.hear,
+    )
+
+    def note(question, scheduler, tell):
+        if scheduler == first.core.me.name:
+            told.append([each for each in records.unpack(tell.records) if each.scheduler == scheduler])
+        hear(question, scheduler, tell)
+
+    monkeypatch.setattr(reader.Question, "hear", note)
+    await other.open(completion(), last_event_id=heard.marks[0][0])
+    await eventually(lambda: told)
+    assert told[0] == [record for record in history if record.event == "completed"][:1]
+    assert len(told[0]) == is_completed
+
+
+async def test_a_look_up_without_the_store_is_charged_for_a_long_history(rig, store, monkeypatch):
+    (site,) = await registered(rig, "a")
+    await store.kill()
+    heard, charged_s, charge = await with_long_history(site), Counter(), CpuBudget.charge
+    site.core.stepping = False
+    await site.run(completion(), last_event_id=heard.marks[-1][0])
+
+    def note(budget, started_s, unmeasured_s=0.0, **more):
+        charged_s[budget] += unmeasured_s
+        charge(budget, started_s, unmeasured_s, **more)
+
+    monkeypatch.setattr(CpuBudget, "charge", note)
+    monkeypatch.setattr(reader, "_RECORD_CPU_S", 0.001, raising=False)
+    assert (await outcome(site, heard))[0] == "completed"
+    assert (
+        charged_s[site.api_server.quotas.of_tenant["ada"].cpu] > (2 * RESUMES - reader.USUAL_RECORDS) / 1000
+    )
+
+
+@pytest.mark.parametrize("page", [0, 200, 2**40])
+def test_a_record_is_found_by_its_event_and_not_by_the_same_word_elsewhere(page):
+    decoy = Record("req-a", page, "cancelled", 1, scheduler="completed", reason="accepted")
+    first, second = (Record("req-a", page, "completed", at_ms) for at_ms in (2, 3))
+    history = b"".join(map(pack, [decoy, first, second]))
+    assert records.first_with("completed", history, "req-a") == pack(first)
+    assert records.first_with("cancelled", history, "req-a") == pack(decoy)
+    assert (
+        records.first_with("accepted", history, "req-a")
+        == records.first_with("accepted", b"", "req-a")
+        == b""
+    )
