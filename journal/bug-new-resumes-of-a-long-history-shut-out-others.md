@@ -5,16 +5,20 @@
 **Found by:** an independent tester, with real processes and no fault.
 
 **How it showed.** A tenant resumed one request 260 times at each of six schedulers, and then from its first event, 20 to 40 times a second. Of another tenant's 100 small
-requests 3 were good, and 70 got `429`. Four times as many resumes from a later event harmed nobody.
+requests 3 were good, and 70 got `429`. Four times as many resumes from a later event harmed nobody. While the store was away, look-ups of that request did the same.
 
 **Cause.** A resume with no token asks every scheduler for a completion, and one on a real engine asks for the whole history. Each answered with all that it recalled, up to 64 KB, and
 decoding and weighing that took about 10 µs a record on the event loop. It was charged to nobody, so the scheduler judged its tenants by their open streams, and refused the wrong one.
 
 **Fix.** A question that needs only a completion says so (`AskOutcome.is_brief`). A history of over 4 KiB is then cut to its first completion, which is the one that the asker would have
 taken, and is found without decoding anything. So is the acceptance that `recalls_whole` looks for. All other records that a resume reads, from schedulers or the store, are charged to its
-tenant at 20 µs each, beyond the first 16 (`Meter`). So are those of a look-up without the store, beyond 64. The tenant's next requests wait for that, but the reading never does, so no
+tenant at 20 µs each, beyond the first 16 (`Meter`). The tenant's next requests wait for that, but the reading never does, so no
 answer changes. Nothing is charged for a scheduler that has no record, however large the fleet.
+
+That was not enough against 200 connections, so a resume with no token is also charged 0.5 ms for each question, and as much for asking the store. Nor was charging enough for look-ups
+without the store, since 16 at once held the loop for half a second. One that is told more than 16 KiB now stops before decoding it, and takes its turn like any other `LongHistory`.
 
 **Test.** `tests/api/test_long_histories.py` and `tests/engine/vllm/test_charged_resumes.py`. The flood itself was run again only on simulated pods.
 
 **Cost.** One more field in `AskOutcome`, which the wire version allows. On a real engine, the resume of a stream that has been broken 200 times takes 8 ms of its tenant's share of the loop.
+A resume with no token takes 1 to 1.5 ms more of it. Without the store, the look-up of a long history asks twice, and may get `503` behind its tenant's others.

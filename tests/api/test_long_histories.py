@@ -1,5 +1,7 @@
 """A tenant can make a request's history long by resuming it. Reading that must be cheap, or charged to it."""
 
+import asyncio
+import time
 from collections import Counter
 
 import pytest
@@ -13,7 +15,7 @@ from tests.api.test_request_log import begun, hang_up, outcome, registered
 
 pytestmark = pytest.mark.live
 store = test_request_log.store
-RESUMES = 40
+RESUMES = 50
 
 
 async def with_long_history(site):
@@ -48,12 +50,15 @@ async def test_a_resume_from_the_start_is_told_only_the_completion(rig, monkeypa
     assert len(told[0]) == is_completed
 
 
-async def test_a_look_up_without_the_store_is_charged_for_a_long_history(rig, store, monkeypatch):
+async def test_a_look_up_without_the_store_is_charged_for_a_long_history_and_takes_its_turn(
+    rig, store, monkeypatch
+):
     (site,) = await registered(rig, "a")
     await store.kill()
     heard, charged_s, charge = await with_long_history(site), Counter(), CpuBudget.charge
     site.core.stepping = False
     await site.run(completion(), last_event_id=heard.marks[-1][0])
+    short = await site.run(completion())
 
     def note(budget, started_s, unmeasured_s=0.0, **more):
         charged_s[budget] += unmeasured_s
@@ -61,10 +66,26 @@ async def test_a_look_up_without_the_store_is_charged_for_a_long_history(rig, st
 
     monkeypatch.setattr(CpuBudget, "charge", note)
     monkeypatch.setattr(reader, "_RECORD_CPU_S", 0.001, raising=False)
-    assert (await outcome(site, heard))[0] == "completed"
+    async with site.api_server._task_pool._turns[site.api_server.quotas.of_tenant["ada"]]:
+        asking = asyncio.create_task(outcome(site, heard))
+        assert (await outcome(site, short))[0] == "completed"
+        await asyncio.sleep(0.1)
+        assert not asking.done()
+    assert (await asking)[0] == "completed"
     assert (
         charged_s[site.api_server.quotas.of_tenant["ada"].cpu] > (2 * RESUMES - reader.USUAL_RECORDS) / 1000
     )
+
+
+async def test_a_resume_from_the_start_is_charged_for_asking(rig, monkeypatch):
+    (site,) = await registered(rig, "a")
+    await hang_up(site, heard := await begun(site, 5))
+    cpu = site.api_server.quotas.of_tenant["ada"].cpu
+    monkeypatch.setattr(reader, "_ASK_CPU_S", 100, raising=False)
+    await hang_up(site, await site.open(completion(), last_event_id=heard.marks[-1][0]))
+    assert cpu.recent_use(time.monotonic()) < 1
+    await site.open(completion(), last_event_id=heard.marks[0][0])
+    await eventually(lambda: cpu.recent_use(time.monotonic()) > 1)
 
 
 @pytest.mark.parametrize("page", [0, 200, 2**40])

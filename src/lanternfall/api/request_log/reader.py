@@ -70,7 +70,10 @@ _MAX_COMPARED = 4
 USUAL_RECORDS = 64  # Each connection of a request writes two. This many cost about what a look-up is charged.
 # What a resume is charged covers this many, so one that a fault has caused is charged no more.
 _COVERED_RECORDS = 16
-_RECORD_CPU_S = 20e-6  # To decode one and weigh it, here and at the peer that sent it. Half of that is slack.
+_RECORD_CPU_S = 20e-6  # To decode one and weigh it, here and at the peer that sent it. Some of that is slack.
+# For a resume with no token to ask for its hit. It does not grow with the fleet, so a failover stays quick.
+_ASK_CPU_S = 0.0005
+_RECORD_BYTES = 256  # A little more than most take.
 _BRIEF_BYTES = 4096  # A history that is no longer than this is always told whole.
 NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
@@ -99,11 +102,14 @@ class Meter:
     covered_records: int = _COVERED_RECORDS
 
     def count(self, records: list[Record]) -> list[Record]:
-        beyond = len(records) - self.covered_records
+        self.charge(len(records))
+        return records
+
+    def charge(self, records: int) -> None:
+        beyond = records - self.covered_records
         self.covered_records = max(-beyond, 0)
         if self.cpu and beyond > 0:
             self.cpu.charge(time.monotonic(), beyond * _RECORD_CPU_S)
-        return records
 
 
 @dataclass
@@ -114,6 +120,7 @@ class Question:
     records: list[Record]
     is_enough: Callable[[list[Record]], object]  # To settle it while some are silent.
     meter: Meter
+    room_bytes: float  # For answers. Once it is below zero, the question has been given up.
     # By each that has answered: whether it recalls all that it wrote of the request.
     recalls_whole: dict[str, bool] = field(default_factory=dict)
     # The schedulers that have reported, or stored, all that they wrote.
@@ -122,6 +129,11 @@ class Question:
     settled: asyncio.Event = field(default_factory=asyncio.Event)
 
     def hear(self, scheduler: str, tell: TellOutcome) -> None:
+        self.room_bytes -= len(tell.records)
+        if self.room_bytes < 0:
+            self.meter.charge(len(tell.records) // _RECORD_BYTES)  # They may have crossed a link.
+            self.settled.set()
+            return
         self.records += self.meter.count(unpack(tell.records))
         self.silent.discard(scheduler)
         self.recalls_whole[scheduler] = tell.is_whole
@@ -151,7 +163,7 @@ class Reader:
     async def describe(
         self, signed_id: RequestId, cpu: CpuBudget, max_records: float = USUAL_RECORDS
     ) -> dict[str, Any]:
-        """Raises `LongHistory`, having done little, if the answer needs more of the store's records than that."""
+        """Raises `LongHistory`, having done little, if the answer needs more records than that."""
         if self._clock.now_s() - signed_id.arrived_ms / 1000 > RETENTION_S - 3600:
             raise replace(_EXPIRED)
         if _has_acceptance(
@@ -162,7 +174,7 @@ class Reader:
             async with asyncio.timeout(2 * ASK_S + STORE_S + _STORE_TRIPS * self._longest_rtt_s()):
                 return await self._settle(signed_id, max_records)
         except (StoreAway, TimeoutError):
-            return await self._without_store(signed_id, Meter(cpu, USUAL_RECORDS))
+            return await self._without_store(signed_id, Meter(cpu, USUAL_RECORDS), max_records)
 
     def _longest_rtt_s(self) -> float:
         return max((link.rtt_ms for link in self._node.config.fleet.links), default=0) / 1000
@@ -176,6 +188,7 @@ class Reader:
     ) -> Record | None:
         """A record that the reply was written whole, from the store or a scheduler, whichever shows one first."""
         meter, wants_any = Meter(cpu), before is None
+        cpu.charge(time.monotonic(), 2 * _ASK_CPU_S if wants_any else 0.0)  # The store is asked too.
 
         def among(records: list[Record]) -> Record | None:
             return next((r for r in records if r.event == "completed" and _comes_before(r, before)), None)
@@ -203,6 +216,7 @@ class Reader:
         self, signed_id: RequestId, note: Callable[[Record | None], None], cpu: CpuBudget
     ) -> Record | None:
         """All find the same. `note` is told the best so far, since an ending cannot wait for one that is silent."""
+        cpu.charge(time.monotonic(), _ASK_CPU_S)
 
         def is_enough(records: list[Record]) -> object:
             note(_first_prefill(records))
@@ -373,11 +387,13 @@ class Reader:
             return _response(signed_id, prefix, is_final=True)
         raise StoreAway  # It has lost the write already.
 
-    async def _without_store(self, signed_id: RequestId, meter: Meter) -> dict[str, Any]:
-        stored = meter.count(self._archive.known(signed_id.page, signed_id.id))
+    async def _without_store(self, signed_id: RequestId, meter: Meter, max_records: float) -> dict[str, Any]:
+        stored = meter.count(self._archive.known(signed_id.page, signed_id.id, max_records))
         if prefix := final_prefix(stored):
             return _response(signed_id, prefix, is_final=_has_acceptance(prefix))
-        question = await self._ask(signed_id, lambda _: False, meter=meter)
+        question = await self._ask(signed_id, lambda _: False, meter=meter, max_records=max_records)
+        if question.room_bytes < 0:
+            raise LongHistory([])
         records = stored + question.records
         has_all = all(map(question.recalls_whole.get, self._watermarks.may_be_serving()))
         is_sure = _is_sole(records) or (has_all and _agree(signed_id, records))
@@ -400,6 +416,7 @@ class Reader:
         shown: Record | None = None,
         is_brief: bool = False,
         meter: Meter | None = None,
+        max_records: float = inf,
     ) -> Question:
         """What the schedulers know of the request."""
         io, number = self._node.io, random.getrandbits(63)
@@ -408,7 +425,7 @@ class Reader:
         ask = AskOutcome(
             number, signed_id.id, *_lifetime_ms(signed_id), takes_over, wants_copies, packed, is_brief
         )
-        question = Question(set(others), [], is_enough, meter or Meter())
+        question = Question(set(others), [], is_enough, meter or Meter(), max_records * _RECORD_BYTES)
         question.hear(io.me.name, self._answer(ask))
         if question.settled.is_set():
             return question
