@@ -8,7 +8,7 @@
 
 **Cause.** When a later file had taken the place of the published settings, the new fleet was compared with the file, and not with what the nodes serve.
 
-**Fix.** Revoked keys are taken out of the file's fleet first.
+**Fix.** Revoked keys are taken out of the file's fleet first. That includes the cluster's own, which the first fix missed, as another tester found.
 
 **Test.** `tests/cluster/test_publishing.py::test_a_publication_that_revives_a_key_of_a_later_fleet_file_is_reported_as_a_change`.
 

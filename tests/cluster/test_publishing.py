@@ -124,7 +124,8 @@ def test_and_keeps_them_though_the_published_fleet_is_unreadable_and_is_replaced
 
 
 @pytest.mark.live
-def test_a_publication_that_revives_a_key_of_a_later_fleet_file_is_reported_as_a_change(bare):
+@pytest.mark.parametrize("key", ["leaked", API_KEY], ids=["listed", "the cluster's own"])
+def test_a_publication_that_revives_a_key_of_a_later_fleet_file_is_reported_as_a_change(bare, key):
     async def leave_as_up_would(table):
         await table.put(BOOTSTRAP_KEY, msgspec.msgpack.encode(bootstrap))
         return await table.put(SETTINGS_KEY, msgspec.msgpack.encode(revocation))
@@ -136,7 +137,11 @@ def test_a_publication_that_revives_a_key_of_a_later_fleet_file_is_reported_as_a
         layout, load_tokenizer(fleet.tokenizer).alphabet.tobytes(), 200, text_digest(fleet)
     )
     revocation = Settings(
-        100, "of an earlier file", (first,), fleet.objectives, revoked_sha256=frozenset(leaked.key_sha256)
+        100,
+        "of an earlier file",
+        (first,),
+        fleet.objectives,
+        revoked_sha256=frozenset(tenant(key).key_sha256),
     )
     bare.publish(FLEET)
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)

@@ -361,17 +361,11 @@ def _unless_replaced(settings: Settings, setup: Setup) -> Settings:
     if len(layout.hosts) < 2 or settings.basis != layout.settings_basis or settings.serial > serial:
         return settings
     keys = _keys_of(_served_fleet(settings, layout, serial, setup.secret))
-    first, *others = (
-        replace(tenant, key_sha256=tuple(key for key in tenant.key_sha256 if key in keys))
-        for tenant in layout.fleet.tenants
-    )
     revoked = _keys_of(with_cluster_key(layout.fleet, setup.secret)) - keys
-    if revoked - _keys_of(layout.fleet):
-        first = replace(first, has_cluster_key=False)
     return replace(
         settings,
         serial=serial + 1,
-        tenants=(first, *others),
+        tenants=_revoking(layout.fleet, revoked, setup.secret).tenants,
         objectives=layout.fleet.objectives,
         revoked_sha256=settings.revoked_sha256 | revoked,
         history=_followed_by(zlib.crc32(b"%d" % serial), settings.history),
@@ -400,6 +394,14 @@ def _served_fleet(settings: Settings, layout: Layout, fleet_serial: int, secret:
     if settings.basis == layout.settings_basis:
         revoked |= _keys_of(fleet) - _keys_of(published)  # 0.2.0 did not list them.
     return _without_keys(fleet, revoked)
+
+
+def _revoking(fleet: Fleet, revoked: frozenset[str], secret: bytes) -> Fleet:
+    """As a fleet file would say it, which does not list the cluster's own key."""
+    first, *others = _without_keys(fleet, revoked).tenants
+    if revoked & (_keys_of(with_cluster_key(fleet, secret)) - _keys_of(fleet)):
+        first = replace(first, has_cluster_key=False)
+    return replace(fleet, tenants=(first, *others))
 
 
 def _without_keys(fleet: Fleet, revoked: frozenset[str]) -> Fleet:
@@ -474,7 +476,7 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
             old = msgspec.msgpack.decode(stored_settings.value, type=Settings)
             old_serial, revoked, history = max(old_serial, old.serial), old.revoked_sha256, old.history
             is_in_force = _is_in_force(old, layout, before.serial)
-            old_fleet = old.over(old_fleet) if is_in_force else _without_keys(old_fleet, revoked)
+            old_fleet = old.over(old_fleet) if is_in_force else _revoking(old_fleet, revoked, access.secret)
         changes = changed_keys(old_fleet, fleet)
         is_same_model = models_agree(before.model_digest, wanted.model_digest)
         if not (is_same_model or any(incompatibilities(old_fleet, fleet))):
