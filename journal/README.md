@@ -474,6 +474,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A scheduler's first request paid for reading the tokenizer](bug-new-the-first-request-read-the-tokenizer.md)
 - [The shipped client began a deadline only after it had parsed the body](bug-new-the-clients-deadline-began-late.md)
 - [Loading an adapter failed a base reply that was right](bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
+- [A load of somebody else's adapter threw away unstreamed replies](bug-new-an-unrelated-load-threw-away-replies.md) (**partly fixed**)
 - [A pod kept a prefill's memory after all requests had ended](bug-new-a-prefill-was-never-released.md)
 - [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md)
 - [Deferred work waited on an idle fleet, since it asked only one pod](bug-new-deferred-work-asked-one-pod.md)

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from lanternfall.engine.vllm import health
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.engine.vllm.fake_vllm import LOADED_TOKEN, reply_to
 from tests.engine.vllm.test_real_engine_paths import rig as rig
@@ -82,3 +83,30 @@ async def test_a_stream_is_only_held_up_while_its_pod_cannot_look_for_loads(rig)
     await asyncio.sleep(0.2)
     engine.hangs_up, engine.token_s = False, 0.0
     assert [outcome(await heard.until())] == engine.replies
+
+
+CANNOT_TELL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is counted as a load is.")
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        pytest.param({"adapter_source": "maker/other"}, id="an adapter that the fleet does not serve"),
+        pytest.param({"weight_loads": 1}, id="a call that only reads", marks=CANNOT_TELL),
+    ],
+)
+async def test_an_unstreamed_reply_and_the_cache_outlast_what_cannot_have_touched_them(rig, change):
+    del rig.engines[1]
+    rig.set_all(reloads_adapters=True, weight_loads=0)
+    site, (engine,) = await rig.start(), rig.engines
+    body = completion(100, temperature=0, logprobs=1, stream=False)
+    engine.token_s = 0.05
+    running = asyncio.create_task(site.open(body))
+    await eventually(lambda: any(len(reply) == 100 for reply in engine.replies))
+    vars(engine).update(change)
+    await asyncio.sleep(2 * health.CHECK_INTERVAL_S)
+    engine.token_s = 0.0
+    assert (await running).response.status_code == 200
+    assert (await site.open(body)).response.status_code == 200
+    calls = [call for call in engine.calls if call["max_tokens"] == 100]
+    assert (len(calls), len({call["cache_salt"] for call in calls})) == (2, 1)

@@ -172,7 +172,7 @@ class VllmClient:
     goes as token ids too: see `passthrough_body`. The cache salt keeps tenants' prefixes apart inside the engine.
     """
 
-    def __init__(self, url: str, key: str | None = None) -> None:
+    def __init__(self, url: str, key: str | None = None, adapter_names: tuple[str, ...] = ()) -> None:
         self.url = url.partition("?")[0].rstrip("/")
         self.window_tokens = 0  # 0 until the engine has reported it.
         self.last_token_s = float("-inf")  # On the monotonic clock.
@@ -180,6 +180,7 @@ class VllmClient:
         self.caches_prefixes = True
         self.model = self.model_source = ""  # The name that it serves, and what it was started with.
         self.adapters: dict[str, str] = {}  # Where each was loaded from, by its name.
+        self._adapter_names = adapter_names  # The fleet's. No request names another, or hits its cache.
         # Awaited, with the adapter's name, before the answer to a call that is not a probe is used.
         self.on_answer: Callable[[str], Awaitable[None]] | None = None
         self._max_reply_tokens = 0  # It is looked up when first needed.
@@ -220,7 +221,8 @@ class VllmClient:
         self.model, self.window_tokens = base.id, base.max_model_len
         self.model_source = base.root or base.id
         adapters = {model.id: model.root or "" for model in models if model.parent is not None}
-        if any(self.adapters.get(name, source) != source for name, source in adapters.items()):
+        ours = [name for name in self._adapter_names if name in adapters and name in self.adapters]
+        if any(self.adapters[name] != adapters[name] for name in ours):
             self.leases.start_era()  # An examination would miss one that has been put back by then.
         self.adapters = adapters
 

@@ -96,7 +96,8 @@ class VllmEngine(Engine[VllmSequence]):
     ) -> None:
         self.profile, self.capabilities = profile, _capabilities(has_connector=False)
         self._io, self._local_bit, self._hasher = io, kv_publisher.local_bit, PrefixHasher(config.secret)
-        self._client, self._steps = VllmClient(url), StepCounter(io.now_s(), profile.step_s(1, 0))
+        self._client = VllmClient(url, adapter_names=config.fleet.adapters)
+        self._steps = StepCounter(io.now_s(), profile.step_s(1, 0))
         self._memory = MemoryAccount(profile)
         self._cache_index = CacheIndex(kv_publisher, self._memory.engine_blocks)
         self._index = BlockIndex(self._cache_index, self._hasher, self._local_bit)

@@ -1,0 +1,25 @@
+# New: A load of somebody else's adapter threw away unstreamed replies
+
+**Status:** partly fixed
+
+**Found by:** an independent tester, on vLLM
+
+**How it showed.** An adapter that the fleet did not serve was loaded again from a new path every 6 s. An unstreamed
+passthrough reply of the base model was finished, discarded and made again until its deadline. Every tenant's prefix
+cache was dropped each time. A call to `/collective_rpc` that only read did the same.
+
+**Cause.** Since [W3](bug-w3-another-model-was-spliced-in.md)'s last fix, a new path for any listed adapter changed the cache salts,
+and so did any counted call that may load weights. That fails each request that has had no token, and an unstreamed reply has none until its end.
+
+**Fix.** Only the fleet's adapters count. No request names another, or hits what another has cached.
+
+The other half is left on purpose. vLLM's metrics count a call to `/collective_rpc` without its method, so one that reads
+looks like one that loads. An examination cannot clear two in a row, since the second may have undone the first. To let
+an unstreamed reply through after each single one would pass a change too small for an examination, even once it had been undone.
+
+**Test.** `tests/engine/vllm/test_loads.py::test_an_unstreamed_reply_and_the_cache_outlast_what_cannot_have_touched_them`, in which the row
+for a call that only reads is expected to fail.
+
+**Cost.** None. A new path for one of the fleet's own adapters still has every unstreamed passthrough reply on that engine made again.
+
+**Known issue.** On an engine with vLLM's development routes, any call to `/collective_rpc`, even one that only reads, drops its prefix cache and has its unstreamed passthrough replies made again, and two in quick succession interrupt its streams too, so drain its pod first, or replies may miss their deadlines.
