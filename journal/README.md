@@ -433,6 +433,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A scheduler that had stalled left an attempt running that nobody could resume](bug-new-a-stalled-scheduler-left-an-attempt-running.md)
 - [The shipped Envoy gave up any resume that took over 0.4 s](bug-new-envoy-gave-up-a-slow-resume.md)
 - [A request hung after a power cut that no health check saw](bug-new-a-power-cut-that-no-health-check-saw.md) (**partly fixed**)
+- [With one engine, a stream whose connection was lost between health checks was never tried again](bug-new-a-lost-stream-was-never-tried-again.md) (**partly fixed**)
 - [After an adapter was replaced, a CPU engine applied it to the base model's replies](bug-new-an-unloaded-adapter-kept-its-slot.md)
 - [A hand-off that could not be fetched was tried seven times, and the request failed](bug-new-a-hand-off-that-cannot-be-fetched.md)
 - [A caller with no key stalled the shipped Envoy](bug-new-json-stalled-envoy.md)

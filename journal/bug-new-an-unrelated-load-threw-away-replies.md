@@ -6,7 +6,7 @@
 
 **How it showed.** An adapter that the fleet did not serve was loaded again from a new path every 6 s. An unstreamed
 passthrough reply of the base model was finished, discarded and made again until its deadline. Every tenant's prefix
-cache was dropped each time. A call to `/collective_rpc` that only read did the same.
+cache was dropped each time. A call to `/collective_rpc` that only read did the same, and a pair of them every 5 s kept a stream from ever ending.
 
 **Cause.** Since [W3](bug-w3-another-model-was-spliced-in.md)'s last fix, a new path for any listed adapter changed the cache salts,
 and so did any counted call that may load weights. That fails each request that has had no token, and an unstreamed reply has none until its end.

@@ -168,6 +168,34 @@ async def test_a_whole_reply_that_a_busy_engine_does_not_count_is_made_again(rig
     assert (outcome(await asking), len(engine.replies)) == (reply_to(BODY), made)
 
 
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "only not counted"])
+async def test_a_stream_that_its_engine_does_not_count_is_made_again_if_it_is_silent(
+    rig, monkeypatch, is_lost
+):
+    """No health check sees its connection go."""
+    monkeypatch.setattr("lanternfall.engine.vllm.health.SCRAPE_INTERVAL_S", 0.0)
+    del rig.engines[1]
+    site, (engine,) = await rig.start(profile=SERVER), rig.engines
+    engine.token_s, engine.running = 0.08, 1
+    heard = await (await site.open(BODY, x_deadline_ms="25000")).until(lambda heard: heard.tokens)
+    engine.running = 0
+    if is_lost:
+        engine.boots, engine.token_s = 1, 0.0
+    assert (outcome(await heard.until()), len(engine.replies)) == (reply_to(BODY), 1 + is_lost)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is silent when all is well, too.")
+async def test_so_is_a_whole_reply_whose_connection_no_health_check_sees_go(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.engine.vllm.health.SCRAPE_INTERVAL_S", 0.0)
+    del rig.engines[1]
+    site, (engine,) = await rig.start(profile=SERVER), rig.engines
+    engine.token_s, engine.running = 0.05, 1
+    asking = asyncio.create_task(site.open(BODY | {"stream": False, "logprobs": 1}, x_deadline_ms="10000"))
+    await eventually(lambda: engine.replies)
+    engine.boots, engine.token_s, engine.running = 1, 0.0, 0
+    assert outcome(await asking) == reply_to(BODY)
+
+
 def test_connections_to_an_engine_are_probed():
     with client._probing_socket(socket.getaddrinfo("127.0.0.1", 80, type=socket.SOCK_STREAM)[0]) as opened:
         assert opened.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)

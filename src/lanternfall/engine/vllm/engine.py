@@ -78,6 +78,7 @@ log = logging.getLogger(__name__)
 _AWAIT_ACCEPTANCE_S = 0.25
 _QUICK_COMPILE_S = 0.1  # A grammar that takes longer gives its lane up.
 MIN_REVIVAL_S = 2.0
+_UNCOUNTED_SILENCE_S = 4.0  # Longer, since a busy engine's counts can be short by chance.
 _AHEAD_TOKENS = 64  # The engine may be this far ahead of the tokens that the pod has read.
 _MAX_CONTEXT_SHARE = 0.85  # Of memory. Admission would never let a longer context in.
 # An export stays pinned until it is fetched. If that takes longer, the engine's gauge shows it.
@@ -116,6 +117,7 @@ class VllmEngine(Engine[VllmSequence]):
             queued_s=lambda: sum(self._batches_s.values()),
             on_restart=self._on_restart,
             on_return=self._on_return,
+            on_calls_missing=self._on_calls_missing,
             on_metrics=self._on_metrics,
         )
         self.fault, self._client.on_answer = self._health.fault, self._health.confirm_model
@@ -157,6 +159,14 @@ class VllmEngine(Engine[VllmSequence]):
         Those that stay silent now are failed. TCP may take as long to deliver again as the engine was away.
         """
         self._watch_for_silence(list(self._sequences), max(away_s, MIN_REVIVAL_S))
+
+    def _on_calls_missing(self) -> None:
+        """It counts fewer requests than it was sent, so a connection may be lost though no check has failed.
+
+        Only a stream that has begun is sure to have a token at each step. Any other may be silent and well.
+        """
+        if streams := [each for each in self._sequences if each.outputs and not each.is_whole]:
+            self._watch_for_silence(streams, _UNCOUNTED_SILENCE_S)
 
     def _watch_for_silence(self, sequences: list[VllmSequence], wait_s: float) -> None:
         """The wait begins once the engine has taken a step, since one step may take longer than that."""

@@ -40,6 +40,7 @@ log = logging.getLogger(__name__)
 
 _WANTED = re.compile(r"^vllm:(?:cache_config_info|kv_cache_usage_perc)\b.*$", re.M)
 _REQUESTS = re.compile(r"^vllm:num_requests_(?:running|waiting)(?:\{.*\})? (\d+)(?:\.0)?$", re.M)
+_SOME_WAIT = re.compile(r"^vllm:num_requests_waiting(?:\{.*\})? [1-9]", re.M)
 _STARTED = re.compile(r"^process_start_time_seconds (.*)$", re.M)
 _LOADS = re.compile(r'^http_requests_total\{.*handler="[^"]*(?:weight|collective_rpc).*$', re.M)
 _DEVELOPMENT_ROUTE = "/collective_rpc"
@@ -115,6 +116,7 @@ class EngineHealth:
         queued_s: Callable[[], float],
         on_restart: Callable[[], None],
         on_return: Callable[[float], None],
+        on_calls_missing: Callable[[], None],
         on_metrics: Callable[[CacheMetrics], None],
     ) -> None:
         self.fault = "its engine has not answered yet"  # Empty while it can serve.
@@ -128,6 +130,7 @@ class EngineHealth:
         self._client, self._expects_handoff, self._only_prefills = client, expects_handoff, only_prefills
         self._queued_s, self._on_restart = queued_s, on_restart
         self._on_metrics, self._scraped_s = on_metrics, -inf
+        self._on_calls_missing = on_calls_missing
         self._on_change: Callable[[], None] = lambda: None
         # Whether this start of the engine has been asked for its device and connector.
         self._is_known = False
@@ -363,6 +366,9 @@ class EngineHealth:
             counts = [int(count) for count in _REQUESTS.findall(metrics)]
             is_short = counts and sum(counts) < len(calls & self._client.open_calls)
             self._short_scrapes = self._short_scrapes + 1 if is_short else 0
+            # A stream that it has preempted is silent too, and is counted as waiting.
+            if is_short and self._short_scrapes % _SHORT_SCRAPES == 0 and not _SOME_WAIT.search(metrics):
+                self._on_calls_missing()
         if not is_known:
             self._is_known = True  # First, so that a failure during the probe asks for another.
             self._client.learn_device(metrics)

@@ -1,0 +1,23 @@
+# New: With one engine, a stream whose connection was lost between health checks was never tried again
+
+**Status:** partly fixed
+
+**Found by:** an independent tester, on vLLM
+
+**How it showed.** A relay before a fleet's only engine stopped forwarding on its open connections, and kept them open. New connections worked.
+A stream then waited until its deadline. With two engines it went on after 3 s.
+
+**Cause.** Silence was watched for only once an engine [had been away](bug-new-a-power-cut-that-no-health-check-saw.md), and no check had failed.
+
+**Fix.** It is also watched for when, at three scrapes in a row, the engine counts fewer requests than the pod has open, and has none waiting.
+A stream that has begun, and then stays silent for 4 s after the engine has taken a step, is tried again. One that the engine has preempted is waiting, so it is left alone.
+
+A busy engine's counts can be short by chance. A request in a long prefill and an unstreamed reply are silent when all is well, so to fail those on that evidence
+could keep them from ever ending. They are left as they were.
+
+**Test.** `tests/engine/vllm/test_vanished_engines.py::test_a_stream_that_its_engine_does_not_count_is_made_again_if_it_is_silent`. The test after it is expected to fail.
+The fix has not been tried on vLLM.
+
+**Cost.** One probe every 6 s or so while the counts are short. Such a stream is tried again after about 10 s.
+
+**Known issue.** If a fleet's only engine loses a request's connection behind a proxy that keeps it open, and no health check fails, the request waits until its deadline if it has had no token yet or is an unstreamed passthrough, or for as long as the engine has a queue or its metrics show no such loss, so give the fleet a second engine.
