@@ -173,3 +173,20 @@ Every line of a test or rig that was changed or removed was read by someone who 
 | `test_vllm_cache.py` runs its engines without vLLM's development mode (928c129) | As strict, on the engines that a restarted pod may still trust. The old first test required a cache that [a fix](bug-new-a-new-pod-used-a-cache-that-was-given-up.md) gives up in that mode. The file's other tests leave that mode too | By reading. No real engine was run for this check. No assertion, limit, prompt or seed changed. `test_one_model.py` requires new salts in that mode, of a fake engine. The other real tests keep the mode, but none requires a cold cache after a restart |
 | `vllm_servers` in `lab` takes settings for its engines (928c129) | As strict | By reading. Only `test_vllm_cache.py` passes any, so the other callers' engines are as before |
 | `test_tracing.py`: a scrape waits out any number of `429`s (b648364) | **Looser, and it hid a bug.** The wait is removed. Its check of the status stays | Run. Polling does not get a scrape refused, as its comment said, but [a garbage collection did](bug-new-a-pause-got-the-next-scrape-refused.md) |
+
+## Since 925873f
+
+Every line of a test or rig that was changed or removed up to e242293 was read by someone who wrote none of them. Nothing in `tools` or `lab` changed. New tests were not checked, and no bug was planted. One thing is looser.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `test_what_engines_are_sent.py`: a short text may go to the busy engine too, after 0.5 s of silence from the other (3d36317) | **Looser, and it need not be.** All eight may now stall and go there. The old one was wrong only for the first, which waits for the word caches | Run, four at once on one core. The old test failed 4 of 4. With `warm_up` from `test_rendering.py` and its old assertion, it passed 4 of 4. That form should replace this one |
+| `test_rendering.py`: two tests fill the word caches before they begin | As strict on what they test, with the same deadlines and assertions | By reading. That wait is meant. The other cause of their failure was [a bug](bug-new-the-first-request-read-the-tokenizer.md), which has its own test |
+| `test_other_histories.py`: two expected failures now pass, once the current disk is given the note of its era, and in one a group of its own | Stricter on the result, but **the cases changed** | Run: the old forms, with no note, still fail. A real cold start writes that note, and a new test requires it. So a disk is not given away by a peer that has yet to get the note, if they share no number |
+| `test_giving_back.py` lost the test that a small disk drops what its peers have | The old one required [a bug](bug-new-a-log-was-deleted-before-it-was-copied.md). As strict | By reading. `test_making_room.py` has its four cases, with and without room, judged by the new copy on the same disk |
+| `test_record_safety.py` waits for a request's acceptance and completion in each log, and not for a size | The old wait could end too soon, or never, since repeated copies raise a size. The same assertions | By reading |
+| `test_server.py`: the slow reader's connection must become congested, and need not be so in one given turn | As strict. The bound on its buffer is checked once more | By reading. The kernel can make room in that turn |
+| `test_nginx.py`: the unstreamed call, which is expected to fail, has a deadline of 2.8 s | Stricter. It would otherwise pass through the test's own 3 s timeout, which the shipped nginx does not have | By reading. The streamed case is unchanged |
+| `test_vanished_engines.py`: the test with 12 s has a new reason for its expected failure | The same case and limit | By reading. It is still a [known issue](bug-new-a-power-cut-that-no-health-check-saw.md) |
+| Expected failures must now pass, in `test_giving_back.py`, `test_one_model.py`, `test_passthrough.py` and `test_campaign.py` | Stricter. The same assertions, seeds and limits | By reading |
+| `test_tracing.py` checks a scrape's status, and `fake_vllm.py` has a new fault | Stricter, and as strict | By reading. The fault is off unless a test sets it |
