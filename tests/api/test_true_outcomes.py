@@ -356,6 +356,29 @@ async def test_nor_does_one_whose_old_disk_has_only_the_acceptance(rig, store, t
     assert (resumed.response.status_code, (await second.look_up(heard.id)).status_code) == (200, 503)
 
 
+async def test_nor_one_with_the_acceptance_and_its_last_ending_but_not_those_between(rig, store, tmp_path):
+    """As when a backup is copied over its disk, or it has adopted an acceptance after it shipped the completion."""
+    rig.crash_notes = {"a": CrashNote()}
+    first, second = await registered(rig, "a", "b")
+    await store.kill()
+    heard = await begun(first, 5)
+    await test_request_log.left_memory(first)
+    shutil.copytree(tmp_path / "a" / "ledger", tmp_path / "backup")
+    await store.start()
+    first.core.emit(11)
+    first.core.emit(11)
+    await heard.until()
+    await shipped(first)
+    await store.kill()
+    await hang_up(first, await begun(first, 5))
+    await test_request_log.left_memory(first)
+    rig.kill(first)
+    shutil.copytree(tmp_path / "backup", tmp_path / "a" / "ledger", dirs_exist_ok=True)
+    await rig.start("a")
+    resumed = await second.open(completion(), last_event_id=heard.marks[0][0])
+    assert (resumed.response.status_code, (await second.look_up(heard.id)).status_code) == (200, 503)
+
+
 async def test_but_one_whose_supervisor_shows_that_its_disk_lacks_no_ending_is_believed(rig, store):
     rig.crash_notes = {"a": CrashNote()}
     first, second = await registered(rig, "a", "b")

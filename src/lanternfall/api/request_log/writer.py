@@ -29,7 +29,16 @@ from lanternfall.api.metrics import Metrics
 from lanternfall.api.replies import CompletedReplies
 from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed, Pages
 from lanternfall.api.request_log.copies import CopyHolder, CopySender, FarCopySender
-from lanternfall.api.request_log.records import ENDINGS, Record, decisive, first_with, pack, split, unpack
+from lanternfall.api.request_log.records import (
+    ENDINGS,
+    Record,
+    decisive,
+    first_with,
+    is_from,
+    pack,
+    split,
+    unpack,
+)
 from lanternfall.api.request_log.refill import Refills
 from lanternfall.api.request_log.traces import Receipts, ResumeTraces
 from lanternfall.api.request_log.wal import HOLD_S, SPARE, Safeguard, SpareLog, WriteAheadLog, read
@@ -609,8 +618,9 @@ class Writer:
         metrics.store_writable = lambda: self.store_is_writable
         metrics.unlogged_records = lambda: self.wal.unlogged_records
         metrics.wal_bytes = lambda: self.wal.size_bytes
-        self._crash_note = crash_note
+        self._name, self._crash_note = node.io.me.name, crash_note
         self._read_disk_back()
+        self._endings_since_s = crash_note.endings_since_s  # What is shipped from now on stays in `_recent`.
         self._read_back = frozenset(self._recent)  # The disk may be an old one, which lacks what came next.
 
     def _read_disk_back(self) -> None:
@@ -685,8 +695,8 @@ class Writer:
         return self._refills.has_shipped and self._forgotten_s < self._caught_up_s
 
     def recalls_endings(self, request_id: str, arrived_ms: int) -> bool:
-        """Whether the `CrashNote` shows that `recall` lacks no ending of a request that was accepted here."""
-        since_s = self._clock.now_s() - (time.monotonic() - self._crash_note.endings_since_s)
+        """Whether the `CrashNote` shows that `recall` lacks no ending of the request."""
+        since_s = self._clock.now_s() - (time.monotonic() - self._endings_since_s)
         return int(1000 * since_s) <= arrived_ms and self._recalls_acceptance(request_id)
 
     def recalls_whole(self, request_id: str, arrived_ms: int) -> bool:
@@ -698,7 +708,9 @@ class Writer:
 
     def recalls_up_to_outcome(self, request_id: str) -> bool:
         """Whether `recall` runs from the acceptance to an outcome that no later connection can replace."""
-        outcome = decisive(unpack(self.recall(request_id))) if self._recalls_acceptance(request_id) else None
+        if not is_from(first_with("accepted", history := self.recall(request_id), request_id), [self._name]):
+            return False  # One that was adopted may have followed this scheduler's own records to the disk.
+        outcome = decisive([record for record in unpack(history) if record.scheduler == self._name])
         return outcome is not None and not outcome.is_tentative
 
     def _recalls_acceptance(self, request_id: str) -> bool:
@@ -792,6 +804,7 @@ class Writer:
             if len(packed) < segment.size_bytes and segment.written_records:
                 self.watermark.note_loss(since_s=self._vouched_s)
             await self._publish(packed)
+            self._crash_note.endings_since_s = time.monotonic()
             self.wal.drop_oldest()
             while self.wal.closed and time.monotonic() < started_s + (
                 (backlog_bytes - self.wal.size_bytes) / self._backlog_bytes_per_s
