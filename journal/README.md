@@ -477,5 +477,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Loading an adapter failed a base reply that was right](bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
 - [A load of somebody else's adapter threw away unstreamed replies](bug-new-an-unrelated-load-threw-away-replies.md) (**partly fixed**)
 - [A pod kept a prefill's memory after all requests had ended](bug-new-a-prefill-was-never-released.md)
+- [A long prefill was given up while a resume waited for it](bug-new-a-long-prefill-was-given-up.md)
 - [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md)
 - [Deferred work waited on an idle fleet, since it asked only one pod](bug-new-deferred-work-asked-one-pod.md)

@@ -15,4 +15,4 @@ questions with no answer. A cap on the expiry would instead have ended long pref
 **Test.** `test_a_long_job_is_given_up_if_a_neighbour_freezes_for_good` and `test_a_long_job_whose_neighbours_answer_is_kept`, in `tests/scheduler/test_slow_prefills.py`.
 The seed is `test_no_prefill_is_kept_after_every_request_has_ended`, in `tests/lab/fuzz/test_campaign.py`.
 
-**Cost.** One small question and answer a second for each such neighbour, in messages that exist already. A prefill starts again if its scheduler is paused for over 30 s meanwhile.
+**Cost.** One small question and answer a second for each such neighbour, in messages that exist already. A prefill that is overdue, or on a pod that is too slow, starts again if its scheduler is paused or cut off for over 30 s meanwhile. At first [any did](bug-new-a-long-prefill-was-given-up.md).

@@ -89,3 +89,16 @@ def test_a_long_job_whose_neighbours_answer_is_kept():
     rig.finish()
     assert (client.outcome, len(client.placements)) == ("length", 1)
     assert client.deliveries_s[0] - client.sent_s > 60
+
+
+def test_a_long_prefill_that_is_on_time_outlasts_a_long_pause_of_its_scheduler(monkeypatch):
+    monkeypatch.setattr(PrefillScheduler, "too_slow", False)  # It stands for a far longer prompt.
+    rig = Rig(decode=1, lanes=1)
+    rig.pod(POD).hardware.set_slowdown(100)
+    client = rig.ask(PROMPT, deadline_s=900)
+    rig.run_for(0.05)
+    (job,) = rig.pod(POD).jobs.by_attempt.values()
+    job.answer.ready_in_s, job.expires_s = 60, job.offered_s + 90
+    rig.cluster.hosts[SCHEDULER].pause()
+    rig.run_for(38)
+    assert list(rig.pod(POD).jobs.by_attempt.values()) == [job] and not client.outcome

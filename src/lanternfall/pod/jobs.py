@@ -66,7 +66,7 @@ class Jobs:
             (job, name)
             for job in self.by_attempt.values()
             if now_s - job.offered_s > _LONG_JOB_S and not self._is_only_slow(job, now_s)
-            for name in (job.downstream, job.upstream)
+            for name in (None if self._is_going_well(job, now_s) else job.downstream, job.upstream)
             if name
         ]
         self._unanswered = {name: self._unanswered.get(name, 0) + 1 for _, name in neighbours}
@@ -76,6 +76,10 @@ class Jobs:
                 self._fail(job, DeclineReason.BROKEN, blame=name)
         for name in self._unanswered:
             self._io.send(name, TokenFrame(b"", wants_answer=True) if name in schedulers else QUESTION)
+
+    def _is_going_well(self, job: Job, now_s: float) -> bool:
+        """Then it is worth finishing, since its scheduler may come back, or a resume may be waiting for it."""
+        return now_s < job.ready_s and not self._prefills.too_slow
 
     def on_answer(self, sender: str, _: object) -> None:
         self._unanswered.pop(sender, None)
