@@ -14,7 +14,7 @@ from lanternfall.api.request_log.archive import Archive
 from lanternfall.api.request_log.writer import Watermark, WatermarkReader
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.membership import MemberRecord, read_members
-from lanternfall.runtime.store import StoreAway, Table
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from tests.api.rig import FLEET
 from tests.api.test_request_log import store  # noqa: F401
 
@@ -71,7 +71,7 @@ async def test_a_read_that_can_never_finish_stops_though_its_cancellation_was_sw
         with suppress(asyncio.CancelledError):  # As nats-py may, and `wait_for` in Python 3.11.
             await asyncio.sleep(1)
 
-    pages, tries = Archive(None, FLEET), []
+    pages, tries = Archive(StoreConnection([], b"", 1), FLEET), []
     pages._read_on = read_nothing
     with pytest.raises(asyncio.CancelledError):
         await asyncio.create_task(pages.read(PAGE, "any", through=1))
