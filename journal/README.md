@@ -454,6 +454,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Over a slow uplink, the blocking client sent a long prompt again and again](bug-new-a-slow-upload-was-sent-again-and-again.md)
 - [Slow uploads used up the SDK's timeout](bug-new-slow-uploads-used-up-the-timeout.md)
 - [A slow or shared uplink passed for a scheduler's silence](bug-new-a-shared-uplink-passed-for-silence.md)
+- [Under eventlet, every call with a body over 8 KiB failed](bug-new-eventlet-failed-long-calls.md)
+- [Over TLS 1.3, an upload stayed for 10 s with a dead machine](bug-new-tls-tickets-passed-for-an-answer.md)
+- [A busy event loop slowed uploads past their deadlines](bug-new-a-busy-loop-slowed-uploads.md) (**partly fixed**)
 - [An unstreamed call raised after its deadline](bug-new-a-whole-reply-raised-after-its-deadline.md)
 - [Behind nginx, one dead machine failed a tenth of the shipped client's calls](bug-new-a-proxys-504-ended-a-call.md)
 - [After two partitions, a stream waited 34 s with every node well](bug-new-stalls-were-waited-out-after-they-ended.md)

@@ -12,7 +12,7 @@ still lost): on a shared link a socket that is draining has no room for longer t
 Uploads that were cut off began again and filled the link, which then lost probes. All that time counted towards giving up.
 
 **Fix.** Both clients send a body of over 8 KiB in pieces, and judge it by the bytes that the other machine has acknowledged. The wait for an answer begins when all have been.
-An upload that stalls is left as soon as before if its peer's window is shut, as a frozen scheduler's is, or if that machine takes no other upload either. Otherwise it has 10 s more.
+An upload that stalls is left as soon as before if its peer's window is shut, as a frozen scheduler's is, or if that machine takes no other upload either. Otherwise it has 10 s more. Over TLS 1.3 it can take [one wait more](bug-new-tls-tickets-passed-for-an-answer.md).
 While slow uploads make progress, the time does not count towards giving up, and lost probes do not end a call. The deadline still does.
 All 100 streams now complete, and so do the 40 calls, in the stock SDK's time and with 1.1 times their bytes.
 
@@ -21,4 +21,4 @@ All 100 streams now complete, and so do the 40 calls, in the stock SDK's time an
 **Cost.** The HTTP library does not show which socket a request uses, so `client/wire.py` wraps the reads and writes of each connection that its `trace` extension reports.
 An upload is polled, which can delay its answer by an eighth of the time that it took, and by 50 ms at most. On a slow link a frozen scheduler is noticed only once its kernel's buffer is full.
 
-**Known issue.** Where the client's kernel is not Linux 5.4 or later, or a proxy on the near side of a slow link buffers its uploads, the shipped client cannot see them arrive, and many calls at once can time out on that link, as can hundreds with bodies under 8 KiB, so raise `ClientTimeouts.admission_s` to the time that they take to send.
+**Known issue.** Where the client's kernel is not Linux 5.4 or later, it runs under eventlet, or a proxy on the near side of a slow link buffers its uploads, the shipped client cannot see them arrive, and many calls at once can time out on that link, as can hundreds with bodies under 8 KiB, so raise `ClientTimeouts.admission_s` to the time that they take to send.

@@ -7,6 +7,7 @@ import threading
 import time
 from contextlib import ExitStack, suppress
 from random import Random
+from types import SimpleNamespace
 
 import httpx2
 import pytest
@@ -212,6 +213,47 @@ def test_probes_that_a_full_link_loses_do_not_count_towards_giving_up(monkeypatc
         for _ in range(limit_s + 1):
             link.now_s += 1
             link.journey.move_on()
+
+
+def test_an_upload_works_where_eventlet_has_removed_poll(serve, monkeypatch):
+    monkeypatch.setattr("lanternfall.client.wire.select", SimpleNamespace())
+    url = serve(reading(uploads := [], 10**9))
+    assert last_status(False, [url], post(url, "a" * 10_000)) == 400
+    assert len(uploads) == 1
+
+
+@pytest.mark.parametrize(("acks", "waits"), [([1], 1), ([1, 2], 2)])
+def test_unread_tls_tickets_do_not_give_each_piece_of_a_stalled_upload_a_new_wait(monkeypatch, acks, waits):
+    link, body, sent = Link(monkeypatch), b"a" * 900_000, b""
+    kernel = SimpleNamespace(
+        sending=lambda: Sending(acks[len(sent) * len(acks) // (len(body) + 1)], False, False, False, True)
+    )
+    link.journey.next_request(link.endpoint)
+    for step in link.journey.in_pieces(body, kernel):
+        if isinstance(step, bytes):
+            sent += step
+        else:
+            link.now_s += max(step, 1e-6)
+    assert sent == body
+    assert link.now_s - link.began_s == pytest.approx(0.6 * waits, abs=0.1)
+
+
+UNSEEN = pytest.mark.xfail(strict=True, reason="journal/bug-new-a-busy-loop-slowed-uploads.md")
+
+
+@needs_acks
+@pytest.mark.parametrize("is_seen", [True, pytest.param(False, marks=UNSEEN)])
+def test_an_upload_takes_few_writes_if_its_socket_has_room(monkeypatch, is_seen):
+    """Under asyncio each write costs a turn of the loop, however long other tasks make that."""
+    link, body, pieces = Link(monkeypatch), Random(0).randbytes(900_000), []
+    link.journey.next_request(link.endpoint)
+    with socket.create_server(("127.0.0.1", 0)) as far, socket.create_connection(far.getsockname()) as near:
+        near.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 100_000)
+        near.setblocking(False)
+        pieces += link.journey.in_pieces(body, Wire(lambda: 600, near if is_seen else None))
+        assert near.send(pieces[0]) == len(pieces[0])
+    assert b"".join(pieces) == body
+    assert len(pieces) <= 10
 
 
 @pytest.fixture

@@ -15,7 +15,7 @@ import re
 import secrets
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -42,7 +42,7 @@ from lanternfall.client.failover import (
     last_try_s,
     with_delivered_text,
 )
-from lanternfall.client.wire import Wire
+from lanternfall.client.wire import Sending, Wire
 
 PIECE_BYTES = 2**13  # A socket that has room takes this much without blocking.
 _SLOW_UPLOAD_S = 0.3  # One that still makes progress after this long is held up by the link.
@@ -340,23 +340,29 @@ class Journey:
 
         A write's timeout would set a slow upload no limit if it blocks, and under asyncio would cut it off.
         """
-        began_s = monotonic()
-        for start in range(0, len(body), PIECE_BYTES):
-            yield from self._while_sending(wire, began_s, is_last=False)
+        began_s, end, sending = monotonic(), 0, None
+        while end < len(body):
+            sending = yield from self._while_sending(wire, began_s, sending, is_last=False)
             if self.wait_s <= 0:
                 raise httpx2.WriteTimeout("time ran out while the request was being sent")
+            # As much as fits, since under asyncio each write costs a turn of the loop.
+            start, end = end, end + max(sending.room_bytes if sending else 0, PIECE_BYTES)
             handed_s = monotonic()
-            yield body[start : start + PIECE_BYTES]
+            yield body[start:end]
             self._patient_until_s += monotonic() - handed_s  # As in the stock SDK, progress is not a wait.
         self._upload_s = monotonic() - began_s
-        yield from self._while_sending(wire, began_s, is_last=True)
+        yield from self._while_sending(wire, began_s, sending, is_last=True)
         if self.wait_s < (self._timeout.get("read") or math.inf):
             self._timeout["read"] = max(self.wait_s, 0.001)
 
-    def _while_sending(self, wire: Wire, began_s: float, *, is_last: bool) -> Iterator[float]:
+    def _while_sending(
+        self, wire: Wire, began_s: float, earlier: Sending | None, *, is_last: bool
+    ) -> Generator[float, None, Sending | None]:
         """Waits for room for a piece, or for the last to arrive. Only time with no progress is silence."""
         endpoint, limit_s = self.endpoint, self._timeout.get("write") or math.inf
         sending, moved_s = wire.sending(), monotonic()
+        if sending and earlier and not earlier.has_room and sending.acked_bytes == earlier.acked_bytes:
+            return earlier  # The wait for this stall has run out already.
         while endpoint and sending and not (sending.is_all_acked if is_last else sending.has_room):
             heard_s = moved_s
             if not sending.is_peer_full:  # If that machine takes other uploads, this one is only crowded out.
@@ -366,7 +372,7 @@ class Journey:
                 until_s = min(until_s, moved_s + self._timeouts.admission_s)
             if (wait_s := min(until_s - monotonic(), self.wait_s)) <= 0 or self.is_closed:
                 if sending.has_answer and not self.is_closed:  # Perhaps a refusal, which needs no more of it.
-                    return
+                    break
                 raise httpx2.WriteTimeout("no more of the request was taken")
             yield min(max((monotonic() - began_s) / 8, _MIN_LOOK_GAP_S), _MAX_LOOK_GAP_S, wait_s)
             before, sending, now_s = sending, wire.sending(), monotonic()
@@ -376,6 +382,7 @@ class Journey:
                 if now_s - began_s > _SLOW_UPLOAD_S:
                     endpoint.acked_s = now_s
                     self._client.note_slow_progress()
+        return sending
 
     def _ask_to_resume(self, headers: httpx2.Headers) -> bytes:
         """Adds to the headers, and returns the body."""

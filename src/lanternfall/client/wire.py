@@ -31,7 +31,8 @@ class Sending:
     is_all_acked: bool
     has_room: bool  # For another write.
     is_peer_full: bool  # It is not reading, so the link is not to blame for a wait.
-    has_answer: bool
+    has_answer: bool  # Or only the session tickets of TLS 1.3.
+    room_bytes: int = 0  # It would take at least this much without blocking.
 
 
 @dataclass(slots=True)
@@ -49,9 +50,13 @@ class Wire:
         """None if the kernel does not say, or the connection has ended."""
         if sys.platform != "linux" or self.sock is None:
             return None
+        if not hasattr(select, "poll"):  # eventlet removes it.
+            return None
         with suppress(OSError, ValueError, struct.error):
             info = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
             state, segment_bytes, in_flight, acked_bytes, unsent_bytes, window_bytes = _TCP_INFO.unpack(info)
+            # Up to half of the buffer goes to the kernel's own bookkeeping.
+            buffer_bytes = self.sock.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) // 2
             poll = select.poll()
             poll.register(self.sock.fileno(), select.POLLIN | select.POLLOUT)
             ready = sum(events for _, events in poll.poll(0))
@@ -62,6 +67,7 @@ class Wire:
                     has_room=bool(ready & select.POLLOUT),
                     is_peer_full=window_bytes < segment_bytes,
                     has_answer=bool(ready & select.POLLIN),
+                    room_bytes=max(buffer_bytes - unsent_bytes - in_flight * segment_bytes, 0),
                 )
         return None
 
