@@ -472,6 +472,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A scheduler on an old disk overlooked a resume, and its client was sent other tokens](bug-new-an-old-disk-hid-a-resume.md)
 - [A scheduler on an old disk turned a final `completed` into `running`](bug-new-an-old-disk-took-back-a-final-answer.md)
 - [After a restore of the store, a quiet scheduler said `unknown` of a final completion](bug-new-pages-outlived-a-restore.md)
+- [After a vouch for a stale disk, an honest disk was taken for another history](bug-new-an-honest-disk-could-not-be-vouched-for.md) (**partly fixed**)
+- [A damaged disk that was behind filled up as it copied beside an empty one](bug-new-a-small-disk-fills-beside-an-empty-one.md) (**open**)
 - [A short pause of an adapter's only engine failed its requests](bug-new-a-pause-failed-an-adapters-requests.md)
 - [One passing failure of its only engine ended a late request](bug-new-one-engine-failure-ended-a-late-request.md)
 - [A garbage collection during one scrape got the next refused](bug-new-a-pause-got-the-next-scrape-refused.md)

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.store import disk, keeper, queries, room
 from lanternfall.cluster.store.keeper import Report
+from lanternfall.cluster.store.peers import DiskStatus
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.replicas import Reader
 from lanternfall.cluster.store.salvage import give_back
@@ -106,6 +107,20 @@ async def test_what_the_store_has_rightly_dropped_goes_too(site, tmp_path, peers
         keeper.reports_with_logs.return_value.append(Report("peer", {"log": replica}))
     await room.make_before_copying(site)
     assert kept(site.disk) == list(range(first_kept, 36))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only open peers are asked what was dropped.")
+async def test_it_goes_too_if_one_peer_stays_shut_until_this_node_has_given_back(site, tmp_path):
+    for name in "bc":
+        write(tmp_path / name, span(15, 34), FULL)
+    replicas = {"log": replace(Reader(tmp_path / "b").read()["log"], floor_seq=15)}
+    keeper.reports_with_logs.return_value.append(Report("b", replicas))
+    shut = Admission(StoreSite("c", 2, "abc", "abc", "", 0, 0, tmp_path / "c", b"secret"))
+    shut.me.disk_status, shut.reader.read = DiskStatus.RUNNING, lambda: replicas
+    async with await asyncio.start_server(shut._greet, "127.0.0.1", 0) as server:
+        addresses = ["a", "b", f"127.0.0.1:{server.sockets[0].getsockname()[1]}"]
+        await room.make_before_copying(StoreSite("a", 0, addresses, "abc", "", 0, 0, site.disk, b"secret"))
+    assert kept(site.disk) == list(range(15, 36))
 
 
 def test_a_disk_that_filled_up_first_makes_room_as_it_starts(site, monkeypatch):

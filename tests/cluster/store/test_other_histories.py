@@ -309,3 +309,55 @@ NOTES = {
 @pytest.mark.parametrize(("logs", "notes", "expected"), NOTES.values(), ids=NOTES)
 def test_what_the_notes_of_eras_give_away(logs, notes, expected):
     assert (eras.left_at(logs, logs_in(3, 3), notes) is not None) == expected
+
+
+async def vouch_beside(node: Admission, era: int, reports: list[Report], monkeypatch) -> bool:
+    node.me.era = era
+    monkeypatch.setattr(keeper, "reports_with_logs", AsyncMock(return_value=reports))
+    return await node._may_take_the_word()
+
+
+async def test_an_honest_disk_is_vouched_for_after_a_stale_one_was(tmp_path, monkeypatch):
+    stale = Report("a", logs=MONDAY, notes={2: MONDAY})
+    assert await vouch_beside(waiting_with(tmp_path / "b", [], 1), 3, [stale], monkeypatch)
+    # A keeper gets only the notes that it lacks.
+    gone_on = Report("a", logs=logs_in(3, 3), notes=eras.read(tmp_path / "b") | stale.notes)
+    assert await vouch_beside(waiting_with(tmp_path / "c", [], 1), 4, [gone_on], monkeypatch)
+    further = waiting_with(tmp_path / "further", [], 1)
+    further.me.positions["group"] = further.me.positions["group"]._replace(last_index=10)
+    assert not await vouch_beside(further, 4, [gone_on], monkeypatch)
+
+
+# The logs of a node that is vouched for and of its open peers, and how many nodes the store has.
+MAY_HAVE_BEGUN = {
+    "it sees too few": ([logs_in(1, 1), MONDAY], 5),
+    "the peer is empty": ([logs_in(1, 1), {}], 3),
+    "one group has gone on": ([logs_in(1, 1), MONDAY | {"group": logs_in(2, 2)["group"]}], 3),
+}
+
+
+@pytest.mark.parametrize(("voters", "nodes"), MAY_HAVE_BEGUN.values(), ids=MAY_HAVE_BEGUN)
+def test_the_note_of_an_era_that_may_have_begun_stands(tmp_path, voters, nodes):
+    eras.amend(tmp_path, [2], voters, nodes)
+    assert not eras.read(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a vouch amends the note of an era.")
+async def test_an_honest_disk_is_not_copied_after_its_like_joined_a_stale_one(tmp_path, monkeypatch):
+    stale = Report("a", logs=MONDAY, notes={2: MONDAY})
+    monkeypatch.setattr(keeper, "reports_with_logs", AsyncMock(return_value=[stale]))
+    b, c = (waiting_with(tmp_path / name, [], 1) for name in "bc")
+    is_open = PeerStatus(DiskStatus.RUNNING, server_name="a")
+    await b._compare_histories({"a": is_open, "c": c.me})
+    c._see_if_left([Report("a", logs=logs_in(2, 2), notes=eras.read(tmp_path / "b") | stale.notes)])
+    assert not c._was_left
+
+
+def test_no_flipped_bit_makes_up_a_note(tmp_path):
+    eras.begin(tmp_path, 2, [MONDAY])
+    whole = (tmp_path / "eras").read_bytes()
+    for bit in range(8 * len(whole)):
+        (tmp_path / "eras").write_bytes((int.from_bytes(whole) ^ 1 << bit).to_bytes(len(whole)))
+        assert not eras.read(tmp_path)
+    eras.add(tmp_path, {2: MONDAY})
+    assert eras.read(tmp_path) == {2: MONDAY}

@@ -7,7 +7,8 @@ and messages only until they are replaced, so each node keeps a note, and gets f
 A note that is wrong costs a copy, and only to a disk that has missed an era.
 """
 
-from collections.abc import Iterable
+import zlib
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,10 +18,10 @@ from lanternfall.cluster.store.disk import META_GROUP, LogPosition
 from lanternfall.runtime.process import write_if_room
 
 MAX_ERAS = 1000  # Each note is under a kilobyte, and all must fit in one message.
-_FILE = "eras"
+_FILE, _CRC_BYTES = "eras", 4
 
 Logs = dict[str, LogPosition]  # By Raft group.
-Notes = dict[int, Logs]  # By era: the furthest that any log went before it.
+Notes = dict[int, Logs]  # By era: the furthest that any log went before it. Under minus an era: see `amend`.
 
 
 def era_of(logs: Logs) -> int:
@@ -28,29 +29,53 @@ def era_of(logs: Logs) -> int:
 
 
 def read(root: Path) -> Notes:
+    """Nothing if the file is damaged, or a false note would spread. Its peers then give it theirs."""
     with suppress(OSError, ValueError, msgspec.DecodeError):
-        return msgspec.msgpack.decode((root / _FILE).read_bytes(), type=Notes)
+        content = (root / _FILE).read_bytes()
+        if content == _with_crc(content[:-_CRC_BYTES]):
+            return msgspec.msgpack.decode(content[:-_CRC_BYTES], type=Notes)
     return {}
 
 
 def add(root: Path, notes: Notes) -> None:
     if notes:
-        latest = dict(sorted((read(root) | notes).items())[-MAX_ERAS:])
-        write_if_room(root / _FILE, msgspec.msgpack.encode(latest), durably=True)
+        latest = dict(sorted((read(root) | notes).items(), key=lambda note: abs(note[0]))[-MAX_ERAS:])
+        write_if_room(root / _FILE, _with_crc(msgspec.msgpack.encode(latest)), durably=True)
 
 
 def begin(root: Path, era: int, everyone: Iterable[Logs]) -> None:
-    ends: Logs = {}
-    for logs in everyone:
-        ends |= {group: each for group, each in logs.items() if each.is_past(ends.get(group, LogPosition()))}
-    add(root, {era: ends})
+    add(root, {era: _furthest(everyone)})
+
+
+def amend(root: Path, noted: Iterable[int], voters: Sequence[Logs], nodes: int) -> None:
+    """A node that is vouched for alone notes only its own logs, but the era goes on from its first leader's.
+
+    If most nodes vote and none of them has reached an era, it has confirmed nothing, and what they have is kept.
+    That is a note of its own, since peers ask only for those that they lack.
+    """
+    if 2 * sum(META_GROUP in logs for logs in voters) > nodes:
+        ends = _furthest(voters)
+        reached = max((each.era for each in ends.values()), default=0)
+        add(root, {-era: ends for era in noted if era > reached})
 
 
 def left_at(logs: Logs, theirs: Logs, their_notes: Notes) -> Logs | None:
     """The note from where their history parted from that of `logs`, if it has."""
-    for era, ends in sorted(their_notes.items()):
+    for era, noted in sorted(their_notes.items()):
+        ends = _furthest([noted, their_notes.get(-era, {})])
         if era_of(logs) < era <= era_of(theirs) and any(
             each.era < era and each.is_past(ends.get(group, LogPosition())) for group, each in logs.items()
         ):
             return ends
     return None
+
+
+def _furthest(everyone: Iterable[Logs]) -> Logs:
+    ends: Logs = {}
+    for logs in everyone:
+        ends |= {group: each for group, each in logs.items() if each.is_past(ends.get(group, LogPosition()))}
+    return ends
+
+
+def _with_crc(content: bytes) -> bytes:
+    return content + zlib.crc32(content).to_bytes(_CRC_BYTES)

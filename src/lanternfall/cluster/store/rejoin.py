@@ -247,7 +247,9 @@ class Admission:
                 if peer.disk_status == DiskStatus.OLD and era_of(peer.logs) > era_of(me.logs):
                     me.wait_for(f"{peer.name} to open or be vouched for too, since its disk is later")
                     return False
-        eras.begin(site.disk, me.era, [me.logs, *self._logs_seen.values(), *(each.logs for each in reports)])
+        voters = [me.logs, *(each.logs for each in reports)]
+        eras.amend(site.disk, {era for each in reports for era in each.notes}, voters, len(site.peers) + 1)
+        eras.begin(site.disk, me.era, [*voters, *self._logs_seen.values()])
         return True
 
     async def _require_a_place(self) -> None:
