@@ -15,10 +15,10 @@ taken, and is found without decoding anything. So is the acceptance that `recall
 tenant at 20 µs each, beyond the first 16 (`Meter`). The tenant's next requests wait for that, but the reading never does, so no
 answer changes. Nothing is charged for a scheduler that has no record, however large the fleet.
 
-That was not enough against 200 connections, so a resume with no token is also charged 0.5 ms for each question, and as much for asking the store. Nor was charging enough for look-ups
+That was not enough against 200 connections, so a resume with no token is also charged 0.5 ms for each question, and as much for asking the store, [if its history here is long](bug-new-charges-slowed-a-mass-failover.md). Nor was charging enough for look-ups
 without the store, since 16 at once held the loop for half a second. One that is told more than 16 KiB now stops before decoding it, and takes its turn like any other `LongHistory`.
 
-**Test.** `tests/api/test_long_histories.py` and `tests/engine/vllm/test_charged_resumes.py`. The floods were run again once each, only on simulated pods. On 16 connections, 99 of 100 were good beside resumes, and 100 beside look-ups. Beside resumes on 200 connections none was refused, but only 78 were quick enough. The machine had no CPU to spare then, so that run settles nothing.
+**Test.** `tests/api/test_long_histories.py` and `tests/engine/vllm/test_charged_resumes.py`. The floods were run again once each, only on simulated pods. On 16 connections, 99 of 100 were good beside resumes, and 100 beside look-ups. Beside resumes on 200 connections 100 were good, though only 78 in an earlier run on a machine with no CPU to spare.
 
 **Cost.** One more field in `AskOutcome`, which the wire version allows. On a real engine, the resume of a stream that has been broken 200 times takes 8 ms of its tenant's share of the loop.
-A resume with no token takes 1 to 1.5 ms more of it. Without the store, the look-up of a long history asks twice, and may get `503` behind its tenant's others.
+If it has no token, it takes 1 to 1.5 ms more of it. Without the store, the look-up of a long history asks twice, and may get `503` behind its tenant's others.

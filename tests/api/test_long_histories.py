@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -44,6 +45,9 @@ async def test_a_resume_from_the_start_is_told_only_the_completion(rig, monkeypa
         hear(question, scheduler, tell)
 
     monkeypatch.setattr(reader.Question, "hear", note)
+    # The store, or a copy, could settle the question before that scheduler had answered.
+    monkeypatch.setattr(reader.Reader, "_first_stored", AsyncMock(return_value=[]))
+    monkeypatch.setattr(other.api_server.streams.request_log, "recall_copies", lambda _: b"")
     await other.open(completion(), last_event_id=heard.marks[0][0])
     await eventually(lambda: told)
     assert told[0] == [record for record in history if record.event == "completed"][:1]
@@ -79,13 +83,22 @@ async def test_a_look_up_without_the_store_is_charged_for_a_long_history_and_tak
 
 async def test_a_resume_from_the_start_is_charged_for_asking(rig, monkeypatch):
     (site,) = await registered(rig, "a")
-    await hang_up(site, heard := await begun(site, 5))
+    heard = await with_long_history(site)
     cpu = site.api_server.quotas.of_tenant["ada"].cpu
     monkeypatch.setattr(reader, "_ASK_CPU_S", 100, raising=False)
     await hang_up(site, await site.open(completion(), last_event_id=heard.marks[-1][0]))
     assert cpu.recent_use(time.monotonic()) < 1
     await site.open(completion(), last_event_id=heard.marks[0][0])
     await eventually(lambda: cpu.recent_use(time.monotonic()) > 1)
+
+
+async def test_but_not_one_that_a_fault_has_caused(rig, monkeypatch):
+    (site,) = await registered(rig, "a")
+    await hang_up(site, heard := await begun(site, 5))
+    monkeypatch.setattr(reader, "_ASK_CPU_S", 100)
+    site.core.stepping = False
+    assert (await site.run(completion(), last_event_id=heard.marks[0][0])).ending == "length"
+    assert site.api_server.quotas.of_tenant["ada"].cpu.recent_use(time.monotonic()) < 1
 
 
 @pytest.mark.parametrize("page", [0, 200, 2**40])

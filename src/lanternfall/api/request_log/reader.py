@@ -71,8 +71,7 @@ USUAL_RECORDS = 64  # Each connection of a request writes two. This many cost ab
 # What a resume is charged covers this many, so one that a fault has caused is charged no more.
 _COVERED_RECORDS = 16
 _RECORD_CPU_S = 20e-6  # To decode one and weigh it, here and at the peer that sent it. Some of that is slack.
-# For a resume with no token to ask for its hit. It does not grow with the fleet, so a failover stays quick.
-_ASK_CPU_S = 0.0005
+_ASK_CPU_S = 0.0005  # For a resume with no token to ask for its hit.
 _RECORD_BYTES = 256  # A little more than most take.
 _BRIEF_BYTES = 4096  # A history that is no longer than this is always told whole.
 NOT_FOUND = ApiError(
@@ -183,12 +182,17 @@ class Reader:
         """How long it can take, with no fault, to hear from every scheduler and read the store."""
         return max(_MIN_HEARING_S, _READ_TRIPS * self._longest_rtt_s())
 
+    def _charge_for_asking(self, signed_id: RequestId, cpu: CpuBudget, questions: int) -> None:
+        """Only a request that is resumed again and again pays, or a mass failover would wait behind the debt."""
+        if len(self._streams.request_log.recall(signed_id.id)) > _BRIEF_BYTES:
+            cpu.charge(time.monotonic(), questions * _ASK_CPU_S)
+
     async def find_completion(
         self, signed_id: RequestId, before: Record | None, cpu: CpuBudget
     ) -> Record | None:
         """A record that the reply was written whole, from the store or a scheduler, whichever shows one first."""
         meter, wants_any = Meter(cpu), before is None
-        cpu.charge(time.monotonic(), 2 * _ASK_CPU_S if wants_any else 0.0)  # The store is asked too.
+        self._charge_for_asking(signed_id, cpu, 2 if wants_any else 0)  # The store is asked too.
 
         def among(records: list[Record]) -> Record | None:
             return next((r for r in records if r.event == "completed" and _comes_before(r, before)), None)
@@ -216,7 +220,7 @@ class Reader:
         self, signed_id: RequestId, note: Callable[[Record | None], None], cpu: CpuBudget
     ) -> Record | None:
         """All find the same. `note` is told the best so far, since an ending cannot wait for one that is silent."""
-        cpu.charge(time.monotonic(), _ASK_CPU_S)
+        self._charge_for_asking(signed_id, cpu, 1)
 
         def is_enough(records: list[Record]) -> object:
             note(_first_prefill(records))
