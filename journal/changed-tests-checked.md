@@ -190,3 +190,13 @@ Every line of a test or rig that was changed or removed up to e242293 was read b
 | `test_vanished_engines.py`: the test with 12 s has a new reason for its expected failure | The same case and limit | By reading. It is still a [known issue](bug-new-a-power-cut-that-no-health-check-saw.md) |
 | Expected failures must now pass, in `test_giving_back.py`, `test_one_model.py`, `test_passthrough.py` and `test_campaign.py` | Stricter. The same assertions, seeds and limits | By reading |
 | `test_tracing.py` checks a scrape's status, and `fake_vllm.py` has a new fault | Stricter, and as strict | By reading. The fault is off unless a test sets it |
+
+## Since 0bc8df5
+
+Every line of a test that was changed or removed up to de92af8 was read by someone who wrote none of them. New tests were not checked. One case was given up with a fix, and the looser form in `test_what_engines_are_sent.py`, above, is still there.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `test_long_histories.py`: the resume that must be charged for asking now has a long history | **Looser, by design.** The old case, a first resume, must now be free, since [charging it slowed a mass failover](bug-new-charges-slowed-a-mass-failover.md). The same assertions | Planted: with no charge it fails. No test covers a flood of resumes that is spread over many short histories |
+| `test_long_histories.py`: the store and the copies are silent while a scheduler's brief answer is checked | As strict. Either could end the question before the answer that the test reads had come | Planted: with whole histories asked for, both cases fail |
+| `test_unreadable_messages.py`: an archive has a connection, where it had none (9de2c6c) | As strict. The same assertions | By reading. A read now looks at its count of connections |
