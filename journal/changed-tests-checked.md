@@ -180,7 +180,7 @@ Every line of a test or rig that was changed or removed up to e242293 was read b
 
 | Change | Verdict | Evidence |
 |---|---|---|
-| `test_what_engines_are_sent.py`: a short text may go to the busy engine too, after 0.5 s of silence from the other (3d36317) | **Looser, and it need not be.** All eight may now stall and go there. The old one was wrong only for the first, which waits for the word caches | Run, four at once on one core. The old test failed 4 of 4. With `warm_up` from `test_rendering.py` and its old assertion, it passed 4 of 4. That form should replace this one |
+| `test_what_engines_are_sent.py`: a short text may go to the busy engine too, after 0.5 s of silence from the other (3d36317) | **Looser, and it need not be.** All eight may now stall and go there. The old one was wrong only for the first, which waits for the word caches | Run, four at once on one core. The old test failed 4 of 4. With `warm_up` from `test_rendering.py` and its old assertion, it passed 4 of 4. That form has replaced this one |
 | `test_rendering.py`: two tests fill the word caches before they begin | As strict on what they test, with the same deadlines and assertions | By reading. That wait is meant. The other cause of their failure was [a bug](bug-new-the-first-request-read-the-tokenizer.md), which has its own test |
 | `test_other_histories.py`: two expected failures now pass, once the current disk is given the note of its era, and in one a group of its own | Stricter on the result, but **the cases changed** | Run: the old forms, with no note, still fail. A real cold start writes that note, and a new test requires it. So a disk is not given away by a peer that has yet to get the note, if they share no number |
 | `test_giving_back.py` lost the test that a small disk drops what its peers have | The old one required [a bug](bug-new-a-log-was-deleted-before-it-was-copied.md). As strict | By reading. `test_making_room.py` has its four cases, with and without room, judged by the new copy on the same disk |

@@ -9,12 +9,13 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from lanternfall.cluster.store import disk, rejoin
+from lanternfall.cluster.store import disk, keeper, rejoin
 from lanternfall.cluster.store.disk import META_GROUP, LogPosition
 from lanternfall.cluster.store.peers import (
     DiskStatus,
     PeerStatus,
     choose_loan,
+    may_need_a_lender,
 )
 from lanternfall.cluster.store.server import StoreSite
 
@@ -92,6 +93,38 @@ def test_whether_a_node_lends_that_has(mine, joined, lends):
     peers = {name: PeerStatus(DiskStatus.RUNNING, server_name=name) for name in running}
     assert bool(choose_loan(me, peers, running)) == lends
     assert not choose_loan(me, peers, {"holder": LOGS["holder"]})  # The second may have a later log.
+
+
+@pytest.mark.parametrize(("mine", "sets_aside"), [(EARLIER, False), (LogPosition(True, 2, 9), True)])
+async def test_a_half_learned_node_sets_aside_what_its_teachers_lack_before_it_lends(
+    tmp_path, monkeypatch, mine, sets_aside
+):
+    """To lend it must hear their list of streams, and NATS would delete each of its own that is not in that."""
+    running = {name: LOGS[name] for name in ("holder", "second")}
+    ends = [
+        {group: {each.term: each.last_index} for group, each in logs.items()} for logs in running.values()
+    ]
+    reports = [keeper.Report(term_ends=each) for each in ends]
+    monkeypatch.setattr(rejoin, "_STRANDED_S", 0)
+    monkeypatch.setattr(keeper, "reports_with_logs", AsyncMock(return_value=reports))
+    disk.note_learning(tmp_path)
+    (tmp_path / "jetstream/$SYS/_js_/other").mkdir(parents=True)
+    node = rejoin.Admission(StoreSite("me", 0, ["me", *running], [], "", 0, 0, tmp_path, b""))
+    node.me = PeerStatus(DiskStatus.BLANK, positions={"other": mine})
+    peers = {name: PeerStatus(DiskStatus.RUNNING, server_name=name) for name in running}
+    node._ask_peers, node._logs_of_open_peers = AsyncMock(return_value=peers), AsyncMock(return_value=running)
+    assert (await asyncio.wait_for(node._find_stranded(), 30)).stranded == {"stranded"}
+    assert bool(disk.leftovers(tmp_path)) == node.me.has_leftovers == sets_aside
+
+
+@pytest.mark.xfail(strict=True, reason="Each waits until the other runs.")
+def test_one_of_two_nodes_lends_though_each_is_left_out_of_another_stranded_stream():
+    def left_out_of_all_but(group: str) -> PeerStatus:
+        positions = {META_GROUP: LATER, group: LATER}
+        return PeerStatus(DiskStatus.OLD, positions=positions, has_compared=True, joined=set(positions))
+
+    third = PeerStatus(DiskStatus.RUNNING, server_name="third")
+    assert may_need_a_lender(left_out_of_all_but("one"), [left_out_of_all_but("other"), third])
 
 
 def test_a_log_that_is_compacted_while_it_is_read_does_not_seem_shorter(tmp_path, monkeypatch):

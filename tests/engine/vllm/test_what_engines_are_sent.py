@@ -2,8 +2,6 @@
 
 import asyncio
 import json
-import time
-from itertools import pairwise
 from math import inf
 
 import pytest
@@ -12,7 +10,7 @@ from lanternfall.api.task_pool import _Job
 from lanternfall.protocol.messages import Render
 from tests.api.rig import completion, eventually
 from tests.engine.vllm.test_real_engine_paths import rig as rig
-from tests.engine.vllm.test_rendering import CHAT
+from tests.engine.vllm.test_rendering import CHAT, warm_up
 
 URL = "http://10.0.0.1/secret"
 
@@ -124,16 +122,9 @@ async def test_a_text_that_would_hold_an_engine_for_seconds_is_refused_here(rig,
     assert len(asked) == 1
 
 
-async def test_a_tenants_long_texts_leave_an_engine_free_for_the_others(rig, monkeypatch):
+async def test_a_tenants_long_texts_leave_an_engine_free_for_the_others(rig):
     site = await rig.start()
-    sent, send = dict[int, list](), site.core.io.send
-
-    def note_renders(pod, message):
-        if isinstance(message, Render):
-            sent.setdefault(message.id, []).append((pod, len(message.body), time.monotonic()))
-        send(pod, message)
-
-    monkeypatch.setattr(site.core.io, "send", note_renders)
+    await warm_up(rig)
     site.api_server.quotas.of_tenant["ada"].cpu.set_share(0.5, 1)  # As if it had neighbours.
     asked = overhear(rig, loses=lambda ask: len(ask.body) > 10_000)
     long = saying("words " * 300_000)
@@ -143,10 +134,8 @@ async def test_a_tenants_long_texts_leave_an_engine_free_for_the_others(rig, mon
     await waiting[0]
     for _ in range(8):
         assert (await site.run(saying("Hello"))).ending
-    [(busy, _, _)], *others = sent.values()
-    assert [pod != busy and size_bytes < 10_000 for (pod, size_bytes, _), *_ in others] == [True] * 8
-    # A pod's first text waits for its word caches to be filled. Only such a silence lets another be asked too.
-    assert all(later[2] - earlier[2] >= 0.5 for asks in others for earlier, later in pairwise(asks))
+    (busy, _), *others = asked
+    assert [pod != busy and len(body) < 10_000 for pod, body in others] == [True] * 8
     for each in waiting:
         each.cancel()
 

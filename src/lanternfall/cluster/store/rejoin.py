@@ -620,10 +620,7 @@ class Admission:
                 if not ends and (len(peers) < len(site.peers) or any(peer.server_name for peer in peers)):
                     me.is_learning = False  # Its teacher may just be opening.
                     return False
-                log.error(
-                    "the disks that this one was copying may have gone back; it starts again, and keeps what it had"
-                )
-                await self._set_aside("half-learned")
+                await self._start_again()
         await room.make_before_copying(site)
         if not (founds := all_are_blank(peers)):
             disk.note_learning(site.disk)
@@ -713,15 +710,21 @@ class Admission:
                 continue
             if not (loan := choose_loan(me, peers, await self._logs_of_open_peers())):
                 continue
-            if me.disk_status != DiskStatus.OLD:
+            if me.disk_status != DiskStatus.OLD and not me.logs:
                 return loan
             # A lender hears the store's list of streams, and NATS deletes each of its own that is not in that.
             reports = await keeper.reports_with_logs(self.site, self._last_seqs())
             closed = [await self._history_of(at) for at in loan.running if not peers[at].server_name]
             if None in closed:
                 continue
-            self._see_if_left([*reports, *filter(None, closed)])
-            if not (self._was_left and await self._can_make_way(peers.values())):
+            reports = [*reports, *filter(None, closed)]
+            if me.disk_status == DiskStatus.OLD:
+                self._see_if_left(reports)
+                if not (self._was_left and await self._can_make_way(peers.values())):
+                    return loan
+            elif must_start_again(me, list(peers.values()), [report.term_ends for report in reports]):
+                await self._start_again()
+            else:
                 return loan
 
     async def _logs_of_open_peers(self) -> dict[str, dict[str, LogPosition]]:
@@ -736,6 +739,13 @@ class Admission:
                     elif peer.runs and (history := await self._history_of(address)) and history.name:
                         logs[address] = history.logs
         return {address: each for address, each in logs.items() if each}
+
+    async def _start_again(self) -> None:
+        log.error(
+            "the disks that this one was copying may have gone back; it starts again, and keeps what it had"
+        )
+        await self._set_aside("half-learned")
+        self.me.positions = {}
 
     async def _set_aside(self, label: str) -> None:
         disk.set_aside(self.site.disk, label)
