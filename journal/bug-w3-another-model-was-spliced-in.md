@@ -58,7 +58,7 @@ only once vLLM has answered it, so a look relies on the API server's doing that 
 **Cost.** Engines must be started with the same `--model` and precision, and the model changes only when all pods and schedulers stop
 together. A scheduler makes no offer for 0.4 s after it first hears of an engine. Each status and offer has about 400
 more bytes, and a status 350 for each adapter. Each call to an engine has a connection of its own, and is followed by a read of two metrics (1 ms), and an
-examination takes 0.4 s on a CPU. With no start time, each first token waits for a shorter one. On an engine with development routes, or for a stream with or on a CPU beside an adapter that can be reloaded, tokens wait for up to 50 ms and one look of one to three short calls, which all streams share. They also wait while the engine does not answer those. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
+examination takes 0.4 s on a CPU. With no start time, each first token waits for a shorter one. On an engine with development routes, or for a stream with or on a CPU beside an adapter that can be reloaded, tokens wait for up to 50 ms and one look of one to three short calls, which all streams share. A token can need two looks. With development routes, in one run each on a busy machine, 16 clients got 183 tokens a second where they had 236, and a first token took 0.28 s where it took 0.10. They also wait while the engine does not answer those. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
 `Serving` meanwhile, and requests got `503`. It now waits for its pods, for up to 2 minutes
 (`tests/cluster/test_without_the_lab.py::test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_it`).
 

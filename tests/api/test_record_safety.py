@@ -7,6 +7,7 @@ import shutil
 import threading
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -550,3 +551,23 @@ async def test_a_completion_that_is_sent_ahead_does_not_overtake_its_move(rig):
     (ahead,) = [each for to, each in sent if to == far.core.me.name and isinstance(each, KeepRecords)]
     assert [record.event for record in unpack(ahead.records)][-2:] == ["moved", "completed"]
     await heard.until()
+
+
+def test_a_holder_that_loses_the_store_logs_its_copies_in_the_order_that_they_came():
+    logged, is_shipping = list[bytes](), iter([True, False, False])
+    holder = copies.CopyHolder(
+        Mock(handlers={}),
+        Mock(),
+        Mock(),
+        logged.append,
+        Mock(),
+        Mock(),
+        Mock(),
+        is_shipping.__next__,
+        lambda _: False,
+    )
+    sent = [pack(Record("req-a", 1, event, 1)) for event in ("moved", "measured", "completed")]
+    for at_s, record in enumerate(sent):
+        holder._on_keep("a", KeepRecords(1, at_s, at_s, record))
+    holder.close()
+    assert logged == sent

@@ -220,6 +220,7 @@ class CopyHolder:
         self._moves: OrderedDict[str, list[Record]] = OrderedDict()
         self._logged_bytes: dict[tuple[int, float], int] = {}  # Of those, while the store is away.
         self._is_shipping, self._is_stale, self._is_closed = is_shipping, is_stale, False
+        self._was_shipping = False  # When the last copy came.
         node.handlers |= {KeepRecords: self._on_keep, RecordsStored: self._on_stored}
 
     @property
@@ -274,8 +275,10 @@ class CopyHolder:
             self._held[key] = received_s, max(known, keep, key=lambda each: each.through_s)
             if is_shipping := self._is_shipping():
                 self._put_by(keep.records)
-            else:
-                self._log(key)
+            else:  # A completion must not overtake a move that was only put by.
+                for each in self._held if self._was_shipping else [key]:
+                    self._log(each)
+            self._was_shipping = is_shipping
             for call in keep.calls:
                 self._note_call(*call)
             kept = RecordsKept(keep.process, keep.through_s, self._is_registered())
