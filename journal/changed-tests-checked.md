@@ -193,7 +193,7 @@ Every line of a test or rig that was changed or removed up to e242293 was read b
 
 ## Since 0bc8df5
 
-Every line of a test that was changed or removed up to de92af8 was read by someone who wrote none of them. New tests were not checked. One case was given up with a fix, and the looser form in `test_what_engines_are_sent.py`, above, is still there.
+Every line of a test that was changed or removed up to de92af8 was read by someone who wrote none of them. New tests were not checked. One case was given up with a fix. The looser form in `test_what_engines_are_sent.py`, above, was replaced just afterwards.
 
 | Change | Verdict | Evidence |
 |---|---|---|
