@@ -101,6 +101,19 @@ async def test_but_not_one_that_a_fault_has_caused(rig, monkeypatch):
     assert site.api_server.quotas.of_tenant["ada"].cpu.recent_use(time.monotonic()) < 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each history is short, so none is charged.")
+async def test_resumes_that_are_spread_over_many_requests_and_hung_up_are_charged_too(rig, monkeypatch):
+    (site,) = await registered(rig, "a")
+    monkeypatch.setattr(reader, "_ASK_CPU_S", 100)
+    cpu = site.api_server.quotas.of_tenant["ada"].cpu
+    for _ in range(10):
+        await hang_up(site, heard := await begun(site, 5))
+        await hang_up(site, await site.open(completion(), last_event_id=heard.marks[0][0]))
+        if is_charged := cpu.recent_use(time.monotonic()) > 1:
+            break
+    assert is_charged
+
+
 @pytest.mark.parametrize("page", [0, 200, 2**40])
 def test_a_record_is_found_by_its_event_and_not_by_the_same_word_elsewhere(page):
     decoy = Record("req-a", page, "cancelled", 1, scheduler="completed", reason="accepted")

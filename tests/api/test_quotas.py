@@ -148,8 +148,8 @@ async def test_one_tenants_look_ups_leave_room_for_anothers(site, send, monkeypa
     ids = {key: (await site.run(completion(), key)).id for key in ("ada", "bob")}
     describe = site.api_server._reader.describe
 
-    async def never_for_bob(signed_id):
-        return await (asyncio.Future() if signed_id.id == ids["bob"] else describe(signed_id))
+    async def never_for_bob(signed_id, *more):
+        return await (asyncio.Future() if signed_id.id == ids["bob"] else describe(signed_id, *more))
 
     monkeypatch.setattr(site.api_server._reader, "describe", never_for_bob)
     site.api_server.quotas.of_tenant["bob"].lookups.pool.capacity = 4
