@@ -10,13 +10,14 @@ import sys
 import time
 from base64 import b64decode
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import archive as pages
-from lanternfall.api.request_log import writer
+from lanternfall.api.request_log import reader, writer
 from lanternfall.api.request_log.archive import RETENTION_S
 from lanternfall.api.request_log.records import Record, pack, timeline
 from lanternfall.protocol.node import ClusterConfig
@@ -426,6 +427,22 @@ async def test_without_the_store_no_answer_rests_on_a_move_that_a_final_one_may_
     await store.kill()
     later = await first.look_up(heard.id)
     assert final["final"] and (later.status_code == 503 or later.json()["transport"] == final["transport"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only usage, pods and transport are compared.")
+def test_nor_on_one_that_changes_only_its_reason_and_timeline():
+    def record(event, at_ms, scheduler, **more):
+        return Record("req-a", 1, event, at_ms, scheduler, int(scheduler == "b"), 3, 0, **more)
+
+    signed_id = SimpleNamespace(id="req-a", page=1, arrived_ms=0, deadline_ms=9, has_deadline=True)
+    accepted = record("accepted", 1, "a", placement=PLACEMENT)
+    moved = record("moved", 2, "a", placement=replace(PLACEMENT, reason="another"))
+    completed = record("completed", 3, "b", reason="length", completion_tokens=20)
+    final = reader._response(signed_id, [accepted, completed])
+    told = [accepted, moved, completed]
+    assert (
+        not reader._agree(signed_id, told) or reader._response(signed_id, told)["reason"] == final["reason"]
+    )
 
 
 async def test_without_the_store_a_scheduler_that_has_forgotten_a_resume_does_not_rule_it_out(
