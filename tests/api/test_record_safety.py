@@ -553,21 +553,29 @@ async def test_a_completion_that_is_sent_ahead_does_not_overtake_its_move(rig):
     await heard.until()
 
 
+def bare_holder(is_shipping):
+    """Returns it, and the list of the records that it logs."""
+    logged, unused = list[bytes](), Mock(handlers={})
+    return copies.CopyHolder(
+        unused, unused, unused, logged.append, unused, unused, unused, is_shipping, lambda _: False
+    ), logged
+
+
 def test_a_holder_that_loses_the_store_logs_its_copies_in_the_order_that_they_came():
-    logged, is_shipping = list[bytes](), iter([True, False, False])
-    holder = copies.CopyHolder(
-        Mock(handlers={}),
-        Mock(),
-        Mock(),
-        logged.append,
-        Mock(),
-        Mock(),
-        Mock(),
-        is_shipping.__next__,
-        lambda _: False,
-    )
+    holder, logged = bare_holder(iter([True, False, False]).__next__)
     sent = [pack(Record("req-a", 1, event, 1)) for event in ("moved", "measured", "completed")]
     for at_s, record in enumerate(sent):
         holder._on_keep("a", KeepRecords(1, at_s, at_s, record))
     holder.close()
     assert logged == sent
+
+
+@pytest.mark.parametrize("is_shipping", [False, True])
+def test_a_holder_logs_all_of_a_batch_that_begins_with_a_completion_that_was_sent_ahead(is_shipping):
+    holder, logged = bare_holder(lambda: is_shipping)
+    accepted, completed = (pack(Record("req-a", 1, event, 1)) for event in ("accepted", "completed"))
+    other = pack(Record("req-b", 1, "completed", 1))
+    holder._on_keep("a", KeepRecords(1, 5.0, 0.0, accepted + completed))
+    holder._on_keep("a", KeepRecords(1, 5.0, 5.1, completed + other))
+    holder.close()
+    assert set(logged) == {accepted, completed, other}

@@ -39,6 +39,9 @@ _MAX_MOVED, _MAX_MOVES_EACH = 4096, 4
 _MESSAGE_BYTES = 64 * 1024  # One for each round trip must keep up with a busy scheduler.
 
 Call = tuple[bytes, bytes]  # Its key, and its first event id.
+# A message's process, when its first record was written, and whether it was sent ahead. One that was may begin
+# with older records, so it is no part of the batch that has the same time.
+_Key = tuple[int, float, bool]
 
 
 class CopySender:
@@ -214,11 +217,11 @@ class CopyHolder:
     ) -> None:
         self._node, self._adopt, self._note_call, self._is_registered = node, adopt, note_call, is_registered
         self._wal, self._spare, self._put_by = wal, spare, put_by
-        # By process and first record, so that a message which is sent again is held once. Oldest first.
-        self._held: dict[tuple[int, float], tuple[float, KeepRecords]] = {}
+        # A message which is sent again is held once. Oldest first.
+        self._held: dict[_Key, tuple[float, KeepRecords]] = {}
         # Adopted, by request id, oldest first. A resume needs them even while the store is away.
         self._moves: OrderedDict[str, list[Record]] = OrderedDict()
-        self._logged_bytes: dict[tuple[int, float], int] = {}  # Of those, while the store is away.
+        self._logged_bytes: dict[_Key, int] = {}  # Of those, while the store is away.
         self._is_shipping, self._is_stale, self._is_closed = is_shipping, is_stale, False
         self._was_shipping = False  # When the last copy came.
         node.handlers |= {KeepRecords: self._on_keep, RecordsStored: self._on_stored}
@@ -245,7 +248,7 @@ class CopyHolder:
             self._log(key)
             self._let_go(key)
 
-    def _log(self, key: tuple[int, float]) -> None:
+    def _log(self, key: _Key) -> None:
         records = self._held[key][1].records  # A message that is sent again has only grown at its end.
         for _, record in split(records[self._logged_bytes.get(key, 0) :]):
             self._adopt(record)
@@ -253,7 +256,7 @@ class CopyHolder:
                 self._note_moves(unpack(record))
         self._logged_bytes[key] = len(records)
 
-    def _let_go(self, key: tuple[int, float]) -> None:
+    def _let_go(self, key: _Key) -> None:
         del self._held[key]
         self._logged_bytes.pop(key, None)
 
@@ -270,7 +273,7 @@ class CopyHolder:
 
     def _on_keep(self, sender: str, keep: KeepRecords) -> None:
         if not self._is_closed and not self._is_stale(keep):
-            key = keep.process, keep.from_s
+            key = keep.process, keep.from_s, not keep.through_s
             received_s, known = self._held.get(key, (time.monotonic(), keep))
             self._held[key] = received_s, max(known, keep, key=lambda each: each.through_s)
             if is_shipping := self._is_shipping():

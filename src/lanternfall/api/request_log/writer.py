@@ -647,7 +647,7 @@ class Writer:
             self._traces.note_resume(self._written_s)
         elif record.verdict == "completed":
             # Nothing that is stored after it counts, so it must not overtake a move.
-            ahead = history if b"moved" in (history := self.recall(record.id)) else packed
+            ahead = self.recall(record.id)
             if not self._far.send_ahead(ahead, self._written_s):
                 self._copies.send_ahead(ahead, self._written_s)
         for copies in self._senders:
