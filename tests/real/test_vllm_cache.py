@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from urllib.error import HTTPError
 
 import msgspec
 import psutil
@@ -73,6 +74,19 @@ def test_a_pod_knows_what_was_cached_before_it_started_and_what_a_stranger_pushe
     assert expected_and_real_hit() == (0, 0)
 
 
+def once_there_is_room(cluster: Cluster, prompt: list[int], max_tokens: int) -> tuple[Reply, float, float]:
+    """Also gives when it began and ended. A request waits for only a minute, and those ahead may take longer."""
+    url = cluster.nodes("scheduler")[0].url
+    while True:
+        reply, asked_s = Reply(timeout_s=70), time.monotonic()
+        try:
+            times_s = [time.monotonic() for _ in reply.follow(url, cluster.api_key, prompt, max_tokens)]
+            return reply, times_s[0], times_s[-1]
+        except HTTPError as error:
+            if error.code != 429 or time.monotonic() - asked_s < 55:
+                raise
+
+
 @pytest.mark.parametrize("declared_blocks", [4096, BLOCKS // 2])
 def test_running_contexts_stay_within_the_memory_declared_or_real(engines, start_cluster, declared_blocks):
     """Eight of these need 104 blocks by their ends, so the engine alone would preempt."""
@@ -81,8 +95,9 @@ def test_running_contexts_stay_within_the_memory_declared_or_real(engines, start
     cluster = start_cluster(wrapping([listed], profile))
     await_engines(cluster)
     prompts, peak = [prompt_of(declared_blocks + seed, 500) for seed in range(8)], 0.0
+    asked_s = time.monotonic()
     with ThreadPoolExecutor(len(prompts)) as threads:
-        running = [threads.submit(through, cluster, prompt, 1150) for prompt in prompts]
+        running = [threads.submit(once_there_is_room, cluster, prompt, 1150) for prompt in prompts]
         while not all(each.done() for each in running):
             peak = max(peak, counted([engine], "vllm:kv_cache_usage_perc") * (BLOCKS - 1))
             time.sleep(0.1)
@@ -90,8 +105,12 @@ def test_running_contexts_stay_within_the_memory_declared_or_real(engines, start
     print(f"\nthe engine held at most {peak:.0f} blocks, of {limit}")
     assert 0.7 * limit < peak <= limit
     assert counted([engine], "vllm:num_preemptions_total") == 0
-    assert [len(each.result().tokens) for each in running] == [1150] * len(prompts)
-    assert running[-1].result().tokens == ask(engine, "", prompts[-1], 1150).tokens
+    replies, began_s, ended_s = zip(*[each.result() for each in running], strict=True)
+    assert [len(reply.tokens) for reply in replies] == [1150] * len(prompts)
+    # However slow the engine is, each that had to wait begins as soon as another has made room.
+    room_s = [asked_s] * max(sum([each_s < asked_s + 5 for each_s in began_s]), 1) + sorted(ended_s)
+    assert max([each_s - free_s for each_s, free_s in zip(sorted(began_s), room_s, strict=False)]) < 5
+    assert replies[-1].tokens == ask(engine, "", prompts[-1], 1150).tokens
 
 
 def test_a_stream_that_outlasts_its_pods_drain_is_made_again_and_takes_no_kv_cache_along(

@@ -35,6 +35,7 @@ class Reply:
     text: str = ""
     usage: dict[str, Any] = field(default_factory=dict)
     finish_reason: str | None = None
+    timeout_s: float = 60.0
 
     @property
     def cached_tokens(self) -> int:
@@ -47,7 +48,7 @@ class Reply:
         headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
         headers |= {"Last-Event-ID": self.event_id} if self.event_id else {"X-Resumable": "1"}
         request = urllib.request.Request(f"{url}/v1/completions", json.dumps(body).encode(), headers)
-        with urllib.request.urlopen(request, timeout=60) as response:
+        with urllib.request.urlopen(request, timeout=self.timeout_s) as response:
             for line in response:
                 if line.startswith(b"id:"):
                     self.event_id = line[3:].strip().decode()
