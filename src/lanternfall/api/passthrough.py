@@ -243,6 +243,7 @@ class PassthroughStream(ResponseStream):
             return b""
         del self._backlog[: len(tokens)]
         new = self._choice(choice["index"], new)
+        self._set_role(new.get("delta"))
         if self.parsed.with_token_ids:
             new["token_ids"] = tokens.tolist()
         stem = self._sign()
@@ -269,11 +270,18 @@ class PassthroughStream(ResponseStream):
         choices = msgspec.json.Decoder(Choice).decode_lines(b"".join([delta.choice for delta in deltas]))
         for choice in () if self.parsed.with_token_ids else choices:
             del choice["token_ids"]
+        for choice in choices:
+            self._set_role(choice.get("message"))
         position = self.sse_encoder.position + len(self._backlog)
         body = b'%b,"usage":%b}' % (self._formatter.of(choices)[:-1], to_json(self._usage(position)))
         if self._reserve_unread(len(body)):
             self.sse_encoder.position = position
             self._send_whole(body, choices[-1]["finish_reason"])
+
+    def _set_role(self, said: dict[str, Any] | None) -> None:
+        """The engine was sent placeholders for the messages, so it cannot know the last one's."""
+        if self.parsed.role and said and "role" in said:
+            said["role"] = self.parsed.role
 
     def _note_details(self, delta: Delta) -> None:
         if delta.reasoning_tokens is not None:

@@ -76,6 +76,9 @@ class ParsedRequest:
     call_key: bytes = b""
     tries_before: int = 0
     may_be_hedged: bool = False  # Its proxy will send it elsewhere too, if no status line comes.
+    role: str = (
+        ""  # Of a chat's reply, if it goes on with the last message and so has that one's, as in vLLM.
+    )
 
     @property
     def has_events(self) -> bool:
@@ -295,6 +298,7 @@ class Preprocessor:
             b"" if resume else call_key(account.name, http),
             tries_before(http),
             options.stream and not resume and b"x-proxy-takes-heartbeats" in http.headers,
+            options.messages[-1].role if options.messages and not options.add_generation_prompt else "",
         )
 
     def _other_prompts(

@@ -80,7 +80,7 @@ class ResponseFormatter:
     holes, and each token's JSON is rendered once for the whole process.
     """
 
-    __slots__ = ("_chat", "_head", "_token_ids")
+    __slots__ = ("_chat", "_head", "_role", "_token_ids")
 
     def __init__(self, parsed: ParsedRequest, model: str) -> None:
         chat_kind = "chat.completion.chunk" if parsed.streamed else "chat.completion"
@@ -91,12 +91,13 @@ class ResponseFormatter:
             "model": parsed.request.adapter or model,
         }
         self._head, self._chat = to_json(head)[:-1], parsed.chat
+        self._role = b'"role":"%b",' % (parsed.role or "assistant").encode()
         # `%.0b` takes the ids, and omits them.
         self._token_ids = b',"token_ids":[%b]' if parsed.with_token_ids else b"%.0b"
 
     def event_pattern(self, stem: bytes, *, with_role: bool = False) -> bytes:
         """For an `SseEncoder`. With no stem, events have no id."""
-        role = b'"role":"assistant",' * with_role
+        role = self._role * with_role
         content = b'"delta":{%b"content":"%b"}' % (role, HOLE) if self._chat else b'"text":"%b"' % HOLE
         pattern = b'%bdata: %b,"choices":[{"index":0,%b%b,"finish_reason":null}]}\n\n'
         return pattern % (id_line(stem), self._head, content, self._token_ids % HOLE)
@@ -115,7 +116,9 @@ class ResponseFormatter:
     def whole(
         self, text: bytes, token_ids: bytes, reason: str, stop_reason: StopReason, used: dict[str, Any]
     ) -> bytes:
-        content = (b'"message":{"role":"assistant","content":"%b"}' if self._chat else b'"text":"%b"') % text
+        content = (
+            b'"message":{%b"content":"%b"}' % (self._role, text) if self._chat else b'"text":"%b"' % text
+        )
         return b'%b,%b,"usage":%b}' % (
             self._head,
             self._choices(content, token_ids, reason, stop_reason),

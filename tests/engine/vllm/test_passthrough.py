@@ -53,6 +53,19 @@ async def test_fields_reach_the_engine_as_they_came_and_its_deltas_come_back(rig
         assert (story["finish_reason"], story["usage"]["completion_tokens"]) == ("tool_calls", 60)
 
 
+@pytest.mark.parametrize("more", [{}, {"tools": TOOLS, "n": 2}], ids=["plain", "passed through"])
+async def test_with_no_generation_prompt_a_reply_has_the_last_messages_role(rig, more):
+    site = await rig.start()
+    body = {
+        "messages": [{"role": "user", "content": "Hello"}],
+        "max_tokens": 8,
+        "add_generation_prompt": False,
+    }
+    heard, whole = await site.run(body | more | {"stream": True}), await site.open(body | more)
+    for events in (heard.events, [whole.response.json()]):
+        assert [choice["role"] for choice in added_up(events).values()] == ["user"] * more.get("n", 1)
+
+
 @pytest.mark.parametrize("caches_prefixes", [True, False])
 async def test_a_reply_that_is_not_streamed_is_the_engines_own_whole_answer(
     rig, monkeypatch, caches_prefixes
