@@ -437,7 +437,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`up --engine` took a tokenizer whose added tokens were not the engine's](bug-new-a-copy-with-other-added-tokens.md)
 - [A scheduler that had stalled left an attempt running that nobody could resume](bug-new-a-stalled-scheduler-left-an-attempt-running.md)
 - [The shipped Envoy gave up any resume that took over 0.4 s](bug-new-envoy-gave-up-a-slow-resume.md)
-- [A request hung after a power cut that no health check saw](bug-new-a-power-cut-that-no-health-check-saw.md) (**partly fixed**)
+- [A request hung after a power cut that no health check saw](bug-new-a-power-cut-that-no-health-check-saw.md)
 - [With one engine, a stream whose connection was lost between health checks was never tried again](bug-new-a-lost-stream-was-never-tried-again.md) (**partly fixed**)
 - [After an adapter was replaced, a CPU engine applied it to the base model's replies](bug-new-an-unloaded-adapter-kept-its-slot.md)
 - [A hand-off that could not be fetched was tried seven times, and the request failed](bug-new-a-hand-off-that-cannot-be-fetched.md)
@@ -487,6 +487,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The shipped client began a deadline only after it had parsed the body](bug-new-the-clients-deadline-began-late.md)
 - [Loading an adapter failed a base reply that was right](bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
 - [A load of somebody else's adapter threw away unstreamed replies](bug-new-an-unrelated-load-threw-away-replies.md) (**partly fixed**)
+- [With no generation prompt, a reply's role was not vLLM's](bug-new-a-replys-role-was-not-vllms.md)
+- [A test on vLLM failed on a slower machine, since a request waits for only a minute](bug-new-a-test-needed-a-quick-engine.md)
 - [A pod kept a prefill's memory after all requests had ended](bug-new-a-prefill-was-never-released.md)
 - [A long prefill was given up while a resume waited for it](bug-new-a-long-prefill-was-given-up.md)
 - [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md)

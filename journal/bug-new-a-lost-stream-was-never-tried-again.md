@@ -13,10 +13,12 @@ A stream then waited until its deadline. With two engines it went on after 3 s.
 A stream that has begun, and then stays silent for 4 s after the engine has taken a step, is tried again. One that the engine has preempted is waiting, so it is left alone.
 
 A busy engine's counts can be short by chance. A request in a long prefill and an unstreamed reply are silent when all is well, so to fail those on that evidence
-could keep them from ever ending. They are left as they were. Another tester found that such a call, on a pod of one lane, failed 9 of 9 other requests until its deadline. It probably holds that lane.
-Left to try: fail a call with no token too, if the engine counts no request at all at three scrapes.
+could keep them from ever ending. They are left as they were. Another tester found that such a call, on a pod of one lane, failed 9 of 9 other requests until its deadline. It holds that lane.
 
-**Test.** `tests/engine/vllm/test_vanished_engines.py::test_a_stream_that_its_engine_does_not_count_is_made_again_if_it_is_silent`. The test after it is expected to fail.
+To fail a call with no token too, if the engine counts no request at all at three scrapes, was tried on vLLM and undone. The lost call then completed after 11 s. But a call that a relay
+only delayed by 15 s looks the same from the pod. It was given up each time that it was sent, and missed a deadline of 30 s, where it otherwise completes in 15.5 s.
+
+**Test.** `tests/engine/vllm/test_vanished_engines.py::test_a_stream_that_its_engine_does_not_count_is_made_again_if_it_is_silent`. The two tests after it are expected to fail.
 On vLLM the tester's case now gave the exact reply in two runs of two, after gaps of 7 and 11 s.
 
 **Cost.** One probe every 6 s or so while the counts are short. Such a stream is tried again after about 10 s.

@@ -11,14 +11,15 @@ cache was dropped each time. A call to `/collective_rpc` that only read did the 
 **Cause.** Since [W3](bug-w3-another-model-was-spliced-in.md)'s last fix, a new path for any listed adapter changed the cache salts,
 and so did any counted call that may load weights. That fails each request that has had no token, and an unstreamed reply has none until its end.
 
-**Fix.** Only the fleet's adapters count. No request names another, or hits what another has cached.
+**Fix.** Only the fleet's adapters count. No request names another, or hits what another has cached. Such a load also had the engine examined
+again, and every first token waited for that. It no longer does.
 
 The other half is left on purpose. vLLM's metrics count a call to `/collective_rpc` without its method, so one that reads
 looks like one that loads. An examination cannot clear two in a row, since the second may have undone the first. To let
 an unstreamed reply through after each single one would pass a change too small for an examination, even once it had been undone.
 
 **Test.** `tests/engine/vllm/test_loads.py::test_an_unstreamed_reply_and_the_cache_outlast_what_cannot_have_touched_them`, in which the row
-for a call that only reads is expected to fail.
+for a call that only reads is expected to fail. The test after it is for the examination.
 
 **Cost.** None. A new path for one of the fleet's own adapters still has every unstreamed passthrough reply on that engine made again.
 

@@ -29,6 +29,10 @@ from them, or if the old weights were put back before the examination. So on an 
 at the count of loads, at each adapter's path, and on a CPU at the slots. After one load the stream waits for the examination. After two it is made again, and any load changes the cache salts.
 On vLLM, with weights or an adapter loaded under a stream, and put back or not, every token that was sent was the original's.
 
+An adapter that is loaded again from the same path moves no count and no listing, so such a stream still had those ways round. Only the adapter's answers show the load.
+To examine it for every few tokens was tried first: on a CPU that took 0.65 s each time, and 150 tokens took 36 s. So its tokens now wait for a *glance*, begun after they came, at four of the 32 logprobs.
+If any has moved, the whole examination decides. On vLLM, in two runs each, such a stream was sent 234 and 249 wrong tokens before, and none now.
+
 Logprobs may differ by four times the engine's own noise, and no longer by a fixed 0.3. Noise is measured by comparing
 a decode step with a prefill. In bfloat16 on a CPU that gave exactly 0, though the engine does not repeat itself, so
 half precision is also detected by the grid on which its logits lie. The limit is then 0.06, and 0.0004 in float32. The
@@ -47,21 +51,21 @@ again after each answer, as such an adapter is.
 
 What is left cannot be seen from outside. Only vLLM's development routes show the weights, and a change that is smaller
 than the rounding moves no answer more than the rounding does, so any limit that caught it would shut honest engines
-out. An adapter that is loaded again from the same path moves no count and no listing, so only an examination shows it. One for every few tokens would take most of an engine's steps,
-and would still miss an adapter that was put back between two. So that stream is checked only at its ending, and has the three ways round that check. A load of weights is counted
+out. An adapter that is loaded from the same path and put back between two glances leaves the engine as it was, with no count or listing moved. Only the reply's own tokens
+differ, and an engine that does not repeat itself cannot check those. An unstreamed passthrough is checked only at its end. A change so slight that none of four logprobs shows it, though
+three quarters of the 32 do, is found only by the next examination. A load of weights is counted
 only once vLLM has answered it, so a look relies on the API server's doing that before it has passed on a later token and answered the look. With several API servers that is not certain.
 
 **Test.** `tests/engine/vllm/test_one_model.py`, in which
-`test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed` is expected to fail, and `tests/engine/vllm/test_loads.py`, in which the row for the same path is. The review's
+`test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed` is expected to fail, and `tests/engine/vllm/test_loads.py`, in which `test_nor_does_an_adapter_that_is_loaded_from_the_same_path_and_put_back_at_once` is. The review's
 `engine_with_another_model_is_spliced_in` now exits with 0.
 
 **Cost.** Engines must be started with the same `--model` and precision, and the model changes only when all pods and schedulers stop
 together. A scheduler makes no offer for 0.4 s after it first hears of an engine. Each status and offer has about 400
 more bytes, and a status 350 for each adapter. Each call to an engine has a connection of its own, and is followed by a read of two metrics (1 ms), and an
-examination takes 0.4 s on a CPU. With no start time, each first token waits for a shorter one. On an engine with development routes, or for a stream with or on a CPU beside an adapter that can be reloaded, tokens wait for up to 50 ms and one look of one to three short calls, which all streams share. A token can need two looks. With development routes, in one run each on a busy machine, 16 clients got 183 tokens a second where they had 236, and a first token took 0.28 s where it took 0.10. They also wait while the engine does not answer those. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
+examination takes 0.4 s on a CPU. With no start time, each first token waits for a shorter one. On an engine with development routes, or for a stream with or on a CPU beside an adapter that can be reloaded, tokens wait for up to 50 ms and one look of one to three short calls, which all streams share. A token can need two looks. With development routes, in one run each on a busy machine, 16 clients got 183 tokens a second where they had 236, and a first token took 0.28 s where it took 0.10. They also wait while the engine does not answer those. On an engine that can load adapters, each adapter that has a stream also costs a request of four short prompts, with 0.1 s of rest between them. That took 0.14 s on a CPU, and tokens then came every 0.3 s. In one run each on a busy machine, four such streams took 21 s where they took 19. If the engine has a queue, the glance waits in it, and so do those tokens. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
 `Serving` meanwhile, and requests got `503`. It now waits for its pods, for up to 2 minutes
 (`tests/cluster/test_without_the_lab.py::test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_it`).
 
 **Known issue.** Give each version of a model its own path, and restart an engine to change its weights: new weights at the same path
-are taken for the original if they move its logprobs by little more than its own rounding does, and a stream that is
-running while its adapter is loaded again from the same path may be sent the new one's tokens, and in rare cases complete with them.
+are taken for the original if they move its logprobs by little more than its own rounding does, and a stream may keep tokens of an adapter that is loaded from the same path as its own and put back between two of the pod's checks, which are usually under half a second apart, as may an unstreamed passthrough reply if that happens at any time while it is made.

@@ -66,7 +66,6 @@ async def test_a_request_is_made_again_even_if_no_health_check_is_refused(rig, s
     assert outcome(await heard.until()) == reply_to(BODY)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="Now and then its scheduler finds no plan.")
 async def test_it_is_made_again_within_12_s_though_the_power_cut_catches_a_health_check(rig):
     del rig.engines[1]
     site, (engine,) = await rig.start(profile=SERVER), rig.engines
@@ -75,6 +74,21 @@ async def test_it_is_made_again_within_12_s_though_the_power_cut_catches_a_healt
     engine.cut_at = "/health"
     await eventually(lambda: engine.boots)
     engine.token_s = 0.01
+    assert outcome(await heard.until()) == reply_to(BODY)
+
+
+async def test_the_wait_for_a_lost_stream_does_not_make_its_pod_look_slow(rig):
+    """It would be offered nothing until it had forgotten that, 5 s later."""
+    del rig.engines[1]
+    site, (engine,), (pod,) = await rig.start(profile=SERVER), rig.engines, rig.pods
+    engine.token_s = 0.05
+    heard = await (await site.open(BODY, x_deadline_ms="25000")).until(lambda heard: heard.tokens)
+    steps, lost_s = pod.engine.steps(), time.monotonic()
+    engine.boots, engine.started_s = 1, 2e9
+    (sequence,) = pod.engine._sequences
+    await eventually(lambda: sequence.has_given_up)
+    assert (pod.engine.steps() - steps) * pod.engine._steps.step_s > (time.monotonic() - lost_s) / 4
+    engine.token_s = 0.0
     assert outcome(await heard.until()) == reply_to(BODY)
 
 
@@ -194,6 +208,22 @@ async def test_so_is_a_whole_reply_whose_connection_no_health_check_sees_go(rig,
     await eventually(lambda: engine.replies)
     engine.boots, engine.token_s, engine.running = 1, 0.0, 0
     assert outcome(await asking) == reply_to(BODY)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may only be slow on its way there.")
+async def test_a_call_that_is_lost_before_its_first_token_keeps_no_other_off_its_pod(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.engine.vllm.health.SCRAPE_INTERVAL_S", 0.0)
+    del rig.engines[1]
+    site, (engine,) = await rig.start(profile=SERVER), rig.engines
+    engine.prefill_s, engine.running = 0.5, 0
+    lost = asyncio.create_task(site.run(BODY, x_deadline_ms="25000"))
+    await eventually(lambda: engine.calls)
+    engine.boots, engine.prefill_s = 1, 0.0
+    other = BODY | {"seed": 8, "max_tokens": 5}
+    try:
+        assert outcome(await site.run(other, x_deadline_ms="9000")) == reply_to(other)
+    finally:
+        lost.cancel()
 
 
 def test_connections_to_an_engine_are_probed():

@@ -191,6 +191,7 @@ class VllmEngine(Engine[VllmSequence]):
             self._io.call_at(self._io.now_s() + MIN_REVIVAL_S, self._fail_if_silent, sequence, task, outputs)
         elif is_silent and task and task.cancel():
             log.warning("a request has been silent since before its engine was away")
+            self._steps.excuse_silence(self._io.now_s())
             sequence.give_up(DeclineReason.BROKEN, EngineError("it is silent").failure)
         elif not outputs and sequence.outputs:  # Those may be old, and have waited for its examination.
             self._watch_for_silence([sequence], MIN_REVIVAL_S)
@@ -539,7 +540,7 @@ class VllmEngine(Engine[VllmSequence]):
         """Holds each token back until a look has shown no load before it. To check only the ending is too late:
         a scheduler may end the reply at a stop string, or go on from its last token on another engine.
         """
-        health, held = self._health, list[Output]()
+        health, adapter, held = self._health, sequence.offer.adapter, list[Output]()
         weight_loads = health.weight_loads
         async with aclosing(self._client.generate(generation)) as outputs:
             async for output in outputs:
@@ -549,6 +550,8 @@ class VllmEngine(Engine[VllmSequence]):
                 waits = (output.tokens or len(held) > 1) and self._may_meet_a_load(sequence)
                 if waits and not (await health.look_for_loads(output.came_s) or has_ended):
                     continue  # It reads on, since only the stream can show whether the engine has died.
+                if waits and not (has_ended or await health.look_at_adapter(adapter, output.came_s)):
+                    continue  # An ending has an examination of its own, below.
                 has_loaded = health.weight_loads != weight_loads
                 await self._check_for_loads(sequence, has_ended=has_ended, has_loaded=has_loaded)
                 if has_loaded or (has_ended and health.weight_loads != weight_loads):

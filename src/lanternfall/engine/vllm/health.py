@@ -9,14 +9,17 @@ Behind a proxy an engine can be replaced without one failed call. So no answer i
 *stamp*, begun after that answer came, shows that it has not been. Loading an adapter over another leaves no trace,
 so where the engine allows that, the adapter is examined again too. So is the model, if the stamp has no start time.
 On an engine that can load weights under a stream, each later token waits for a look too: see `look_for_loads`.
+An adapter's token also waits for a glance at that adapter's logprobs: see `look_at_adapter`.
 """
 
 import asyncio
 import logging
 import re
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
@@ -30,6 +33,7 @@ from lanternfall.engine.vllm.identity import (
     identify,
     identify_adapter,
     samples_plainly,
+    seems_unchanged,
     with_long_prompts,
 )
 from lanternfall.engine.vllm.lease_meter import SHORTEST_S, LeaseMeter
@@ -87,6 +91,7 @@ SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is giv
 _ASK_AGAIN_S = 0.2  # On a new connection each time, while a health check is slow.
 _LOST_S = 1.5  # Once those have been answered for this long, the check's own connection is taken to be lost.
 _LOOK_INTERVAL_S = 0.05  # Between the looks that tokens wait for, since each takes the engine's time.
+_GLANCE_INTERVAL_S = 0.1  # The same for those at an adapter, which take a step.
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
 LONG_PROMPT_S = 60.0  # The same for each long prompt of an examination, whatever the profile says.
@@ -102,6 +107,16 @@ _NO_LEASE = (
 
 class _NoToken(EngineError):
     """It answers health checks, but is hung or busy."""
+
+
+@dataclass(slots=True)
+class _Glances:
+    """At one adapter, for all its streams."""
+
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    asked_s: float = -inf  # When the last began.
+    seen_s: float = -inf  # When the last that worked began.
+    rests_until_s: float = -inf
 
 
 class EngineHealth:
@@ -141,13 +156,14 @@ class EngineHealth:
             str, float
         ] = {}  # When each adapter was first served, and with no name the model.
         self.reloads_adapters = self.reloads_weights = self._shows_start = False
-        self._stamp: tuple[object, object] = None, None  # Of its base model, and of its adapters.
+        self._stamp: tuple[object, object] = None, None  # Of its base model, and of the fleet's adapters.
         self._long_stamp: object = None  # The last under which it answered long prompts as it should.
         self._sliding_window, self._long_wait_s = "", 0.0
         self._looking, self._looked_s = asyncio.Lock(), -inf
         self.weight_loads = 0  # How many calls that may have loaded weights its stamp counts.
         self._awaiting_loads, self._rests_until_s = asyncio.Lock(), -inf
         self._loads_asked_s = self._loads_seen_s = -inf  # When the last look began, and the last that worked.
+        self._glances = defaultdict[str, _Glances](_Glances)
         self._examining, self._examined_s = asyncio.Lock(), dict[str, float]()
         self._is_pinned = False  # Whether `_model` is the fleet's, and so is kept whatever the engine does.
         self._doubt: EngineError | None = None  # Why it may have restarted since its model was last seen.
@@ -230,6 +246,26 @@ class EngineHealth:
                 self._loads_asked_s, self._rests_until_s = began_s, time.monotonic() + _LOOK_INTERVAL_S
         return self._loads_seen_s > came_s
 
+    async def look_at_adapter(self, name: str, came_s: float) -> bool:
+        """The same for a load from the same path, which shows only in the adapter's answers."""
+        client, glances, came_s = self._client, self._glances[name], min(came_s, time.monotonic())
+        if not (name and self.reloads_adapters) or glances.seen_s > came_s:
+            return True
+        async with glances.lock:
+            if glances.asked_s <= came_s:
+                await asyncio.sleep(max(glances.rests_until_s - time.monotonic(), 0))
+                began_s, known = time.monotonic(), self._adapters.get(name)
+                may_ask = name in client.adapters and (client.has_spare_slot or not client.is_cpu)
+                try:
+                    if not (known and may_ask and await seems_unchanged(client, self._alphabet, name, known)):
+                        await self._examine_again(name)
+                    glances.seen_s = began_s
+                except EngineError as error:
+                    if isinstance(error, EngineAway):  # As in `confirm_model`.
+                        self._note_away(time.monotonic())
+                glances.asked_s, glances.rests_until_s = began_s, time.monotonic() + _GLANCE_INTERVAL_S
+        return glances.seen_s > came_s
+
     async def _examine_again(self, name: str) -> None:
         """Callers share this too, or a burst of answers would fill the engine's steps with examinations."""
         asked_s = time.monotonic()
@@ -269,7 +305,8 @@ class EngineHealth:
             if count != self.weight_loads:
                 client.leases.start_era()  # An examination would miss weights that have been put back by then.
             self.weight_loads = count
-            stamp = (started, loads, client.model_source), client.adapters
+            ours = {name: client.adapters.get(name) for name in self._adapter_names}
+            stamp = (started, loads, client.model_source), ours
             if stamp != self._stamp:
                 self._is_known, self._doubt = False, self._doubt or EngineError("it may have another model")
             self._stamp, self._looked_s, self._shows_start = stamp, began_s, bool(started)
@@ -426,9 +463,9 @@ class EngineHealth:
     async def _examine_adapter(self, name: str) -> None:
         try:
             await self._client.check_adapters_are_safe()
-        except EngineAway:
-            raise
-        except EngineError:
+        except EngineError as error:
+            if isinstance(error, EngineAway) or error.status:  # To return would pass for an examination.
+                raise
             return  # It is never asked for one.
         if self._model and name in self._client.adapters:
             for _ in range(_TRIES):

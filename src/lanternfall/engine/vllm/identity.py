@@ -27,6 +27,7 @@ from lanternfall.protocol.request import MOST_NOISE, EngineModel, SamplingDefaul
 T = TypeVar("T")
 
 _PROMPT_TOKENS, _TOP_LOGPROBS, _SURE_BIAS = 32, 5, 100.0
+_GLANCED_PROMPTS = 4  # On a CPU, all 32 take as long as 15 decode steps.
 _HALF_PRECISION_GRID, _HALF_PRECISION_NOISE = 2**-12, 0.015
 _PREFIXES, _PREFIX_TOKENS, _ENDINGS, _ENDING_TOKENS = 4, 1024, 3, 8
 _NUDGED_TOKENS, _LEAST_LONG_NOISE = slice(100, None, 256), 1e-3
@@ -82,6 +83,18 @@ async def identify_adapter(client: VllmClient, alphabet: Tokens, name: str, nois
     source = client.adapters.get(name, "")
     return EngineModel(
         source, await _fingerprint(client, _prompt_in(alphabet), model=name), None, noise=noise
+    )
+
+
+async def seems_unchanged(client: VllmClient, alphabet: Tokens, name: str, known: EngineModel) -> bool:
+    """Asks an adapter for a few of its logprobs. Any one that has moved calls for a whole examination."""
+    if not known.logprobs:
+        return True
+    tokens = _prompt_in(alphabet)
+    logprobs = _last_logprobs(await _score(client, _pairs_of(tokens)[:_GLANCED_PROMPTS], tokens, model=name))
+    return bool(logprobs) and not any(
+        replace(known, logprobs=(now,)).difference_from(replace(known, logprobs=(before,)))
+        for now, before in zip(logprobs, known.logprobs, strict=False)
     )
 
 

@@ -252,10 +252,12 @@ class StepCounter:
     def __init__(self, now_s: float, step_s: float) -> None:
         self.step_s = step_s  # Modelled, for the batch as it is now.
         self._steps, self._streams, self._at_s = 0.0, 0, now_s
+        self._risen_s = now_s  # About when the count last rose.
 
     def steps(self, now_s: float) -> float:
         if not self._streams:
             self._steps += (now_s - self._at_s) / self.step_s
+            self._risen_s = now_s
         self._at_s = now_s
         return self._steps
 
@@ -265,3 +267,10 @@ class StepCounter:
 
     def note_tokens(self, tokens: int) -> None:
         self._steps += tokens / self._streams
+        self._risen_s = self._at_s
+
+    def excuse_silence(self, now_s: float) -> None:
+        """The wait for a connection that was lost would make the engine look hundreds of times too slow."""
+        if self._streams:
+            self._steps += (now_s - self._risen_s) / self.step_s
+            self._risen_s = now_s
