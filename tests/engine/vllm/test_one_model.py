@@ -364,8 +364,9 @@ async def test_loading_an_adapter_brings_no_long_prompts(rig):
         return 0.0
 
     del rig.engines[1]
-    site, lengths = await rig.start(), []
-    rig.set_all(rounding=rounding, other_adapters=["unused"])
+    rig.set_all(has_adapter=False)
+    site, lengths = await rig.start(adapters=("adapter",)), []
+    rig.set_all(rounding=rounding, has_adapter=True)
     await eventually(lambda: lengths)
     assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
     assert max(lengths) < 1000
