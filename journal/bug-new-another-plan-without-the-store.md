@@ -1,17 +1,18 @@
 # New: Without the store, a final request was shown with another plan
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the promise check
 
 **How it showed.** With the store frozen, 7 answers that followed a final one had another `timeline`. One, of a request with two resumes at once, also had another `reason`, `plan` and `earlier_plans`. None of them said that it was final.
 
-**Cause.** Such an answer is made from all that the schedulers recall, including what was stored after the outcome. The check that it agrees with any final answer compares only usage, pods and transport. This is what is left of [W18](bug-w18-a-final-answer-goes-back.md), and was read from the code.
+**Cause.** Such an answer was made from all that the schedulers recall, including what was stored after the outcome. The check that it agrees with any final answer compared only usage, pods and transport. This is what was left of [W18](bug-w18-a-final-answer-goes-back.md).
 
-**Fix.** None has been tried. Left to try: compare `reason` and the plans too, which would give more `503`s.
+**Fix.** Every field is compared if a final answer may have been given, and the answer is `503` if any could differ. Few resumed requests would pass that, since a timeline shows each record.
+So each scheduler remembers the last 32,768 requests that it said were final (`FinalAnswers`), and says whether this may be one. It may, too, if it arrived before that memory begins,
+or before a scheduler left. If none may have said so, there is nothing to contradict, and the check is as it was. As in W18, the schedulers are those that this one knows of.
 
-**Test.** `tests/api/test_true_outcomes.py::test_nor_on_one_that_changes_only_its_reason_and_timeline` is expected to fail.
+**Test.** In `tests/api/test_true_outcomes.py`: `test_no_field_of_a_final_answer_is_another_without_the_store`, the three that follow it, and `test_nor_on_one_that_changes_only_its_reason_and_timeline`.
 
-**Cost.** None.
-
-**Known issue.** While the store is away, a request that is already final can be shown with `final: false` and another `reason`, `plan` or `timeline`, though with the same status, usage, pods and transport, so keep the final answer once you have it.
+**Cost.** While the store is away, most resumed requests get `503` if they have been shown as final already, or if any scheduler has started or left since they arrived. A scheduler that still has the
+final answer in memory gives it. One more field in `TellOutcome`, which the wire version allows, and about 7 MB at a scheduler that answers many look-ups.

@@ -429,7 +429,6 @@ async def test_without_the_store_no_answer_rests_on_a_move_that_a_final_one_may_
     assert final["final"] and (later.status_code == 503 or later.json()["transport"] == final["transport"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only usage, pods and transport are compared.")
 def test_nor_on_one_that_changes_only_its_reason_and_timeline():
     def record(event, at_ms, scheduler, **more):
         return Record("req-a", 1, event, at_ms, scheduler, int(scheduler == "b"), 3, 0, **more)
@@ -443,6 +442,69 @@ def test_nor_on_one_that_changes_only_its_reason_and_timeline():
     assert (
         not reader._agree(signed_id, told) or reader._response(signed_id, told)["reason"] == final["reason"]
     )
+
+
+async def completed_ahead_of_its_first_connection(rig, has_moved):
+    """The store has a resume's completion, and nothing of the first connection but its acceptance."""
+    first, second = await registered(rig, "a", "b")
+    heard = await begun(first, 2)
+    await shipped(first)
+    first.api_server._background_tasks[1].cancel()
+    if has_moved:
+        first.api_server.streams.placed(first.core.last, replace(PLACEMENT, reason="another"))
+    await hang_up(first, heard)
+    second.core.stepping = False
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    await shipped(second)
+    return first, second, heard
+
+
+@pytest.mark.parametrize(
+    ("has_moved", "since"),
+    [(True, "nothing"), (False, "nothing"), (False, "other look-ups"), (False, "a restart")],
+)
+async def test_no_field_of_a_final_answer_is_another_without_the_store(
+    rig, store, monkeypatch, has_moved, since
+):
+    monkeypatch.setattr(reader, "_MAX_FINALS", 1, raising=False)
+    first, second, heard = await completed_ahead_of_its_first_connection(rig, has_moved)
+    final = (await second.look_up(heard.id)).json()
+    if since == "other look-ups":
+        assert (await outcome(second, await second.run(completion())))[1]
+    await store.kill()
+    if since == "a restart":  # As if its disk had shown that it lacks no record.
+        second.api_server._reader._finals = reader.FinalAnswers(second.api_server._clock)
+    later = await first.look_up(heard.id)
+    assert final["final"] and (later.status_code == 503 or later.json() | {"final": True} == final)
+
+
+async def test_nor_if_the_scheduler_that_gave_it_has_left(rig, store):
+    first, _, heard = await completed_ahead_of_its_first_connection(rig, has_moved=True)
+    (third,) = await registered(rig, "c")
+    final = (await third.look_up(heard.id)).json()
+    await third.api_server.streams.request_log.close(5)
+    rig.kill(third)
+    for core in rig._cores.values():
+        core.on_members({peer.me.name: peer.me for peer in rig._cores.values()})
+    await first.api_server._reader._watermarks.unaccounted_for(0, 0)
+    await store.kill()
+    later = await first.look_up(heard.id)
+    assert final["final"] and (later.status_code == 503 or later.json() | {"final": True} == final)
+
+
+async def test_but_a_request_that_nobody_was_told_is_final_is_still_answered(rig, store):
+    first, _, heard = await completed_ahead_of_its_first_connection(rig, has_moved=True)
+    await store.kill()
+    assert await outcome(first, heard) == ("completed", False, 20)
+
+
+async def test_and_so_is_a_final_one_that_had_one_connection(rig, store):
+    first, second = await registered(rig, "a", "b")
+    first.core.stepping = False
+    heard = await first.run(completion())
+    final = (await first.look_up(heard.id)).json()
+    await store.kill()
+    assert final["final"] and (await second.look_up(heard.id)).json() | {"final": True} == final
 
 
 async def test_without_the_store_a_scheduler_that_has_forgotten_a_resume_does_not_rule_it_out(

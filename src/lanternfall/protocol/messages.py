@@ -396,6 +396,7 @@ class TellOutcome(Message):
     is_complete: bool  # All that the sender wrote in that time is here, or in the store.
     is_whole: bool  # All that it wrote of this request is here, so the store has nothing more from it.
     may_have_lost: bool = False  # Some of what it wrote in that time may be nowhere.
+    may_have_said_final: bool = True  # In an answer to a look-up of this request.
 
 
 class AskWitness(Message):

@@ -65,7 +65,7 @@ _STORE_TRIPS = 24  # To make an outcome final, one after another. Each call has 
 _READ_TRIPS, _MIN_HEARING_S = 4, 0.3
 # After a tentative completion. A scheduler that has been silent for so long may never be back, and a bill is due.
 MAX_DOUBT_S = 6 * 3600.0
-_MAX_SHOWN = 65_536
+_MAX_SHOWN, _MAX_FINALS = 65_536, 32_768
 _MAX_COMPARED = 4
 USUAL_RECORDS = 64  # Each connection of a request writes two. This many cost about what a look-up is charged.
 # What a resume is charged covers this many, so one that a fault has caused is charged no more.
@@ -111,6 +111,23 @@ class Meter:
             self.cpu.charge(time.monotonic(), beyond * _RECORD_CPU_S)
 
 
+class FinalAnswers:
+    """The requests that this process has said are final. No other answer may differ from such a one."""
+
+    def __init__(self, clock: FleetClock) -> None:
+        self._clock, self._said_s = clock, OrderedDict[str, float]()
+        self._recalls_since_s = time.monotonic()
+
+    def note(self, request_id: str) -> None:
+        self._said_s.setdefault(request_id, time.monotonic())
+        if len(self._said_s) > _MAX_FINALS:
+            _, self._recalls_since_s = self._said_s.popitem(last=False)
+
+    def may_include(self, request_id: str, arrived_ms: int) -> bool:
+        since_s = self._clock.now_s() - (time.monotonic() - self._recalls_since_s)
+        return request_id in self._said_s or arrived_ms <= int(1000 * since_s)
+
+
 @dataclass
 class Question:
     """One look-up's query to the schedulers, and their answers so far."""
@@ -125,6 +142,7 @@ class Question:
     # The schedulers that have reported, or stored, all that they wrote.
     complete: set[str] = field(default_factory=set)
     forgetful: set[str] = field(default_factory=set)  # Those that may have lost some of it for good.
+    may_be_final: bool = False  # One of them may have told a client so.
     settled: asyncio.Event = field(default_factory=asyncio.Event)
 
     def hear(self, scheduler: str, tell: TellOutcome) -> None:
@@ -136,6 +154,7 @@ class Question:
         self.records += self.meter.count(unpack(tell.records))
         self.silent.discard(scheduler)
         self.recalls_whole[scheduler] = tell.is_whole
+        self.may_be_final |= tell.may_have_said_final
         if tell.is_complete:
             self.complete.add(scheduler)
         if tell.may_have_lost:
@@ -157,12 +176,19 @@ class Reader:
         self._streams, self._clock = streams, clock
         self._questions: dict[int, Question] = {}
         self._shown: OrderedDict[str, bytes] = OrderedDict()  # Completions that may have been made final.
+        self._finals = FinalAnswers(clock)
         node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
 
     async def describe(
         self, signed_id: RequestId, cpu: CpuBudget, max_records: float = USUAL_RECORDS
     ) -> dict[str, Any]:
         """Raises `LongHistory`, having done little, if the answer needs more records than that."""
+        answer = await self._describe(signed_id, cpu, max_records)
+        if answer["final"]:
+            self._finals.note(signed_id.id)
+        return answer
+
+    async def _describe(self, signed_id: RequestId, cpu: CpuBudget, max_records: float) -> dict[str, Any]:
         if self._clock.now_s() - signed_id.arrived_ms / 1000 > RETENTION_S - 3600:
             raise replace(_EXPIRED)
         if _has_acceptance(
@@ -400,7 +426,8 @@ class Reader:
             raise LongHistory([])
         records = stored + question.records
         has_all = all(map(question.recalls_whole.get, self._watermarks.may_be_serving()))
-        is_sure = _is_sole(records) or (has_all and _agree(signed_id, records))
+        may_be_final = question.may_be_final or self._watermarks.has_any_gone_since(signed_id.arrived_ms)
+        is_sure = _is_sole(records) or (has_all and _agree(signed_id, records, in_full=may_be_final))
         outcome = decisive(records)
         if outcome and outcome.is_tentative:
             is_sure = is_sure and not (is_disputed(outcome, records) or with_open_rivals(outcome, records))
@@ -461,7 +488,8 @@ class Reader:
         if not ask.takes_over:  # A disk will do if no outcome in the store can rest on what it lacks.
             is_whole = is_whole or request_log.recalls_endings(ask.request_id, ask.from_ms)
             is_whole = is_whole or request_log.recalls_up_to_outcome(ask.request_id)
-        return TellOutcome(ask.question, packed, is_complete, is_whole, may_have_lost)
+        may_be_final = self._finals.may_include(ask.request_id, ask.from_ms)
+        return TellOutcome(ask.question, packed, is_complete, is_whole, may_have_lost, may_be_final)
 
     def _note_shown(self, ask: AskOutcome) -> None:
         with suppress(msgspec.DecodeError):
@@ -523,12 +551,17 @@ def _is_sole(records: list[Record]) -> bool:
     return any(record.verdict or record.reason == SOLE for record in records)
 
 
-def _agree(signed_id: RequestId, records: list[Record]) -> bool:
-    """Whether a final answer says what these add up to, in whatever order they were stored."""
+def _agree(signed_id: RequestId, records: list[Record], *, in_full: bool = True) -> bool:
+    """Whether a final answer says what these add up to, in whatever order they were stored.
+
+    Few resumed requests pass in full, since the timeline shows each record. That is needed only if a final answer
+    may have been given already.
+    """
 
     def facts(some: list[Record]) -> list[Any]:
         answer = _response(signed_id, some)
-        return [answer[name] for name in ("usage", "prefill_pod", "decode_pod", "transport")]
+        names = answer if in_full else ("usage", "prefill_pod", "decode_pod", "transport")
+        return [(name, answer[name]) for name in names]
 
     def up_to(last: Record) -> list[Record]:
         own = [r for r in records if (r.scheduler, r.connection) == (last.scheduler, last.connection)]

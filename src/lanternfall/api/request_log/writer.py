@@ -434,6 +434,9 @@ class WatermarkReader:
         listed = {name for name in self._entries if not self._is_gone(name)}
         return {*self._in_fleet, *listed, *self._node.names_of("scheduler")}
 
+    def has_any_gone_since(self, from_ms: int) -> bool:
+        return any(self._is_gone(name) and e.reported_ms >= from_ms for name, e in self._entries.items())
+
     def _is_gone(self, name: str) -> bool:
         """Whether it has stopped, and would register before it served again.
 
