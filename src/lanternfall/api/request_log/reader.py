@@ -22,6 +22,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from math import inf
+from operator import attrgetter
 from typing import Any
 
 import msgspec
@@ -74,6 +75,7 @@ _RECORD_CPU_S = 20e-6  # To decode one and weigh it, here and at the peer that s
 _ASK_CPU_S = 0.0005  # For a resume with no token to ask for its hit.
 _RECORD_BYTES = 256  # A little more than most take.
 _BRIEF_BYTES = 4096  # A history that is no longer than this is always told whole.
+_OUTLINE = attrgetter("prefill_pod", "decode_pod", "transport", "reason")
 NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
 )
@@ -622,6 +624,25 @@ def _unrecorded_plan(in_order: list[Record], plans: list[Placement]) -> Outline 
     return None
 
 
+def _plan_behind(outline: Outline, in_order: list[Record], hit_tokens: int | None) -> Placement | None:
+    """The plan of that outline, if it is on record after all, and only another connection's was made later.
+
+    A connection with plans of its own is on another's only if it was given that one's completed reply.
+    """
+    if any(record.is_old for record in in_order):
+        return None
+    latest = {(r.scheduler, r.connection): r for r in in_order if r.placement}
+    own = next((r.scheduler, r.connection) for r in reversed(in_order) if r.inherited is outline)
+    completed = [(r.scheduler, r.connection) for r in in_order if r.event == "completed"]
+    for connection in [own, *completed] if own in latest else reversed(latest):
+        if (record := latest.get(connection)) and (plan := record.placement):
+            # The first plan's hit is never corrected on record.
+            is_true = record.event != "accepted" or plan.cached_tokens == hit_tokens
+            if is_true and _OUTLINE(plan) == _OUTLINE(outline):
+                return plan
+    return None
+
+
 def _inherited_transport(in_order: list[Record], plan: Placement) -> str:
     """The record of the latest plan's cache hit may be cut off, but a resume since then carries the result."""
     for record in reversed(in_order):
@@ -639,6 +660,9 @@ def _response(signed_id: RequestId, records: list[Record], is_final: bool = Fals
     in_order = sorted(dict.fromkeys(records), key=lambda record: (record.connection_number, record.at_ms))
     plans = _plans(in_order)
     inherited = _unrecorded_plan(in_order, plans)
+    if inherited and (found := _plan_behind(inherited, in_order, outcome.cached_tokens)):
+        plans.remove(found)
+        plans, inherited = [*plans, found], None
     plan = plans[-1] if plans and not inherited else None
     hit_tokens = outcome.cached_tokens if len(plans) == 1 and _has_acceptance(records) else None
     if plan and hit_tokens is not None and (not plan.is_hit_known or hit_tokens != plan.cached_tokens):
