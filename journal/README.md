@@ -474,7 +474,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The client dropped the path of a scheduler's URL](bug-new-client-dropped-a-urls-path.md)
 - [A repeated order to change role could leave a pod closed](bug-new-a-repeated-drain-closed-a-pod-again.md)
 - [On two servers, one tenant's flood got another's short prompts refused](bug-new-a-flood-on-two-servers-got-others-refused.md)
-- [Resumes of a request with a long history shut other tenants out](bug-new-resumes-of-a-long-history-shut-out-others.md) (**partly fixed**)
+- [Resumes of a request with a long history shut other tenants out](bug-new-resumes-of-a-long-history-shut-out-others.md)
 - [Charging resumes for their questions slowed a mass failover](bug-new-charges-slowed-a-mass-failover.md)
 - [A scheduler on an old disk overlooked a resume, and its client was sent other tokens](bug-new-an-old-disk-hid-a-resume.md)
 - [A scheduler on an old disk turned a final `completed` into `running`](bug-new-an-old-disk-took-back-a-final-answer.md)

@@ -12,4 +12,4 @@
 
 **Test.** `tests/api/test_long_histories.py::test_but_not_one_that_a_fault_has_caused`.
 
-**Cost.** A request's first few resumes at each scheduler are not charged for asking, as in 0.2.0, which leaves [a known issue](bug-new-resumes-of-a-long-history-shut-out-others.md).
+**Cost.** A request's first few resumes at each scheduler are not charged for asking, as in 0.2.0, unless [their client leaves them](bug-new-resumes-of-a-long-history-shut-out-others.md).

@@ -1,6 +1,6 @@
 # New: Resumes of a request with a long history shut other tenants out
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester, with real processes and no fault.
 
@@ -20,10 +20,11 @@ without the store, since 16 at once held the loop for half a second. One that is
 
 **Test.** `tests/api/test_long_histories.py` and `tests/engine/vllm/test_charged_resumes.py`. The floods were run again once each, only on simulated pods. On 16 connections, 99 of 100 were good beside resumes, and 100 beside look-ups. Beside resumes on 200 connections 100 were good, though only 78 in an earlier run on a machine with no CPU to spare.
 
-Another tester then resumed 900 requests in turn, so that each history stayed short. Of 75 honest requests 39 were good beside 100 connections, and 3 to 7 beside 200. The test of that is expected to fail.
-Charging every question held that, but slowed a mass failover. Left to try: charge only a connection's first question, or one whose client hangs up before a token.
+Another tester then resumed 900 requests in turn, so that each history stayed short. Of 75 honest requests 39 were good beside 100 connections, and 3 to 7 beside 200.
+Charging every question held that, but slowed a mass failover. So a resume is now charged when it ends, and only if its client left it or it repeated a completion: 0.5 ms, or 1 ms if it began with no token.
+Beside 200 connections, 73 and 75 of 75 were then good, where 14 had been on that machine. Beside resumes from a later event 75 were, where 50 had been, and 75 beside fetches of completed replies, where 53 had been.
 
 **Cost.** One more field in `AskOutcome`, which the wire version allows. On a real engine, the resume of a stream that has been broken 200 times takes 8 ms of its tenant's share of the loop.
 If it has no token, it takes 1 to 1.5 ms more of it. Without the store, the look-up of a long history asks twice, and may get `503` behind its tenant's others.
-
-**Known issue.** A tenant that resumes hundreds of its requests in turn, on 100 connections or more, and hangs up each time, can make other tenants' requests at that scheduler late, so limit each caller's connections in front of it.
+A failover of 1,200 calls is not charged, and all completed as before. If each client also hung up on its first try, 960 and 1,022 completed, against 911 to 1,200 in three runs with no charge,
+so a small cost there cannot be ruled out. With 0.5 ms more for each, 832 did.

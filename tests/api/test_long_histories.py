@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from lanternfall.api.output import MAX_CONNECTIONS_PER_REQUEST
 from lanternfall.api.request_log import reader, records
 from lanternfall.api.request_log.records import Record, pack
 from lanternfall.api.tenants import CpuBudget
@@ -101,7 +102,6 @@ async def test_but_not_one_that_a_fault_has_caused(rig, monkeypatch):
     assert site.api_server.quotas.of_tenant["ada"].cpu.recent_use(time.monotonic()) < 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each history is short, so none is charged.")
 async def test_resumes_that_are_spread_over_many_requests_and_hung_up_are_charged_too(rig, monkeypatch):
     (site,) = await registered(rig, "a")
     monkeypatch.setattr(reader, "_ASK_CPU_S", 100)
@@ -112,6 +112,24 @@ async def test_resumes_that_are_spread_over_many_requests_and_hung_up_are_charge
         if is_charged := cpu.recent_use(time.monotonic()) > 1:
             break
     assert is_charged
+
+
+@pytest.mark.parametrize("how", ["hung up", "superseded", "fetched again"])
+async def test_so_is_any_resume_that_does_not_finish_a_reply(rig, monkeypatch, how):
+    (site,) = await registered(rig, "a")
+    monkeypatch.setattr(reader, "_RESUME_CPU_S", 100, raising=False)
+    await hang_up(site, heard := await begun(site, 5))
+    cpu, event_id = site.api_server.quotas.of_tenant["ada"].cpu, heard.marks[-1][0]
+    if how == "fetched again":
+        site.core.stepping = False
+        await site.run(completion(), last_event_id=event_id)
+        await eventually(lambda: not site.api_server.streams._being_counted)
+    assert cpu.recent_use(time.monotonic()) < 1
+    count = MAX_CONNECTIONS_PER_REQUEST + 1 if how == "superseded" else 1
+    resumes = [await site.open(completion(), last_event_id=event_id) for _ in range(count)]
+    if how == "hung up":
+        await hang_up(site, resumes[0])
+    await eventually(lambda: cpu.recent_use(time.monotonic()) > 1)
 
 
 @pytest.mark.parametrize("page", [0, 200, 2**40])

@@ -76,6 +76,7 @@ _LAST_WAIT_SHARE = 0.2  # Of the time that is left, for a resume that comes too 
 _TAKE_OVER_SHARE = 0.25  # Likewise, for a real engine's resume to hear of its other connections.
 _MAX_INQUIRIES = 4096
 _ASK_AGAIN_S = 0.5
+_LEFT_BY_CLIENT = (errors.HUNG_UP.code, errors.SUPERSEDED.code)
 _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
 
 
@@ -174,6 +175,7 @@ class OutputProcessor:
     ]
     take_over: Callable[[RequestId, float, bool, int, bool, CpuBudget], Awaitable[tuple[list[Record], Known]]]
     hearing_s: Callable[[], float]
+    charge_for_resume: Callable[[CpuBudget, int], None]
 
     def __init__(
         self,
@@ -485,6 +487,8 @@ class OutputProcessor:
         if not stream.accepted:
             totals.refused += not resume_token
             return
+        if reason in _LEFT_BY_CLIENT:
+            self._charge_if_resumed(stream.parsed)
         self._count_cache_hit(stream)
         self.records.write(record := stream.record(event, reason))
         if not (resume_token and event == "completed" and self._inquire(self._count_once(stream, record))):
@@ -504,13 +508,20 @@ class OutputProcessor:
         """A client may resume a reply that was written whole, and counted, on an earlier connection."""
         had_ended = stream.parsed.resume_token and stream.parsed.resume_token.end
         if had_ended or completion.id in self._being_counted:
+            self._charge_if_resumed(stream.parsed)
             return
         self._being_counted.add(completion.id)
         try:
-            if not await self._completion_of(stream.parsed, before=completion):
+            if await self._completion_of(stream.parsed, before=completion):
+                self._charge_if_resumed(stream.parsed)
+            else:
                 self._count_ending(stream, completion)
         finally:
             self._being_counted.remove(completion.id)
+
+    def _charge_if_resumed(self, parsed: ParsedRequest) -> None:
+        if parsed.resume_token:
+            self.charge_for_resume(parsed.account.quota.cpu, parsed.resume_token.position)
 
     def _count_ending(self, stream: ResponseStream, ending: Record) -> None:
         totals, resume_token = stream.parsed.account.totals, stream.parsed.resume_token

@@ -219,6 +219,7 @@ class ApiServer:
         self.streams.find_completion = self._reader.find_completion
         self.streams.find_first_prefill = self._reader.find_first_prefill
         self.streams.take_over, self.streams.hearing_s = self._reader.take_over, self._reader.hearing_s
+        self.streams.charge_for_resume = self._reader.charge_for_resume
         self._guard = ResumeGuard(scheduler, archive, self._writer.watermark, self._clock)
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)

@@ -73,6 +73,7 @@ USUAL_RECORDS = 64  # Each connection of a request writes two. This many cost ab
 _COVERED_RECORDS = 16
 _RECORD_CPU_S = 20e-6  # To decode one and weigh it, here and at the peer that sent it. Some of that is slack.
 _ASK_CPU_S = 0.0005  # For a resume with no token to ask for its hit.
+_RESUME_CPU_S = 0.0005  # To place one, end it, and copy and ship its records.
 _RECORD_BYTES = 256  # A little more than most take.
 _BRIEF_BYTES = 4096  # A history that is no longer than this is always told whole.
 _OUTLINE = attrgetter("prefill_pod", "decode_pod", "transport", "reason")
@@ -214,6 +215,10 @@ class Reader:
         """Only a request that is resumed again and again pays, or a mass failover would wait behind the debt."""
         if len(self._streams.request_log.recall(signed_id.id)) > _BRIEF_BYTES:
             cpu.charge(time.monotonic(), questions * _ASK_CPU_S)
+
+    def charge_for_resume(self, cpu: CpuBudget, position: int) -> None:
+        """For one from there that was left, or that repeated a completion. Few that a fault has caused do either."""
+        cpu.charge(time.monotonic(), _RESUME_CPU_S + (0 if position else _ASK_CPU_S))
 
     async def find_completion(
         self, signed_id: RequestId, before: Record | None, cpu: CpuBudget
