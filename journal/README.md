@@ -444,6 +444,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A hand-off that could not be fetched was tried seven times, and the request failed](bug-new-a-hand-off-that-cannot-be-fetched.md)
 - [A caller with no key stalled the shipped Envoy](bug-new-json-stalled-envoy.md)
 - [Asked in HTTP/1.0, the shipped nginx ended a broken stream cleanly](bug-new-our-nginx-answered-http-1-0.md)
+- [Over HTTP/2 behind nginx, too large a body timed out instead of being refused](bug-new-http-2-hides-a-413.md) (**open**)
 - [With the SDK's `timeout` set, a call raised seconds after its deadline](bug-new-the-sdk-slept-through-a-deadline.md)
 - [The blocking client failed once its program's main thread had returned](bug-new-the-blocking-client-needed-its-main-thread.md)
 - [The shipped client passed on a `finish_reason` twice](bug-new-the-client-finished-twice.md)

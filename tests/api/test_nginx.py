@@ -17,7 +17,7 @@ import pytest
 from openai._streaming import SSEDecoder
 
 from lanternfall.api import errors, output
-from lanternfall.client import connect_async
+from lanternfall.client import AsyncPools, AsyncResumingTransport, connect_async
 from tests.api.rig import FLEET, completion, eventually, expected
 from tests.api.test_quotas import finish, head, is_served, status
 from tests.api.test_quotas import send as send
@@ -203,6 +203,22 @@ async def test_it_soon_stops_waiting_for_a_body_that_it_has_refused_before_choos
     async with front(tmp_path, [site, site]) as nginx:
         reader, _ = await send(nginx, b"TRACE / HTTP/1.1\r\nHost: front\r\nContent-Length: 9\r\n\r\n")
         assert (await asyncio.wait_for(reader.read(), 20)).startswith(b"HTTP/1.1 405")
+
+
+@pytest.mark.skipif(not NGINX, reason="nginx is not installed")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="httpx reads no answer until it has sent all.")
+async def test_the_shipped_client_hears_of_too_large_a_body_over_http_2(rig, tmp_path, monkeypatch):
+    pytest.importorskip("h2")
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    text = CONFIGURATION.replace("listen 8000;", f"listen 8000; listen {address} http2;")
+    monkeypatch.setitem(globals(), "CONFIGURATION", text)
+    site, url = await rig.start(), f"http://{address}"
+    transport = AsyncResumingTransport([url], inner=AsyncPools(http1=False, http2=True))
+    async with front(tmp_path, [site, site]), httpx2.AsyncClient(transport=transport) as http:
+        (await http.get(f"{url}/live")).raise_for_status()
+        body, headers = {"prompt": "a" * 6_000_000}, {"X-Deadline-Ms": "2000"}
+        assert (await http.post(f"{url}/v1/completions", json=body, headers=headers)).status_code == 413
 
 
 SILENCE_SAYS_NOTHING = pytest.mark.xfail(
