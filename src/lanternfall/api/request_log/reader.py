@@ -217,7 +217,7 @@ class Reader:
             cpu.charge(time.monotonic(), questions * _ASK_CPU_S)
 
     def charge_for_resume(self, cpu: CpuBudget, position: int) -> None:
-        """For one from there that was left, or that repeated a completion. Few that a fault has caused do either."""
+        """For one from there that was left, or repeated a completion. That is rare after a fault."""
         cpu.charge(time.monotonic(), _RESUME_CPU_S + (0 if position else _ASK_CPU_S))
 
     async def find_completion(
