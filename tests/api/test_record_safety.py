@@ -579,3 +579,18 @@ def test_a_holder_logs_all_of_a_batch_that_begins_with_a_completion_that_was_sen
     holder._on_keep("a", KeepRecords(1, 5.0, 5.1, completed + other))
     holder.close()
     assert set(logged) == {accepted, completed, other}
+
+
+async def test_a_peer_that_was_not_sent_a_move_gets_it_with_the_completion(rig):
+    site, _ = await rig.start("a"), await rig.start("b")
+    site.core.stepping = True
+    heard = await site.open(completion(5))
+    site.api_server.streams.placed(site.core.last, PLACEMENT)
+    moved_s = time.monotonic()
+    await eventually(lambda: not log_of(site)._copies._unsent)
+    sent, send = [], site.core.send
+    site.core.send = lambda to, message: sent.append(message) or send(to, message)
+    site.core.emit(7)
+    await heard.until()
+    keeps = [each for each in sent if isinstance(each, KeepRecords) and each.from_s > moved_s]
+    assert [record.event for keep in keeps for record in unpack(keep.records)][-2:] == ["moved", "completed"]

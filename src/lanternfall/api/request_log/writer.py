@@ -644,17 +644,20 @@ class Writer:
     def write(self, record: Record) -> None:
         packed, self._written_s = pack(record), time.monotonic()
         self._remember(record.id, packed)
+        history, copy = self.recall(record.id), packed
         if record.event in ENDINGS:
             self._crash_note.last_ending_crc = zlib.crc32(packed) or 1
         if record.event == "resumed":
             self._traces.note_resume(self._written_s)
-        elif record.verdict == "completed":
+        elif record.event == "completed":
             # Nothing that is stored after it counts, so it must not overtake a move.
-            ahead = self.recall(record.id)
-            if not self._far.send_ahead(ahead, self._written_s):
-                self._copies.send_ahead(ahead, self._written_s)
+            if record.verdict and not self._far.send_ahead(history, self._written_s):
+                self._copies.send_ahead(history, self._written_s)
+            # That may have gone to another peer, and only a resume's completion waits for it.
+            if not record.connection_number and first_with("moved", history, record.id):
+                copy = history
         for copies in self._senders:
-            copies.add(packed, self._written_s)
+            copies.add(copy, self._written_s)
         if not self.wal.append(packed):
             self._metrics.dropped_records += 1
             self.watermark.note_loss(since_s=self._written_s)
