@@ -395,6 +395,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A holder confirmed a batch of copies and never logged it](bug-new-a-history-sent-ahead-voided-a-batch.md)
 - [Without the store, a final request was shown with another plan](bug-new-another-plan-without-the-store.md)
 - [After two resumes at once, a final record had no plan](bug-new-twin-resumes-left-no-plan.md)
+- [A final record lost its move when the holder of its copies changed](bug-new-a-change-of-holder-lost-a-move.md)
+- [Without the store, a final request was shown with another plan](bug-new-another-plan-without-the-store.md) (**open**)
 - [A client could void its bill with one resume](bug-new-a-failed-resume-voided-a-bill.md)
 - [A client was held to a reply that its first connection had moved to](bug-new-a-first-connection-moves-in-a-partition.md)
 - [After hundreds of resumes, a client could void its bill or be sent other tokens](bug-new-merged-connections-hid-their-replies.md)
@@ -469,6 +471,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After two partitions, a stream waited 34 s with every node well](bug-new-stalls-were-waited-out-after-they-ended.md)
 - [After a link fell, requests were accepted and then late](bug-new-late-behind-a-recovery.md) (**partly fixed**)
 - [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bug-new-an-edit-at-the-upgrade-revives-a-key.md) (**open**)
+- [After the store was made anew, `publish` took another `stores`, and completions became `cancelled`](bug-new-a-new-store-took-another-number-of-shards.md)
+- [The first `publish` after an upgrade, or to a new store, could stop every scheduler](bug-new-publish-stopped-every-scheduler.md)
+- [Under `up`, a `publish` soon after the store lost its disks revoked nothing](bug-new-publish-before-up-had-restored-its-fleet.md)
+- [`status` blamed the secret when every store node that ran was waiting](bug-new-status-blamed-the-secret.md)
 - [`publish --check` named no change though it would revive a key](bug-new-publish-hid-a-revived-key.md)
 - [Requests for an adapter failed though a healthy engine had it](bug-new-an-adapter-went-to-engines-without-it.md)
 - [After an engine's pause, its healthy unstreamed replies were started again](bug-new-a-pause-restarted-whole-replies.md)

@@ -5,6 +5,7 @@ import json
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from itertools import count
 from pathlib import Path
@@ -22,13 +23,19 @@ from lanternfall.cli.options import find_cluster
 from lanternfall.cluster import config_sync
 from lanternfall.cluster.config_sync import SETTINGS_KEY, BootstrapConfig, Settings
 from lanternfall.cluster.layout import lay_out
-from lanternfall.cluster.manifest import BOOTSTRAP_KEY, StoreAccess, read_manifest, retry_in_store
+from lanternfall.cluster.manifest import (
+    BOOTSTRAP_KEY,
+    StoreAccess,
+    decode_bootstrap,
+    read_manifest,
+    retry_in_store,
+)
 from lanternfall.cluster.store import server
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.config.fleet import InputError
-from lanternfall.config.loader import SettingsStatus
+from lanternfall.config.loader import SettingsStatus, model_digest, models_agree
 from lanternfall.protocol.node import Member
-from lanternfall.runtime.store import Table
+from lanternfall.runtime.store import StoreConnection, Table
 from tests.api.rig import tenant
 from tests.cluster.bare import API_KEY, SECRET, BareCluster
 from tests.cluster.live import eventually, small_fleet
@@ -297,3 +304,66 @@ def test_a_key_is_revoked_despite_a_store_node_that_has_no_peers_and_a_disk_that
     eventually(lambda: statuses() == [401, 401])
     obstacle.rmdir()
     eventually(lambda: b"leaked" not in copy.read_bytes())
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("stored", ["as 0.2.0 left it", "nothing"])
+def test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running_nodes(bare, stored):
+    async def forget(table):
+        bootstrap = decode_bootstrap((await table.get(BOOTSTRAP_KEY)).value)
+        old = b"" if stored == "nothing" else msgspec.msgpack.encode(replace(bootstrap, text_digest=""))
+        return await table.put(BOOTSTRAP_KEY, old)
+
+    fleet = replace(
+        FLEET, tokenizer=write_tokenizer(path := bare.folder / "model/tokenizer.json", "one", "two")
+    )
+    bare.publish(fleet)
+    bare.node("decode", POD, "us-east")
+    eventually(lambda: bare.get(POD, "/health").json()["store"])
+    access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+    assert asyncio.run(retry_in_store(access.connection(1), forget, 60))
+    eventually(lambda: config_sync.publish(fleet, access, check=True).members)
+    write_tokenizer(path, "two", "one")
+    assert "cannot change while nodes run" in bare.publish(fleet, status=2)
+
+
+@pytest.mark.live
+def test_a_publication_waits_until_up_has_put_its_fleet_back_in_a_store_that_lost_it(bare):
+    def put(content):
+        assert asyncio.run(
+            retry_in_store(access.connection(1), lambda table: table.put(BOOTSTRAP_KEY, content), 60)
+        )
+
+    layout = lay_out(FLEET, ["127.0.0.1"], count(10_000).__next__)
+    bootstrap = BootstrapConfig(
+        layout, load_tokenizer(FLEET.tokenizer).alphabet.tobytes(), 1, text_digest(FLEET)
+    )
+    bare.publish(FLEET)
+    access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+    put(b"")
+    with ThreadPoolExecutor() as pool:
+        publishing = pool.submit(config_sync.publish, FLEET, access, is_under_up=True)
+        assert not wait([publishing], 3).done
+        put(msgspec.msgpack.encode(bootstrap))
+        publishing.result()
+    stored = asyncio.run(retry_in_store(access.connection(1), lambda table: table.get(SETTINGS_KEY), 60))
+    assert msgspec.msgpack.decode(stored.value, type=Settings).basis == layout.settings_basis
+
+
+@pytest.mark.live
+def test_a_store_with_no_fleet_keeps_the_number_of_shards_that_schedulers_have_made_in_it(bare, monkeypatch):
+    async def leave_shards_alone(table):
+        for name in (f"outcomes-{shard}" for shard in range(3)):
+            await table.connection.ask(f"$JS.API.STREAM.CREATE.{name}", json.dumps({"name": name}).encode())
+        return await table.put(BOOTSTRAP_KEY, b"")
+
+    bare.publish(FLEET)
+    access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+    assert asyncio.run(retry_in_store(access.connection(1), leave_shards_alone, 60))
+    monkeypatch.setattr(StoreConnection, "ask_size", AsyncMock(return_value=5))
+    with pytest.raises(InputError, match="must stay 3"):
+        config_sync.publish(replace(FLEET, stores=5), access, check=True)
+
+
+def test_nodes_that_would_shard_the_request_log_differently_do_not_run_together():
+    assert not models_agree(*(model_digest(replace(FLEET, stores=stores), b"", "") for stores in (1, 3)))

@@ -345,10 +345,11 @@ def publish(
     from lanternfall.dashboard.text import in_runs
 
     chosen, access = load_fleet(fleet, scale), find_cluster(state, store, secret_file, tls)
+    is_under_up = isinstance(access, Path)
     if isinstance(access, Path):
         access = _store_of(access, secret_file)
     try:
-        done = config_sync.publish(chosen, access, force=force, check=check)
+        done = config_sync.publish(chosen, access, force=force, check=check, is_under_up=is_under_up)
     except config_sync.MayBePublishedError as error:
         raise failure(str(error)) from None
     changes = f", which changes {', '.join(done.changed_keys)}" if done.changed_keys else ""
@@ -411,6 +412,7 @@ def dashboard(
     """Serve the dashboard of a cluster that `up` does not run, until interrupted."""
     from lanternfall.cluster.layout import make_state_directory, read_secret
     from lanternfall.cluster.manifest import StoreAccess
+    from lanternfall.dashboard.poller import NoAnswer
     from lanternfall.dashboard.server import run_alone
     from lanternfall.runtime.tls import Tls
 
@@ -419,4 +421,7 @@ def dashboard(
         print(f"The dashboard is at {link if sys.stdout.isatty() else link.partition('#')[0]}", flush=True)
 
     access = StoreAccess(store_addresses(store), read_secret(secret_file), Tls(tls) if tls else None)
-    run_alone(access, host, port, make_state_directory(state), announce)
+    try:
+        run_alone(access, host, port, make_state_directory(state), announce)
+    except NoAnswer as error:
+        raise failure(str(error)) from None

@@ -21,6 +21,7 @@ from random import random, sample
 import msgspec
 from msgspec.structs import replace
 
+from lanternfall.api.request_log.archive import count_shards
 from lanternfall.api.tokenizer import load_tokenizer, text_digest
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.layout import Layout, Setup, with_cluster_key
@@ -442,7 +443,9 @@ class MayBePublishedError(Exception):
     """A write was sent, so unlike an `InputError` this does not say that nothing has changed."""
 
 
-def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bool = False) -> Publication:
+def publish(
+    fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bool = False, is_under_up: bool = False
+) -> Publication:
     """Writes a fleet to the store, if the running cluster can take it, and waits for the nodes to confirm it.
 
     There are two writes. The bootstrap config has the whole fleet, for nodes that start later. The live settings
@@ -469,6 +472,8 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         records = await _read_all_members(Table(table.connection, MEMBERS_TABLE))
         members = [record.member for record in records if record.state == "joined"]
         before = _published(stored_bootstrap.value, force) or wanted
+        if is_under_up and not before.layout.nodes:
+            return None  # The store has lost it, and `up` will soon put it back.
         layout = before.layout if before.layout.nodes else wanted.layout
         old_fleet, old_serial, revoked = before.layout.fleet, before.serial, frozenset[str]()
         history: tuple[int, ...] = ()
@@ -479,6 +484,8 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
             old_fleet = old.over(old_fleet) if is_in_force else _revoking(old_fleet, revoked, access.secret)
         changes = changed_keys(old_fleet, fleet)
         is_same_model = models_agree(before.model_digest, wanted.model_digest)
+        if before is wanted or not before.text_digest:  # Then only the nodes know what they serve.
+            is_same_model &= all(models_agree(each.model_digest, wanted.model_digest) for each in members)
         if not (is_same_model or any(incompatibilities(old_fleet, fleet))):
             changes.append(_MODEL_FILES)
         if layout.nodes or not force:
@@ -486,7 +493,8 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         if layout.nodes:
             _require_only_live_changes(changes)
         else:
-            await _require_store_of(fleet.stores, table, _stores_in(stored_bootstrap.value))
+            shards = _stores_in(stored_bootstrap.value) or await count_shards(table.connection)
+            await _require_store_of(fleet.stores, table, shards)
             if not force:
                 _require_compatible(old_fleet, wanted, members, is_same_model)
         outdated = [member.name for member in members if member.fleet_digest != startup_digest(fleet)]
@@ -609,6 +617,9 @@ def _require_compatible(
     new, digests = wanted.layout.fleet, (startup_digest(wanted.layout.fleet), wanted.model_digest)
     others = [member for member in members if (member.fleet_digest, member.model_digest) != digests]
     if others and (what := next(incompatibilities(old, new), None if is_same_model else _MODEL_FILES)):
+        what = (
+            "the model, or `stores`," if old is new else what
+        )  # The store has no fleet to compare this with.
         raise InputError(f"{what} cannot change while nodes run, such as {others[0].name}; stop them first")
     for member in members:
         if member.region not in new.region_named:

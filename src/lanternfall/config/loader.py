@@ -263,11 +263,17 @@ def startup_digest(fleet: Fleet) -> str:
 
 
 def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:
-    """Covers what a token or a block of KV cache means. A fleet that 0.2.0 published has no `text_digest`."""
+    """Covers what a token or a block of KV cache means, and which shard of the request log has a page.
+
+    A fleet that 0.2.0 published has no `text_digest`.
+    """
     profile = fleet.default_profile
     model = fleet.model, fleet.adapters, fleet.engines_parse_reasoning, fleet.has_real_engines
     cache = fleet.cache_shrink, profile.kv_bytes_per_token, profile.layers
-    return blake2s(msgspec.json.encode([model, cache]) + alphabet, digest_size=8).hexdigest() + text_digest
+    return (
+        blake2s(msgspec.json.encode([model, cache, fleet.stores]) + alphabet, digest_size=8).hexdigest()
+        + text_digest
+    )
 
 
 def models_agree(one: str, other: str) -> bool:

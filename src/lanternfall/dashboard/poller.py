@@ -185,6 +185,21 @@ class Poller:
             answers.listing = await call(url, "listing", None, Listing)
 
 
+async def _first_manifest(discovery: Discovery, access: StoreAccess) -> ClusterManifest:
+    """A store node that waits gives no fleet, whatever the secret, but says what it waits for."""
+    try:
+        return await discovery.first_manifest()
+    except InputError as error:
+        statuses = await asyncio.gather(*(ask_status(address, _CONNECT_S) for address in access.stores))
+        if waits := [
+            f"{address} {status.explanation}"
+            for address, status in zip(access.stores, statuses, strict=True)
+            if status and not status.server_name
+        ]:
+            raise NoAnswer("; ".join([str(error), *waits])) from None
+        raise
+
+
 @asynccontextmanager
 async def open_poller(where: Where) -> AsyncIterator[Poller]:
     async with AsyncExitStack() as stack:
@@ -192,7 +207,7 @@ async def open_poller(where: Where) -> AsyncIterator[Poller]:
             connection = where.connection()
             await stack.enter_async_context(connection.kept())
             discovery = Discovery(where, connection)
-            poller = Poller(where, await discovery.first_manifest(), discovery.manifest)
+            poller = Poller(where, await _first_manifest(discovery, where), discovery.manifest)
         else:
             path = where
 

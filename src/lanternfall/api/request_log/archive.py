@@ -438,6 +438,14 @@ class Archive:
         return f"{self._stream(self.shard_of(page))}.{page:x}"
 
 
+async def count_shards(connection: StoreConnection) -> int:
+    """How many the schedulers that used this store divided the log into. 0 if its streams do not say."""
+    if "error" in (answer := await connection.ask("$JS.API.STREAM.NAMES", b"")):
+        raise StoreAway
+    made = sum(name.startswith("outcomes-") for name in answer.get("streams") or ())
+    return next((count for count in STORE_COUNTS if made in (count, 2 * count)), 0)  # A reserve doubles them.
+
+
 def _decompressed(body: bytes) -> bytes | None:
     try:
         return zlib.decompress(body)

@@ -1,0 +1,16 @@
+# New: After the store was made anew, `publish` took another `stores`, and completions became `cancelled`
+
+**Status:** fixed
+
+**Found by:** an independent tester
+
+**How it showed.** Every store disk was lost under running schedulers, and a fleet with `stores = 3` was published where it had been 1. After a rolling restart, 32 of 44 completions that were final in the new store were `unknown`, and 7 of 15 replies that had been resumed and completed were `cancelled`, as final.
+
+**Cause.** `stores` is also the number of the request log's shards. With no fleet in the store, `publish` compared the file with itself, so old and new schedulers looked for a page in different shards.
+
+**Fix.** With no fleet in the store, `publish` counts the shards that schedulers have made there, and holds the file to that. `stores` is also part of the digest by which nodes know each other's model,
+so it is [compared with the running nodes'](bug-new-publish-stopped-every-scheduler.md), and a node that missed a change of it stops.
+
+**Test.** `tests/cluster/test_publishing.py::test_a_store_with_no_fleet_keeps_the_number_of_shards_that_schedulers_have_made_in_it` and `test_nodes_that_would_shard_the_request_log_differently_do_not_run_together`.
+
+**Cost.** To change `stores` with a new store, stop the schedulers before they reach it. A node that stops for this says that the model, tokenizer or chat template differs.
