@@ -396,7 +396,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Without the store, a final request was shown with another plan](bug-new-another-plan-without-the-store.md)
 - [After two resumes at once, a final record had no plan](bug-new-twin-resumes-left-no-plan.md)
 - [A final record lost its move when the holder of its copies changed](bug-new-a-change-of-holder-lost-a-move.md)
-- [Without the store, a final request was shown with another plan](bug-new-another-plan-without-the-store.md) (**open**)
 - [A client could void its bill with one resume](bug-new-a-failed-resume-voided-a-bill.md)
 - [A client was held to a reply that its first connection had moved to](bug-new-a-first-connection-moves-in-a-partition.md)
 - [After hundreds of resumes, a client could void its bill or be sent other tokens](bug-new-merged-connections-hid-their-replies.md)
