@@ -425,7 +425,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store node that awaited a give-back kept the giver from lending its vote](bug-new-a-node-that-awaited-a-give-back-kept-out-a-lender.md)
 - [A store node that stayed closed to give back was lent no vote](bug-new-a-closed-giver-was-lent-no-vote.md)
 - [A half-learned store node lent its vote, and lost the only copy of its streams](bug-new-a-half-learned-lender-lost-its-streams.md)
-- [Two stranded streams stopped the store](bug-new-two-stranded-streams-stop-the-store.md) (**open**)
+- [Two stranded streams stopped the store](bug-new-two-stranded-streams-stop-the-store.md)
 - [Records that several disks gave back changed their order](bug-new-given-back-records-changed-their-order.md)
 - [`publish --force` over an unreadable fleet could change `stores`](bug-new-force-skipped-the-guard-on-stores.md)
 - [`publish` exited with 2 after it had written](bug-new-publish-said-that-it-wrote-nothing.md)
@@ -486,7 +486,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A scheduler on an old disk turned a final `completed` into `running`](bug-new-an-old-disk-took-back-a-final-answer.md)
 - [After a restore of the store, a quiet scheduler said `unknown` of a final completion](bug-new-pages-outlived-a-restore.md)
 - [After a vouch for a stale disk, an honest disk was taken for another history](bug-new-an-honest-disk-could-not-be-vouched-for.md) (**partly fixed**)
-- [A damaged disk that was behind filled up as it copied beside an empty one](bug-new-a-small-disk-fills-beside-an-empty-one.md) (**open**)
+- [A damaged disk that was behind filled up as it copied beside an empty one](bug-new-a-small-disk-fills-beside-an-empty-one.md)
 - [A short pause of an adapter's only engine failed its requests](bug-new-a-pause-failed-an-adapters-requests.md)
 - [One passing failure of its only engine ended a late request](bug-new-one-engine-failure-ended-a-late-request.md)
 - [A garbage collection during one scrape got the next refused](bug-new-a-pause-got-the-next-scrape-refused.md)

@@ -9,7 +9,7 @@
 **Cause.** [To make room for the copy](bug-new-a-second-copy-filled-the-disk.md), it deleted at once what its peers held, however much room there was.
 
 **Fix.** Setting aside deletes nothing. A disk with room for two copies keeps both. On a smaller one an old record goes only when the new copy on the same disk has it, under the same
-number and date, synced, and within its Raft snapshot; or when a majority has rightly dropped it for room (`cluster/store/room.py`). If the teachers are then lost, the two parts are given back as one log.
+number and date, synced, and within its Raft snapshot; or when a majority, or [every node that is not blank](bug-new-a-small-disk-fills-beside-an-empty-one.md), has rightly dropped it for room (`cluster/store/room.py`). If the teachers are then lost, the two parts are given back as one log.
 Waiting for room would have been simpler, but a disk of the documented size [would wait for good](bug-new-a-second-copy-filled-the-disk.md).
 
 **Test.** `tests/cluster/store/test_giving_back.py::test_a_small_disk_loses_nothing_if_its_teachers_are_erased_before_it_copies`, and `tests/cluster/store/test_making_room.py`.

@@ -1,6 +1,6 @@
 # New: A damaged disk that was behind filled up as it copied beside an empty one
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the store's fixes
 
@@ -11,10 +11,13 @@ Once, on a very busy machine, one damaged disk also filled when a peer was kille
 **Cause.** By reading: a record that was set aside, and that the new copy will never have, goes only when a majority says that it was rightly dropped. `room.ask_dropped` asks only open peers, and b stays shut until c has given back.
 A node whose disk is full asks nobody.
 
-**Fix.** None was tried. To take a's word alone would delete records on the evidence of one disk, and b knows only what it has copied from a. Waiting for room loses nothing, and [deleting too early has](bug-new-a-log-was-deleted-before-it-was-copied.md).
+**Fix.** A peer that runs but is still shut is asked too. That alone would not do, since b is blank and knows only what it has copied from a.
+So where every other peer says that its disk is blank, those that have a copy are believed without a majority, but only if each has seen the records go rightly, and holds a full log of later ones with no hole in it.
+A disk that has lost records is not full. And once c has copied that log, it would not give back what came before it, so these are records that it deleted anyway, a little later.
+A peer that is silent, or has yet to be compared, is still waited for, since [deleting too early has lost records](bug-new-a-log-was-deleted-before-it-was-copied.md).
 
-**Test.** `tests/cluster/store/test_making_room.py::test_it_goes_too_if_one_peer_stays_shut_until_this_node_has_given_back` is expected to fail.
+**Test.** `tests/cluster/store/test_making_room.py::test_beside_a_blank_disk_only_what_a_full_log_has_pushed_out_goes`, and
+`tests/cluster/store/test_making_room.py::test_it_goes_too_if_one_peer_stays_shut_until_this_node_has_given_back`.
+By hand, the first case opened in 30 s, in 37 s if a was restarted too, and in 38 s if b was damaged and not erased. No disk filled, and every node had the newest log's worth of confirmed records.
 
-**Cost.** None.
-
-**Known issue.** A damaged store disk that is far behind, and has no room for two copies of the log, can fill up if another node is empty or damaged at the same time, and both then stay shut until it is given room, so give store disks twice the documented size.
+**Cost.** If a is lost too before the copy ends, records that it had already dropped for room can no longer come back from c. A disk can still fill while a peer is away, and then waits for room or restarts.

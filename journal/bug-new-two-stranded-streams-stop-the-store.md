@@ -1,6 +1,6 @@
 # New: Two stranded streams stopped the store
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the fix for [a closed giver](bug-new-a-closed-giver-was-lent-no-vote.md)
 
@@ -8,10 +8,13 @@
 
 **Cause.** Each group wants every vote, and a different node is left out of each. A node lends only once most of its peers run, and neither runs until the other has lent.
 
-**Fix.** None has been tried. Left to try: let a peer that has joined the stranded group and the list of streams count for that loan, and report its present logs.
+**Fix.** One of the two is always left out of the list of streams too. Where too few of its peers run, that one also counts a peer that waits with a whole disk and votes on that list.
+Such a peer tells its present logs on its own port, and no vote is lent until it has. The loan is then as any other: with routes only to the holders of the latest log, so it can elect nobody who lacks a write.
+A node that votes on the list never lends in this way, so two never lend to each other.
 
-**Test.** `tests/cluster/store/test_lending.py::test_one_of_two_nodes_lends_though_each_is_left_out_of_another_stranded_stream` is expected to fail. It shows the rule, and not the stall.
+**Test.** `tests/cluster/store/test_empty_logs.py::test_two_stranded_streams_get_leaders_though_a_different_node_is_left_out_of_each`,
+`tests/cluster/store/test_lending.py::test_a_waiting_peer_counts_for_a_loan_only_by_the_logs_that_it_has_now`, and
+`tests/cluster/store/test_lending.py::test_one_of_two_nodes_lends_though_each_is_left_out_of_another_stranded_stream`.
+By hand, the first case opened in 38 to 43 s, 3 times of 3. With five nodes it opened in 49 and 73 s.
 
-**Cost.** None.
-
-**Known issue.** If all store nodes stop while two streams are being made, and a different node is left out of each, the store may not open again by itself; no record was lost, and the state has only been made by emptying Raft logs.
+**Cost.** The loans are made one after the other, so that is slower than a plain restart. A waiting node's report has one more field.

@@ -103,6 +103,19 @@ async def test_a_stream_that_only_its_leader_had_logged_gets_one_again_though_no
     store.until_all_hold(range(1))
 
 
+async def test_two_stranded_streams_get_leaders_though_a_different_node_is_left_out_of_each(start_cluster):
+    """The first node loses every tie, so it is left out of all but the stream that only it has."""
+    store = started(start_cluster, 3)
+    await store.append(range(3))
+    store.until_all_hold(range(3))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        for node, disk in enumerate(store.disks):
+            for stream in ("outcomes-0", "log")[: 1 + bool(node)]:
+                empty(disk, stream)
+    store.until_all_hold(range(3))
+    assert not await store.denied(range(3))
+
+
 async def test_a_node_with_an_earlier_log_lends_its_vote_too(start_cluster, tmp_path):
     """The two that run, one with an empty log, were let in while the third's disk was blank."""
     store = started(start_cluster, 3)

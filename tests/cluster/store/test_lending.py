@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import asynccontextmanager, nullcontext, suppress
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -117,14 +117,56 @@ async def test_a_half_learned_node_sets_aside_what_its_teachers_lack_before_it_l
     assert bool(disk.leftovers(tmp_path)) == node.me.has_leftovers == sets_aside
 
 
-@pytest.mark.xfail(strict=True, reason="Each waits until the other runs.")
-def test_one_of_two_nodes_lends_though_each_is_left_out_of_another_stranded_stream():
-    def left_out_of_all_but(group: str) -> PeerStatus:
-        positions = {META_GROUP: LATER, group: LATER}
-        return PeerStatus(DiskStatus.OLD, positions=positions, has_compared=True, joined=set(positions))
+def left_out_of_all_but(*groups: str) -> PeerStatus:
+    positions = {META_GROUP: LATER, "one": LogPosition(), "other": LogPosition()}
+    return PeerStatus(DiskStatus.OLD, positions=positions, has_compared=True, joined=set(groups))
 
+
+def test_one_of_two_nodes_lends_though_each_is_left_out_of_another_stranded_stream():
+    """One of them is left out of the list of streams too."""
+    first, second = left_out_of_all_but("one"), left_out_of_all_but(META_GROUP, "other")
     third = PeerStatus(DiskStatus.RUNNING, server_name="third")
-    assert may_need_a_lender(left_out_of_all_but("one"), [left_out_of_all_but("other"), third])
+    assert may_need_a_lender(first, [second, third])
+    assert not may_need_a_lender(second, [first, third])
+    assert not may_need_a_lender(first, [left_out_of_all_but("other"), third])
+    second.positions["one"] = EARLIER._replace(looks_whole=False)
+    assert not may_need_a_lender(first, [second, third])
+
+
+# What the waiting peer has of `other` by now, whether it votes there, and who may be elected with the loan.
+WAITING = {
+    "nothing": (LogPosition(), True, {"waiting", "third"}),
+    "writes that it has confirmed since it started": (LATER, True, {"waiting"}),
+    "a log with which it does not vote": (LATER, False, None),
+    "it does not say": (None, True, None),
+}
+
+
+@pytest.mark.parametrize(("log", "votes", "holders"), WAITING.values(), ids=WAITING)
+async def test_a_waiting_peer_counts_for_a_loan_only_by_the_logs_that_it_has_now(
+    tmp_path, monkeypatch, log, votes, holders
+):
+    """By those of its start the third node could be elected, without the writes that this one has lost."""
+    waiting = rejoin.Admission(StoreSite("waiting", 1, "abc", "abc", "", 0, 0, tmp_path, b"secret"))
+    waiting.me = left_out_of_all_but(META_GROUP, *["other"] * votes)
+    now = Mock(return_value={META_GROUP: LATER, "other": log}, side_effect=None if log else OSError)
+    monkeypatch.setattr(disk, "read_positions", now)
+    monkeypatch.setattr(disk, "groups_of", lambda *_: {"other"})
+    monkeypatch.setattr(keeper, "reports_with_logs", AsyncMock(return_value=[]))
+    monkeypatch.setattr(rejoin, "_STRANDED_S", 0)
+    async with await asyncio.start_server(waiting._greet, "127.0.0.1", 0) as port:
+        at = f"127.0.0.1:{port.sockets[0].getsockname()[1]}"
+        node = rejoin.Admission(StoreSite("me", 0, ["me", at, "third"], [], "", 0, 0, tmp_path, b"secret"))
+        node.me = left_out_of_all_but("one")
+        peers = {at: waiting.me, "third": PeerStatus(DiskStatus.RUNNING, server_name="third")}
+        node._ask_peers = AsyncMock(side_effect=[peers, EOFError])  # It has one look.
+        node._logs_of_open_peers = AsyncMock(
+            return_value={"third": {META_GROUP: LATER, "other": LogPosition()}}
+        )
+        lent_to = None
+        with suppress(EOFError):
+            lent_to = {each.replace(at, "waiting") for each in (await node._find_stranded()).holders}
+    assert lent_to == holders
 
 
 def test_a_log_that_is_compacted_while_it_is_read_does_not_seem_shorter(tmp_path, monkeypatch):

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.store import disk, keeper, queries, room
 from lanternfall.cluster.store.keeper import Report
-from lanternfall.cluster.store.peers import DiskStatus
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.replicas import Reader
 from lanternfall.cluster.store.salvage import give_back
@@ -109,7 +109,6 @@ async def test_what_the_store_has_rightly_dropped_goes_too(site, tmp_path, peers
     assert kept(site.disk) == list(range(first_kept, 36))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only open peers are asked what was dropped.")
 async def test_it_goes_too_if_one_peer_stays_shut_until_this_node_has_given_back(site, tmp_path):
     for name in "bc":
         write(tmp_path / name, span(15, 34), FULL)
@@ -121,6 +120,31 @@ async def test_it_goes_too_if_one_peer_stays_shut_until_this_node_has_given_back
         addresses = ["a", "b", f"127.0.0.1:{server.sockets[0].getsockname()[1]}"]
         await room.make_before_copying(StoreSite("a", 0, addresses, "abc", "", 0, 0, site.disk, b"secret"))
     assert kept(site.disk) == list(range(15, 36))
+
+
+# The one peer that reports: its records, limits and floor. Then the other's disk, and the first that stays.
+ALONE = {
+    "its log is full": (span(15, 34), FULL, 15, DiskStatus.BLANK, 15),
+    "it has room, so it may have lost them": (span(15, 24), FULL, 15, DiskStatus.BLANK, 1),
+    "it has not seen them go": (span(15, 34), FULL, 1, DiskStatus.BLANK, 1),
+    "its log has a hole": (span(15, 19) + span(30, 44), FULL, 15, DiskStatus.BLANK, 1),
+    "it was made anew": (span(1001, 1020), FULL | {"first_seq": 1001}, 1001, DiskStatus.BLANK, 1),
+    "the other has yet to be compared": (span(15, 34), FULL, 15, DiskStatus.OLD, 1),
+    "the other is silent": (span(15, 34), FULL, 15, None, 1),
+}
+
+
+@pytest.mark.parametrize(("records", "limits", "floor", "other", "first_kept"), ALONE.values(), ids=ALONE)
+async def test_beside_a_blank_disk_only_what_a_full_log_has_pushed_out_goes(
+    site, tmp_path, monkeypatch, records, limits, floor, other, first_kept
+):
+    write(tmp_path / "b", records, limits)
+    replica = replace(Reader(tmp_path / "b").read()["log"], floor_seq=floor)
+    keeper.reports_with_logs.return_value.append(Report("b", {"log": replica}))
+    statuses = [PeerStatus(DiskStatus.RUNNING, server_name="b"), other and PeerStatus(other)]
+    monkeypatch.setattr(room, "ask_status", AsyncMock(side_effect=statuses))
+    await room.make_before_copying(site)
+    assert kept(site.disk) == list(range(first_kept, 36))
 
 
 def test_a_disk_that_filled_up_first_makes_room_as_it_starts(site, monkeypatch):

@@ -14,7 +14,7 @@ import shutil
 import signal
 import time
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -33,6 +33,7 @@ from lanternfall.cluster.store.server import StoreSite, allow_direct_reads, life
 from lanternfall.cluster.supervisor import die_with
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import DISK_SIZES, StoreAway
+from lanternfall.runtime.tls import key_for
 
 _LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
 _CPU_SHARE = 0.1
@@ -51,6 +52,8 @@ class Report(Struct):
     term_ends: dict[str, dict[int, int]] = {}
     dates: dict[str, tuple[int, int]] = {}  # See `Reader.dates_up_to`.
     notes: eras.Notes = {}  # With its logs, or to a keeper that lacks them.
+    # From a node that waits, and votes on the list of streams. Its `logs` are those of its start.
+    logs_now: dict[str, disk.LogPosition] = {}
 
 
 def add_logs(report: Report, root: Path, reader: Reader, seqs: dict[str, int]) -> None:
@@ -78,6 +81,24 @@ async def ask(
                 return msgspec.msgpack.decode(reply.data, type=Report)
             await rest(_POLL_S)
     return Report()
+
+
+def report_request(site: StoreSite) -> bytes:
+    """For a closed node's own port. A line of numbers follows."""
+    return f"{key_for('store-replicas', site.secret)}?\n".encode()
+
+
+async def ask_closed(site: StoreSite, address: str, seqs: dict[str, int]) -> Report | None:
+    """A node that is not open has no keeper, and answers for itself. `None` if it could not be asked."""
+    with suppress(OSError, msgspec.DecodeError):
+        async with asyncio.timeout(_ANSWER_S):
+            reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
+            with closing(writer):
+                await reader.readline()
+                writer.write(report_request(site) + msgspec.json.encode(seqs) + b"\n")
+                answer = await reader.read()  # 0.2.0 gives none.
+                return msgspec.json.decode(answer or b"{}", type=Report)
+    return None
 
 
 async def reports_with_logs(site: StoreSite, seqs: dict[str, int] | None = None) -> list[Report]:
@@ -399,7 +420,9 @@ class Keeper:
             await request.respond(msgspec.msgpack.encode(report))
 
         async def tell_size(request: Msg) -> None:
-            await request.respond(b"%d" % shutil.disk_usage(self._site.disk).total)
+            await request.respond(
+                b"%d" % shutil.disk_usage(self._site.disk).total
+            )
 
         async def hear(reply: Msg) -> None:
             if (report := msgspec.msgpack.decode(reply.data, type=Report)).name != self._site.name:

@@ -76,6 +76,12 @@ class PeerStatus(Struct):
         return self.disk_status == DiskStatus.RUNNING
 
     @property
+    def votes_on_streams(self) -> bool:
+        """Whether it waits with a disk that looked whole, and has joined the group that lists the streams."""
+        is_whole = all(each.looks_whole for each in self.logs.values())
+        return self.disk_status == DiskStatus.OLD and META_GROUP in self.joined and is_whole
+
+    @property
     def logs(self) -> dict[str, LogPosition]:
         """The positions that are not empty."""
         return {group: each for group, each in self.positions.items() if each.last_index}
@@ -150,9 +156,20 @@ def groups_that_need(mine: dict[str, LogPosition], running: Sequence[dict[str, L
     return set(filter(is_needed, whole_or_empty))
 
 
+def stand_in_for_running(me: PeerStatus, peers: Collection[PeerStatus]) -> list[PeerStatus]:
+    """The waiting peers that count for a loan where too few run, since they may need this vote before they can.
+
+    They vote on the list of streams and this node does not, so two never lend to each other.
+    """
+    is_outside = me.disk_status == DiskStatus.OLD and META_GROUP not in me.joined
+    are_few = 2 * sum(peer.runs for peer in peers) <= len(peers)
+    return [peer for peer in peers if peer.votes_on_streams] if is_outside and are_few else []
+
+
 def may_need_a_lender(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
-    """Whether most nodes run, and the logs of the rest are known. One may stay closed until it has been lent to."""
-    return 2 * sum(peer.runs for peer in peers) > len(peers) and all(
+    """Whether enough nodes vote, and the logs of the rest are known. One may stay closed until it is lent to."""
+    voters = sum(peer.runs for peer in peers) + len(stand_in_for_running(me, peers))
+    return 2 * voters > len(peers) and all(
         each.has_compared for each in (me, *peers) if each.disk_status == DiskStatus.OLD
     )
 
@@ -182,8 +199,9 @@ def stranded_groups(logs: dict[str, dict[str, LogPosition]]) -> dict[str, set[st
 def choose_loan(
     me: PeerStatus, peers: dict[str, PeerStatus], running: dict[str, dict[str, LogPosition]]
 ) -> Loan | None:
-    """`peers` are all of them, and `running` has the present logs of those that run. Both are by address."""
-    if any(peer.runs and at not in running for at, peer in peers.items()):
+    """`peers` are all of them, and `running` has the present logs of those that count. Both are by address."""
+    stand_ins = stand_in_for_running(me, peers.values())
+    if any((peer.runs or peer in stand_ins) and at not in running for at, peer in peers.items()):
         return None
     logs = {at: running.get(at) or peer.logs for at, peer in peers.items()}
 
@@ -193,10 +211,13 @@ def choose_loan(
         mine, theirs = me.positions[group], logs[min(holders)][group]
         return group not in me.joined and (not mine.last_index or (mine.looks_whole and mine <= theirs))
 
+    def voters_in(group: str) -> set[str]:
+        return {at for at in running if peers[at].disk_status != DiskStatus.OLD or group in peers[at].joined}
+
     holders = {
         group: holding
         for group, latest in stranded_groups(logs).items()
-        if (holding := latest & running.keys()) and may_follow(group, holding)
+        if (holding := latest & voters_in(group)) and may_follow(group, holding)
     }
     if not (holders and (teachers := latest_in(META_GROUP, logs) & running.keys())):
         return None

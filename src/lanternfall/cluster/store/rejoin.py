@@ -63,6 +63,7 @@ from lanternfall.cluster.store.peers import (
     must_start_again,
     need_a_damaged_vote,
     restarts_before,
+    stand_in_for_running,
     terms_of_learners,
 )
 from lanternfall.cluster.store.queries import commit_to_all, list_streams, others_have_any, until_level
@@ -149,7 +150,7 @@ class Admission:
         self._strays: set[str] = set()  # Then, its Raft groups that are no part of the store's history.
         self._on_routes = asyncio.Lock()  # For a relay or a loan. Peers refuse a second server of one name.
         self._replicas_request = f"{key_for('store-replicas', site.secret)}\r\n".encode()
-        self._dates_request = self._replicas_request[:-2] + b"?\n"  # As long. A line of numbers follows.
+        self._dates_request = keeper.report_request(site)  # As long.
 
     async def run(self) -> None:
         site = self.site
@@ -216,12 +217,26 @@ class Admission:
         """Once it runs, its logs grow, so it says what a keeper would. Only then does it give its name."""
         root = self.site.disk
         if not self.me.runs:
-            return keeper.Report(
+            report = keeper.Report(
                 logs=self.me.logs, dates=self.reader.dates_up_to(seqs), notes=eras.read(root)
             )
+            if self.me.votes_on_streams:
+                report.logs_now = await asyncio.to_thread(self._read_logs_now)
+            return report
         report = keeper.Report(self.site.name, await asyncio.to_thread(self.reader.read))
         keeper.add_logs(report, root, self.reader, seqs)
-        return msgspec.structs.replace(report, replicas={})
+        report.replicas = {name: each for name, each in report.replicas.items() if not each.limits.is_table}
+        return report
+
+    def _read_logs_now(self) -> dict[str, LogPosition]:
+        """Its replicas were whole at its start. To say so still can only keep a vote from an earlier log."""
+        root = self.site.disk
+        in_use = disk.groups_of(root, {folder.name for folder in disk.streams_in(root)})
+        return {
+            group: each._replace(looks_whole=bool(each.last_index))
+            for group, each in self._read_positions({}).items()
+            if each.last_index or group in in_use
+        }
 
     async def _until_vouched_for(self) -> None:
         while not (disk.is_vouched_for(self.site.disk) and await self._may_take_the_word()):
@@ -523,15 +538,7 @@ class Admission:
                     self._strays = logs.keys() - ends.keys() - report.logs.keys()
 
     async def _history_of(self, address: str) -> keeper.Report | None:
-        with suppress(OSError, msgspec.DecodeError):
-            async with asyncio.timeout(_COMPARING_S):
-                reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
-                with closing(writer):
-                    await reader.readline()
-                    writer.write(self._dates_request + msgspec.json.encode(self._last_seqs()) + b"\n")
-                    answer = await reader.read()  # 0.2.0 gives none.
-                    return msgspec.json.decode(answer or b"{}", type=keeper.Report)
-        return None
+        return await keeper.ask_closed(self.site, address, self._last_seqs())
 
     def compare_with(self, theirs: Replicas) -> None:
         """Lowers the rank of each replica that lacks something of theirs."""
@@ -680,7 +687,11 @@ class Admission:
                 await rest(_LENDING_S)
 
         async def until_one_restarts(addresses: Collection[str]) -> None:
-            while all(peer.runs for at, peer in (await self._ask_peers()).items() if at in addresses):
+            while all(
+                peer.runs or peer.votes_on_streams
+                for at, peer in (await self._ask_peers()).items()
+                if at in addresses
+            ):
                 await rest(_POLL_S)
 
         while True:
@@ -708,7 +719,11 @@ class Admission:
             peers = await self._ask_peers()
             if len(peers) < len(self.site.peers) or not may_need_a_lender(me, list(peers.values())):
                 continue
-            if not (loan := choose_loan(me, peers, await self._logs_of_open_peers())):
+            present, stand_ins = await self._logs_of_open_peers(), stand_in_for_running(me, peers.values())
+            for at, peer in peers.items():
+                if peer in stand_ins and (report := await self._history_of(at)) and report.logs_now:
+                    present[at] = report.logs_now
+            if not (loan := choose_loan(me, peers, present)):
                 continue
             if me.disk_status != DiskStatus.OLD and not me.logs:
                 return loan

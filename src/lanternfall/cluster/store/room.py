@@ -15,7 +15,8 @@ from typing import NoReturn
 
 from lanternfall.api.request_log.archive import SLACK_BYTES_PER_SHARD
 from lanternfall.cluster.store import disk, keeper
-from lanternfall.cluster.store.replicas import read_limits
+from lanternfall.cluster.store.peers import DiskStatus, ask_status
+from lanternfall.cluster.store.replicas import Replica, read_limits
 from lanternfall.cluster.store.server import RestrictedServer, StoreSite
 from lanternfall.runtime.process import rest, sync_directory, write_atomically
 from lanternfall.runtime.store import MIN_FREE_BYTES
@@ -35,14 +36,37 @@ def is_short(root: Path) -> bool:
 
 
 async def ask_dropped(site: StoreSite) -> Dropped:
-    """What a majority of the store has seen go rightly from the start of each log."""
-    reports, dropped = await keeper.reports_with_logs(site), {}
+    """What a majority of the store has seen go rightly from the start of each log.
+
+    If blank disks leave no majority to say so, each of the others must also hold a full log of later records.
+    No loss can look like that, and `salvage` would not give back what came before such a log.
+    """
+
+    async def ask_if_closed(address: str) -> tuple[bool, keeper.Report | None]:
+        """Also whether its disk is blank."""
+        if not (peer := await ask_status(address)) or peer.server_name:
+            return False, None
+        report = await keeper.ask_closed(site, address, {}) if peer.runs else None
+        return peer.disk_status == DiskStatus.BLANK, report
+
+    reports, closed = await asyncio.gather(
+        keeper.reports_with_logs(site), asyncio.gather(*map(ask_if_closed, site.peers))
+    )
+    opened = {report.name for report in reports}  # One that has opened meanwhile counts once.
+    reports = [*reports, *(report for _, report in closed if report and report.name not in opened)]
+    blanks, dropped = sum(is_blank for is_blank, _ in closed), {}
     for name in {name for report in reports for name in report.replicas}:
         copies = [report.replicas[name] for report in reports if name in report.replicas]
-        if 2 * len(copies) > len(site.client_addresses):
+        are_all = len(copies) + blanks == len(site.peers)
+        if 2 * len(copies) > len(site.client_addresses) or (are_all and all(map(_is_full, copies))):
             end_seq = min(min(each.floor_seq, each.first_seq) for each in copies)
             dropped[name] = range(max(each.limits.first_seq for each in copies), end_seq)
     return dropped
+
+
+def _is_full(replica: Replica) -> bool:
+    """With no record missing from the middle."""
+    return replica.may_be_full(replica) and all(gap.stop <= replica.first_seq for gap in replica.gaps)
 
 
 async def make_before_copying(site: StoreSite) -> None:
