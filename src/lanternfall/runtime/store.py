@@ -35,7 +35,7 @@ _LENGTH = "Lanternfall-Bytes"
 _REST_OF_HEADERS = re.compile(rb"[ -~\r\n]{0,200}\r\n\r\n")
 MIN_FREE_BYTES = 32 * 2**20  # For a server to recover its streams, and begin a new block of each.
 TIMEOUT_S = PROBE_S = 2.0
-DISK_SIZES, _HEARING_S = "replicas.disks", 1.0
+DISK_SIZES = "replicas.disks"  # Each node's keeper answers under its rank.
 _PROBED_TABLE = "control"
 _RETRY_S = 0.2
 _RETRY_NEAREST_S = 30.0
@@ -188,18 +188,6 @@ class StoreConnection:
         return tuple(
             map(int, (await self._ask_about_server()).get("metadata", {}).get("admitted_at", "").split())
         )
-
-    async def ask_least_disk_bytes(self, nodes: int) -> int | None:
-        """Of the nodes whose keepers answer."""
-        sizes: list[int] = []
-        try:
-            async with self.ask_for_batch(DISK_SIZES, {"batch": nodes}, _HEARING_S) as next_reply:
-                with suppress(TimeoutError):
-                    while len(sizes) < nodes and (size := (await next_reply()).data):
-                        sizes.append(int(size))
-        except (OSError, NatsError):
-            raise StoreAway from None
-        return min(sizes, default=None)
 
     async def ask_copies(self) -> int:
         """How many a stream must have: one on every node."""

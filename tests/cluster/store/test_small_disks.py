@@ -47,17 +47,18 @@ async def test_a_node_takes_its_replica_of_a_stream_that_may_outgrow_its_disk(tm
                 eventually(lambda mark=mark: all(mark in stored_at(sites[2].disk, each) for each in streams))
 
 
-async def test_the_log_does_not_grow_past_the_smallest_disk(store, caplog):
+async def test_the_log_does_not_grow_past_the_smallest_disk(store, caplog, monkeypatch):
     async def size_mib(pods: int) -> int:
         pages = Archive(connection, replace(fleet_of(pods), stores=3))
         await patiently(pages.prepare)
         return (await patiently(pages._api, "INFO", 0, {}))["config"]["max_bytes"] >> 20
 
     async with store.at(0) as connection:
-        while (least_bytes := await patiently(connection.ask_least_disk_bytes, 3)) is None:
+        archive = Archive(connection, replace(fleet_of(1), stores=3))
+        while (least_bytes := await patiently(archive._ask_least_disk_bytes, 3)) is None:
             await asyncio.sleep(0.1)
         assert least_bytes == pytest.approx(shutil.disk_usage(store.disks[0]).total, rel=0.5)
-        connection.ask_least_disk_bytes = AsyncMock(return_value=500 * 2**20)
+        monkeypatch.setattr(Archive, "_ask_least_disk_bytes", AsyncMock(return_value=500 * 2**20))
         assert [await size_mib(pods) for pods in (12, 13, 20)] == [128, 128, 128]
         assert "disk is too small" in caplog.text
         with pytest.raises(StoreAway):

@@ -16,7 +16,7 @@ import time
 import zlib
 from bisect import bisect
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import datetime
 from math import inf
@@ -28,7 +28,7 @@ from nats.errors import Error as NatsError
 from lanternfall.api.request_log.records import Record, find
 from lanternfall.config.fleet import STORE_COUNTS, Fleet
 from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection
+from lanternfall.runtime.store import DISK_SIZES, MIN_FREE_BYTES, StoreAway, StoreConnection
 
 log = logging.getLogger(__name__)
 
@@ -392,10 +392,23 @@ class Archive:
     async def _has_room(self, shard: int, copies: int) -> bool:
         """On every node, for that stream's set and the one before it. A store of one refuses by itself."""
         needed_bytes = self._needed_bytes(with_reserve=shard >= self._shards)
-        if copies > 1 and (await self.connection.ask_least_disk_bytes(copies) or inf) < needed_bytes:
+        if copies > 1 and (await self._ask_least_disk_bytes(copies) or inf) < needed_bytes:
             self._explain(_NO_ROOM)
             return False
         return True
+
+    async def _ask_least_disk_bytes(self, nodes: int) -> int | None:
+        """Of the nodes whose keepers answer."""
+        replies = list[dict[str, Any]]()
+
+        async def ask(rank: int) -> None:
+            with suppress(StoreAway):  # That node may be frozen.
+                replies.append(await self.connection.ask(f"{DISK_SIZES}.{rank}", b"{}"))
+
+        await asyncio.gather(*map(ask, range(nodes)))
+        if not replies:
+            raise StoreAway
+        return min((reply["size_bytes"] for reply in replies if "size_bytes" in reply), default=None)
 
     def _needed_bytes(self, *, with_reserve: bool) -> int:
         sizes = [self._shard_bytes, *[self._reserved_shard_bytes] * with_reserve]

@@ -421,7 +421,7 @@ class Keeper:
 
         async def tell_size(request: Msg) -> None:
             await request.respond(
-                b"%d" % shutil.disk_usage(self._site.disk).total
+                msgspec.json.encode({"size_bytes": shutil.disk_usage(self._site.disk).total})
             )
 
         async def hear(reply: Msg) -> None:
@@ -435,7 +435,7 @@ class Keeper:
                 client = self._connection.client
                 for subject in (_EVERY_KEEPER, _subject(self._site.name)):
                     await client.subscribe(subject, cb=answer)
-                await client.subscribe(DISK_SIZES, cb=tell_size)
+                await client.subscribe(f"{DISK_SIZES}.{self._site.rank}", cb=tell_size)
                 inbox = await client.subscribe(client.new_inbox(), cb=hear)
                 while client.is_connected:
                     known = msgspec.msgpack.encode(list(eras.read(self._site.disk)))
