@@ -465,6 +465,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Under eventlet, every call with a body over 8 KiB failed](bug-new-eventlet-failed-long-calls.md)
 - [Over TLS 1.3, an upload stayed for 10 s with a dead machine](bug-new-tls-tickets-passed-for-an-answer.md)
 - [A busy event loop slowed uploads past their deadlines](bug-new-a-busy-loop-slowed-uploads.md) (**partly fixed**)
+- [The blocking client waited for DNS past its deadline](bug-new-a-look-up-outlasted-the-deadline.md) (**partly fixed**)
+- [With slow DNS, the asyncio client found no scheduler](bug-new-a-look-up-outlasted-every-probe.md) (**partly fixed**)
 - [An unstreamed call raised after its deadline](bug-new-a-whole-reply-raised-after-its-deadline.md)
 - [Behind nginx, one dead machine failed a tenth of the shipped client's calls](bug-new-a-proxys-504-ended-a-call.md)
 - [After two partitions, a stream waited 34 s with every node well](bug-new-stalls-were-waited-out-after-they-ended.md)

@@ -38,6 +38,7 @@ from lanternfall.client.journey import (
     note_probe,
     probe_request,
 )
+from lanternfall.client.names import SlowNames, connect_by_the_deadline
 from lanternfall.client.wire import Wire, tapped, tapped_async, watching
 
 if TYPE_CHECKING:
@@ -60,6 +61,7 @@ class ResumingTransport(httpx2.BaseTransport):
     ) -> None:
         self._endpoints, self._timeouts = Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()
         self._inner = inner or httpx2.HTTPTransport(limits=_LIMITS)
+        connect_by_the_deadline(self._inner)
         self._probes: dict[Endpoint, futures.Future[bool]] = {}  # Requests that fail together share them.
         self.moves, self._state = threading.Semaphore(MAX_MOVES_IN_FLIGHT), ClientState()
         self._turns = {each: threading.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
@@ -158,7 +160,7 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
     ) -> None:
         self._endpoints, self._timeouts = Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()
         self.pauses, self.moves = PauseDetector(), threading.Semaphore(MAX_MOVES_IN_FLIGHT)
-        self._inner = inner or AsyncPools()
+        self._inner, self._names = inner or AsyncPools(), SlowNames()
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
         self._turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
         self._ticking_until_s = 0.0
@@ -213,8 +215,8 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
             if not journey.may_send(has_turn) or endpoint.failed_s > queued_s:
                 return None
             self._watch_for_pauses()
-            request, wire = tapped_async(journey.next_request(endpoint)), Wire(lambda: journey.left_s)
-            with watching(wire):
+            request = self._names.spared(tapped_async(journey.next_request(endpoint)))
+            with watching(wire := Wire(lambda: journey.left_s)):
                 if len(request.content) <= PIECE_BYTES:
                     return await self._inner.handle_async_request(request)
                 request.stream = _Upload(journey, request.content, wire)
@@ -242,6 +244,7 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
         self._ticking_until_s = 0.0
         for probe in self._probes.values():
             probe.cancel()
+        self._names.close()
         await self._inner.aclose()
 
     async def search(self, journey: Journey) -> Endpoint | None:
@@ -252,7 +255,8 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
             for _ in range(_PROBES_WHILE_PAUSED):
                 self._watch_for_pauses()
                 with suppress(Exception):
-                    response = await self._inner.handle_async_request(tapped_async(probe_request(endpoint)))
+                    request = self._names.spared(tapped_async(probe_request(endpoint)), is_probe=True)
+                    response = await self._inner.handle_async_request(request)
                     await response.aread()
                     return note_probe(endpoint, response)
                 if not self.pauses.was_paused(monotonic()):

@@ -75,6 +75,10 @@ class Wire:
 _wire: ContextVar[Wire | None] = ContextVar("wire", default=None)
 
 
+def current_wire() -> Wire | None:
+    return _wire.get()
+
+
 @contextmanager
 def watching(wire: Wire) -> Iterator[None]:
     token = _wire.set(wire)

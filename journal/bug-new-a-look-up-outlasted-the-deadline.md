@@ -1,0 +1,18 @@
+# New: The blocking client waited for DNS past its deadline
+
+**Status:** partly fixed
+
+**Found by:** an independent tester, with real processes and a name server of its own
+
+**How it showed.** With one URL that had a name, and the network cut, calls with a deadline of 5 s raised after 10.6 to 11.3 s. With DNS answering and four silent addresses, they raised after up to 7.3 s.
+
+**Cause.** The HTTP library connects in the caller's thread. Its look-up has no timeout, and each address gets the whole of one.
+
+**Fix.** With under 300 s left, the name is looked up on a thread, which is waited for only until the deadline. Each address is then given no more than is left. Those calls now raise at 4.95 s.
+The same was tried under gevent with real threads, and undone there: each thread left its event loop open, 1,400 descriptors after 600 calls.
+
+**Test.** `tests/api/test_client_names.py::test_the_blocking_client_does_not_wait_for_a_name_past_its_deadline`, and the next.
+
+**Cost.** A short-lived thread for each such new connection. The fix reaches into the library's private `_pool._network_backend`, and does nothing if that is gone. A transport's own `retries` no longer repeat such a look-up.
+
+**Known issue.** The blocking client can still wait for a silent name server past its deadline if it is given an `inner` transport that is not an `httpx2.HTTPTransport`, or if gevent or eventlet has patched sockets but not threads, so give it addresses there.

@@ -1,0 +1,153 @@
+"""Looking up a scheduler's name, which the HTTP library does as part of connecting.
+
+When it blocks, it gives the look-up no limit, and each address a whole timeout, so a call could outlast its
+deadline. Under asyncio the look-up counts towards the timeout, so with a slow name server no probe would ever pass.
+Neither remedy lengthens a timeout, which would make every search wait longer for a machine that is gone.
+"""
+
+import asyncio
+import ipaddress
+import math
+import socket
+import threading
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from time import monotonic
+from typing import Any
+
+import httpx2
+
+from lanternfall.client.wire import current_wire
+
+_LONGEST_LOOK_UP_S = 300.0  # A resolver gives up sooner, so a call with more time left needs no thread.
+_SLOW_LOOK_UP_S = 0.5
+_KEPT_S = 30.0
+
+
+def connect_by_the_deadline(inner: httpx2.BaseTransport) -> None:
+    """The library has no public way in. A transport of another kind is left as it is."""
+    backend: Any = getattr(getattr(inner, "_pool", None), "_network_backend", None)
+    with suppress(AttributeError):
+        if not isinstance(backend.connect_tcp, _TimelyConnect):
+            backend.connect_tcp = _TimelyConnect(backend.connect_tcp)
+
+
+@dataclass
+class _TimelyConnect:
+    connect: Callable[..., Any]
+
+    def __call__(self, host: str, port: int, timeout: float | None = None, **options: Any) -> Any:
+        wire = current_wire()
+        if not wire or wire.left_s() > _LONGEST_LOOK_UP_S or _is_address(host) or _is_half_green():
+            return self.connect(host, port, timeout=timeout, **options)
+        *others, last = _look_up(host, port, wire.left_s()) or [host]
+        for address in others:
+            with suppress(Exception):
+                return self.connect(address, port, timeout=wire.limit_s(timeout), **options)
+        return self.connect(last, port, timeout=wire.limit_s(timeout), **options)
+
+
+def _look_up(host: str, port: int, wait_s: float) -> list[str]:
+    """Only this is left to a thread. Under gevent a socket belongs to the thread that made it."""
+    addresses, errors, done = list[str](), list[Exception](), threading.Event()
+
+    def ask() -> None:
+        try:
+            addresses.extend(_addresses(socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM)))
+        except Exception as error:
+            errors.append(error)
+        done.set()
+
+    try:
+        threading.Thread(target=ask, name="lanternfall-look-up", daemon=True).start()
+    except RuntimeError:  # There are no more threads, or the program is ending.
+        ask()
+    if not done.wait(max(wait_s, 0.0)):
+        raise httpx2.ConnectTimeout(f"time ran out while {host} was being looked up")
+    if errors:
+        raise httpx2.ConnectError(str(errors[0])) from errors[0]
+    return addresses
+
+
+@dataclass
+class _LookUp:
+    task: asyncio.Task[None] | None = None
+    addresses: list[str] = field(default_factory=list)
+    until_s: float = math.inf
+
+
+class SlowNames:
+    """For asyncio. A probe also looks its name up apart, where the probe's timeout cannot cut that off.
+
+    If the answer is slow, and nothing has connected by that name meanwhile, connections go straight to its
+    addresses for a while: to each in turn, until it fails.
+    """
+
+    def __init__(self) -> None:
+        self._look_ups: dict[tuple[str, int], _LookUp] = {}
+
+    def spared(self, request: httpx2.Request, *, is_probe: bool = False) -> httpx2.Request:
+        """For a request that has been tapped."""
+        theirs, name, address = request.extensions["trace"], ("", 0), None
+
+        async def trace(event: str, info: dict[str, Any]) -> None:
+            nonlocal name, address
+            if event.endswith("connect_tcp.started"):
+                name = info["host"], info["port"]
+                address = self._address_of(name, may_ask=is_probe)
+                info["host"] = address or info["host"]
+            elif event.endswith("connect_tcp.complete") and not address:
+                self._forget(name)
+            elif event.endswith("connect_tcp.failed") and isinstance(info["exception"], Exception):
+                known = self._look_ups.get(name)
+                if known and address in known.addresses:
+                    known.addresses.remove(address)
+            await theirs(event, info)
+
+        request.extensions["trace"] = trace
+        return request
+
+    def close(self) -> None:
+        for name in list(self._look_ups):
+            self._forget(name)
+
+    def _address_of(self, name: tuple[str, int], *, may_ask: bool) -> str | None:
+        known = self._look_ups.get(name)
+        if known and known.addresses and monotonic() < known.until_s:
+            return known.addresses[0]
+        is_asking = known and known.task and not known.task.done()
+        if may_ask and not is_asking and not _is_address(name[0]):
+            self._look_ups[name] = known = _LookUp()
+            known.task = asyncio.create_task(_keep_if_slow(name, known))
+        return None
+
+    def _forget(self, name: tuple[str, int]) -> None:
+        if (known := self._look_ups.pop(name, None)) and known.task:
+            known.task.cancel()
+
+
+async def _keep_if_slow(name: tuple[str, int], look_up: _LookUp) -> None:
+    began_s = monotonic()
+    with suppress(Exception):
+        found = await asyncio.get_running_loop().getaddrinfo(*name, type=socket.SOCK_STREAM)
+        if monotonic() - began_s > _SLOW_LOOK_UP_S:
+            look_up.addresses, look_up.until_s = _addresses(found), monotonic() + _KEPT_S
+
+
+def _addresses(found: Sequence[tuple[Any, ...]]) -> list[str]:
+    """A link-local IPv6 address means nothing without its interface."""
+    return [f"{at[0]}%{at[3]}" if any(at[3:]) and "%" not in at[0] else at[0] for *_, at in found]
+
+
+def _is_half_green() -> bool:
+    """gevent or eventlet has replaced sockets but not threads. Each real thread would leave an event loop open."""
+    is_green = socket.socket.__module__.startswith(("gevent", "eventlet"))
+    return is_green and threading.get_ident.__module__ == "_thread"
+
+
+def _is_address(host: str) -> bool:
+    with suppress(ValueError):
+        ipaddress.ip_address(host)
+        return True
+    return False
