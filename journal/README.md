@@ -494,6 +494,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A garbage collection during one scrape got the next refused](bug-new-a-pause-got-the-next-scrape-refused.md)
 - [A scheduler's first request paid for reading the tokenizer](bug-new-the-first-request-read-the-tokenizer.md)
 - [The shipped client began a deadline only after it had parsed the body](bug-new-the-clients-deadline-began-late.md)
+- [A full engine was taken for hung, and its finished replies were held](bug-new-a-full-engine-was-taken-for-hung.md) (**partly fixed**)
 - [Loading an adapter failed a base reply that was right](bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
 - [A load of somebody else's adapter threw away unstreamed replies](bug-new-an-unrelated-load-threw-away-replies.md) (**partly fixed**)
 - [With no generation prompt, a reply's role was not vLLM's](bug-new-a-replys-role-was-not-vllms.md)

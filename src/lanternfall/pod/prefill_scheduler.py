@@ -60,6 +60,7 @@ _BATCH_MARGIN_S = 0.02
 _SLOWDOWN_WEIGHT = 0.3
 _SLOWDOWN_MEMORY_S, _MAX_REMEMBERED_SLOWDOWN = 5.0, 4.0
 _USUAL_OVERRUN_S = 0.5  # A batch that is later than this has stalled.
+_FULL_ENGINE_TPOTS = 3  # The step of one that only has no free slot: too slow for more work, but no crawl.
 
 
 @dataclass(slots=True, eq=False)
@@ -71,6 +72,7 @@ class PrefillBatch:
     ends_s: float  # When it is expected to end.
     mixed: bool
     started_s: float
+    started_steps: float = 0.0  # The engine's count then.
     host_wait_s: float = 0.0  # The longest that it could wait for the host link.
     stopwatch: Stopwatch | None = None  # A mixed batch has none.
 
@@ -279,12 +281,23 @@ class PrefillScheduler:
         for batch in self.running:
             if batch.overdue_s(looked_s):
                 modelled_s = batch.lane_s + batch.mixed * _MIXED_STEPS * self.step_target_s
-                self._observe(max((looked_s - batch.started_s) / modelled_s, self.slowdown))
+                slowdown = min((looked_s - batch.started_s) / modelled_s, self._worst_slowdown_beside(batch))
+                self._observe(max(slowdown, self.slowdown))
         is_idle = not (self._streams or self.running)
         # A pod that looks slow gets no work, and could never show that it has recovered.
         if is_idle and self.io.now_s() - self._measured_at_s > _SLOWDOWN_MEMORY_S:
             self.slowdown = min(self.slowdown, _MAX_REMEMBERED_SLOWDOWN)
             self._observe(1.0)
+
+    def _worst_slowdown_beside(self, batch: PrefillBatch) -> float:
+        """A real engine keeps a batch waiting while its slots are full. Its streams show that it still runs."""
+        steps = self._steps - batch.started_steps
+        if not (self.engine.capabilities.is_external and self._streams and steps > 0):
+            return math.inf
+        step_s = max(
+            (self._steps_at_s - batch.started_s) / steps, _FULL_ENGINE_TPOTS * self.objectives.tpot_s
+        )
+        return step_s / self.profile.step_s(0, 0)
 
     def note_memory_taken(self, tokens: int) -> None:
         """Taking memory may offload as much KV cache to host memory, and iterations can wait behind that."""
@@ -573,6 +586,7 @@ class PrefillScheduler:
             host_tokens = sum([task.sequence.host_blocks for task in shares]) * BLOCK_TOKENS
             loading_s = self.profile.host_load_s(host_tokens) if host_tokens else 0.0
             batch.host_wait_s = max(loading_s, self._meter.host_backlog_s())
+        batch.started_steps = self._steps
         self.running.append(batch)
         self.engine.prefill(chunks, partial(self._on_done, batch), mixed=mixed)
 

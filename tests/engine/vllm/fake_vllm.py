@@ -173,6 +173,8 @@ class FakeVllm:
         self.scored_token_s = 0.0  # For each token of an examination's prompts. They take part in its steps.
         self.steps_again_s = 0.0  # Until then, on the monotonic clock, it is in one slow step.
         self.running: int | None = None  # What its metrics say, if anything.
+        self.slots, self.made_tokens = asyncio.Semaphore(2**20), 0  # As with `--max-num-seqs`.
+        self.logs_stats = True  # If not, its metrics do not count tokens.
         self.can_fetch = self.has_adapter = True
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
         self._cached: set[tuple[int, ...]] = set()
@@ -230,6 +232,7 @@ class FakeVllm:
                 f"process_start_time_seconds {self.started_s}" if self.started_s else "",
                 f"vllm:cache_config_info{{{self.cache_config},{config}}} 1.0",
                 f"vllm:kv_cache_usage_perc {self.used}",
+                f'vllm:generation_tokens_total{{engine="0"}} {self.made_tokens:e}' * self.logs_stats,
                 "" if self.running is None else f'vllm:num_requests_running{{engine="0"}} {self.running}.0',
                 f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',
             )
@@ -361,6 +364,11 @@ class FakeVllm:
                 events = [opening] * ("messages" in body) + [failure]
                 return web.Response(text="".join(f"data: {json.dumps(each)}\n\n" for each in events))
             return web.json_response(failure, status=500)
+        async with self.slots:
+            return await self._run(http, body)
+
+    async def _run(self, http: web.Request, body: dict[str, Any]) -> web.StreamResponse:
+        prompt, is_probe = body["prompt"], body["prompt"] == [0]
         await self._fetch(body)
         ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
         cached_tokens = max((end for end in ends if tuple(prompt[:end]) in self._cached), default=0)
@@ -431,6 +439,7 @@ class FakeVllm:
         made, self.breaks_after = tokens[: self.breaks_after], None
         for _ in made:
             await self._take_time(self.token_s)
+            self.made_tokens += 1
         if made != tokens and self.breaks_with != "abort":
             return web.json_response(_error("Internal server error", code=500), status=500)
         choice = whole_choice_for(body, made, self.whole_tool) | ({} if made == tokens else _ABORTED)
@@ -457,6 +466,7 @@ class FakeVllm:
             for start in range(0, len(tokens), step):
                 count = min(start + step, len(tokens))
                 await self._take_time(self.token_s)
+                self.made_tokens += count - start
                 if self.weights_now(body) != body.get("weights", 0) and self.loads_reach_streams:
                     tokens[start:count] = [LOADED_TOKEN] * (count - start)
                 self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)

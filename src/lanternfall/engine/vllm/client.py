@@ -378,17 +378,24 @@ class VllmClient:
                 vouch()
                 return data
 
-        asked = asyncio.create_task(ask())
-        try:
+        async def see_prefilled() -> None:
             # The engine takes requests in order, so by a later probe's token the prompt has had its step. The first
             # probe may overtake it on the way.
             for _ in range(2 if self._guard else 0):
                 if not asked.done():
                     await self.probe(ask_for_handoff=False)
+
+        asked, probing = asyncio.create_task(ask()), asyncio.create_task(see_prefilled())
+        try:
+            # In a full engine a probe can wait for a slot until long after the reply has ended.
+            await asyncio.wait([asked, probing], return_when=asyncio.FIRST_COMPLETED)
+            if probing.done():
+                probing.result()
             end_turn()
             answer = _checked(data := await asked)
         finally:
             asked.cancel()
+            probing.cancel()
         if len(answer.choices) != 1 or not answer.choices[0].finish_reason:
             raise EngineError("a reply has no finish_reason")
         if passthrough and passthrough.chat:

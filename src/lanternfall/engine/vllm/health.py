@@ -45,6 +45,8 @@ log = logging.getLogger(__name__)
 _WANTED = re.compile(r"^vllm:(?:cache_config_info|kv_cache_usage_perc)\b.*$", re.M)
 _REQUESTS = re.compile(r"^vllm:num_requests_(?:running|waiting)(?:\{.*\})? (\d+)(?:\.0)?$", re.M)
 _SOME_WAIT = re.compile(r"^vllm:num_requests_waiting(?:\{.*\})? [1-9]", re.M)
+_MADE_METRIC = "vllm:generation_tokens_total"
+_MADE = re.compile(rf"^{_MADE_METRIC}(?:\{{.*\}})? (\d+(?:\.\d+)?(?:e\+\d+)?)$", re.M)
 _STARTED = re.compile(r"^process_start_time_seconds (.*)$", re.M)
 _LOADS = re.compile(r'^http_requests_total\{.*handler="[^"]*(?:weight|collective_rpc).*$', re.M)
 _DEVELOPMENT_ROUTE = "/collective_rpc"
@@ -85,6 +87,11 @@ def cache_metrics(page: str) -> CacheMetrics:
     )
 
 
+def _tokens_made(page: str) -> float | None:
+    counts = _MADE.findall(page)
+    return sum(map(float, counts)) if counts else None
+
+
 CHECK_INTERVAL_S = 0.5
 SCRAPE_INTERVAL_S = 2.0  # Each costs the engine's HTTP server over 10 ms, during which it sends no token.
 SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
@@ -94,6 +101,7 @@ _LOOK_INTERVAL_S = 0.05  # Between the looks that tokens wait for, since each ta
 _GLANCE_INTERVAL_S = 0.1  # The same for those at an adapter, which take a step.
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
+_COUNT_S = 2.0  # The time allowed after that to read its own count of tokens.
 LONG_PROMPT_S = 60.0  # The same for each long prompt of an examination, whatever the profile says.
 _SHORT_SCRAPES = 3  # In a row. A call that has just been sent, or answered, is not counted either.
 _TRIES = 2  # An engine may be examined at every answer, so even the rarest rounding would be met in the end.
@@ -145,6 +153,7 @@ class EngineHealth:
         self._client, self._expects_handoff, self._only_prefills = client, expects_handoff, only_prefills
         self._queued_s, self._on_restart = queued_s, on_restart
         self._on_metrics, self._scraped_s = on_metrics, -inf
+        self._made_tokens: float | None = None  # By its own count, at the last scrape.
         self._on_calls_missing = on_calls_missing
         self._on_change: Callable[[], None] = lambda: None
         # Whether this start of the engine has been asked for its device and connector.
@@ -333,7 +342,9 @@ class EngineHealth:
             try:
                 await self._check()
             except EngineError as error:
-                self._is_known, self._doubt = False, error
+                # Its stamp would show a restart. An examination would keep answers waiting for a free slot.
+                is_same = isinstance(error, _NoToken) and self._shows_start and not self._doubt
+                self._is_known, self._doubt = False, None if is_same else error
                 self.is_starting &= isinstance(error, _NoToken)
                 if isinstance(error, EngineAway):
                     self._note_away(began_s + self._reached_s)
@@ -400,6 +411,7 @@ class EngineHealth:
             self._scraped_s, calls = time.monotonic(), set(self._client.open_calls)
             self._on_metrics(cache := cache_metrics(metrics := await self._client.metrics()))
             self._holds_requests, self._sliding_window = bool(cache.used), cache.sliding_window
+            self._made_tokens = _tokens_made(metrics)
             counts = [int(count) for count in _REQUESTS.findall(metrics)]
             is_short = counts and sum(counts) < len(calls & self._client.open_calls)
             self._short_scrapes = self._short_scrapes + 1 if is_short else 0
@@ -489,9 +501,18 @@ class EngineHealth:
                 answered = self._client.answered_posts
         finally:
             task.cancel()
-        if time.monotonic() - self._client.last_token_s > within_s:
+        if time.monotonic() - self._client.last_token_s > within_s and not await self._has_made_more():
             raise _NoToken(f"it made no token in {within_s:.0f} s")
         self._is_known = False  # It is only busy, so the probe is tried again.
+
+    async def _has_made_more(self) -> bool:
+        """Since the last scrape. With unstreamed replies in all its slots, only its own count shows tokens."""
+        if self._made_tokens is not None:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_COUNT_S):
+                    page = await self._client.some_metrics(_MADE_METRIC)
+                return (_tokens_made(page) or 0) > self._made_tokens
+        return False
 
     def _set_fault(self, fault: str) -> None:
         if fault == self.fault:

@@ -1,0 +1,30 @@
+# New: A full engine was taken for hung, and its finished replies were held
+
+**Status:** partly fixed
+
+**Found by:** an independent tester, on a real vLLM with `--max-num-seqs=4` and no fault
+
+**How it showed.** Four unstreamed passthroughs filled the engine, and a stream waited in it. After 9 s the pod said that its engine made no token, and new requests got `503 no_pods`.
+The engine finished one reply after 19 s, and its client got `504` after 44 s. With streams alone the pod had no fault, but the scheduler's `/health` was `503` until a slot was free.
+
+**Cause.**
+
+1. An unstreamed reply shows no token until it ends, so the pod sent a probe, which waited for a slot.
+2. That made the pod doubt the engine's model, so every answer waited for an examination, which needed a slot too.
+3. The waiting stream counted as a stalled prefill. So the pod's slowdown grew without end, and its scheduler took it for [crawling](bug-new-a-crawling-pod-keeps-a-cut-off-regions-streams.md).
+4. Found by reading: on a CPU, an unstreamed reply was not used until the probes that follow its request had been answered. Those need slots too.
+
+**Fix.**
+
+1. An engine whose `vllm:generation_tokens_total` has risen is only busy.
+2. A missing token alone raises no doubt of the model, if the engine shows its start time. That is still read after every answer.
+3. Beside a real engine's running replies, a stalled prefill counts for no slower steps than they have had, or 3 TPOTs if that is more. So the pod is still too slow for more work.
+4. A reply that has ended waits for no probe.
+
+**Test.** `tests/engine/vllm/test_full_engines.py`, which also has a full engine hang, and get other weights. On the real engine the short reply now comes after 24 s, and every `/health` stays `200`.
+
+**Cost.** An engine that hangs in the middle of unstreamed replies can be caught up to about 6 s later. An engine that was away, or shows no start time, must still be
+examined before its answers are used, and that waits for a slot.
+
+**Known issue.** With `--disable-log-stats`, an engine whose slots are all taken by unstreamed passthroughs is reported as hung and gets no work until one ends, and their replies may start afresh on another, so leave its stats on.
+Such an engine answers every call as a hung one does. `test_a_full_engine_that_counts_no_tokens_stays_in_service` is expected to fail.

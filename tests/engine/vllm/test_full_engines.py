@@ -1,0 +1,148 @@
+"""An engine with no free slot, as under `--max-num-seqs`, queues even a probe. It is busy, and not hung."""
+
+import asyncio
+import json
+import time
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.engine.vllm.health import HUNG_S, QUIET_S
+from tests.api.rig import completion
+from tests.engine.vllm import fake_vllm
+from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
+from tests.engine.vllm.test_rival_replies import Call
+from tests.engine.vllm.world import World, run_in_virtual_time
+from tests.real.servers import CPU_ENGINE
+
+TOKEN_S = 0.03
+SHORT, LONG = 500, 700  # Tokens, which take 15 s and 21 s.
+
+
+@pytest.fixture(autouse=True)
+def servers_with_one_lane(monkeypatch):
+    """As quick as their profile says, or their pods would keep a request back for the others' sake."""
+    profile = replace(CPU_ENGINE, decode_d_ms=1000 * TOKEN_S)
+    monkeypatch.setattr("tests.engine.vllm.world.Profile", lambda: profile)
+
+
+async def leave_one_engine(world: World, slots: int) -> FakeVllm:
+    engine, *others = world.engines
+    for other in others:
+        other.is_dead = True
+    world._patch.setattr(fake_vllm, "reply_to", reply_to)
+    engine.slots, engine.token_s = asyncio.Semaphore(slots), TOKEN_S
+    await asyncio.sleep(2)
+    return engine
+
+
+def ask(world: World, tokens: int, *, streams: bool, after_s: float = 0.0) -> asyncio.Task[Any]:
+    """Gives how many tokens came, or else the error's code, and how long that took."""
+
+    async def hear() -> tuple[int | str, float]:
+        await asyncio.sleep(after_s)
+        body = completion(tokens, temperature=0, presence_penalty=0.5, stream=streams)
+        call = Call(world, world.schedulers[0], "POST /v1/completions", {"X-Deadline-Ms": 30_000}, body)
+        began_s, events = time.monotonic(), []
+        while (line := await call.lines.get()) is not None:
+            if (data := line.removeprefix(b"data:").strip()).startswith(b"{"):
+                events.append(json.loads(data))
+        made = sum(len(each.get("token_ids") or ()) for event in events for each in event.get("choices", ()))
+        return events[-1].get("error", {}).get("code") or made, time.monotonic() - began_s
+
+    return asyncio.create_task(hear())
+
+
+def fault_of(world: World) -> str:
+    return world.nodes[world.pods[0]].engine.fault
+
+
+def is_healthy(world: World) -> bool:
+    return world.nodes[world.schedulers[0]].has_pods()
+
+
+@pytest.mark.parametrize("streams", [False, True], ids=["unstreamed", "streamed"])
+def test_a_full_engine_stays_in_service_and_its_replies_are_not_held(tmp_path, streams):
+    async def story(world):
+        await leave_one_engine(world, slots=2)
+        asked = [
+            ask(world, SHORT, streams=streams),
+            ask(world, LONG, streams=streams, after_s=0.5),
+            ask(world, 200, streams=True, after_s=2),
+        ]
+        seen = set()
+        while (await asyncio.wait(asked, timeout=0.1))[1]:
+            seen.add((fault_of(world), is_healthy(world)))
+        return seen, [each.result() for each in asked]
+
+    seen, replies = run_in_virtual_time(0, tmp_path, story)
+    assert seen == {("", True)}
+    assert [tokens for tokens, _ in replies] == [SHORT, LONG, 200]
+    assert replies[0][1] < SHORT * TOKEN_S + 2
+
+
+def test_a_finished_reply_does_not_wait_for_its_own_probe(tmp_path, monkeypatch):
+    """On a CPU a probe follows each unstreamed request, and another request may get between them."""
+
+    async def with_slow_probes(engine, http):
+        await asyncio.sleep(0.1 * ((await http.json())["prompt"] == [0]))
+        return await complete(engine, http)
+
+    async def story(world):
+        engine = await leave_one_engine(world, slots=1)
+        short = ask(world, 50, streams=False)
+        while not engine.replies:
+            await asyncio.sleep(0.001)
+        async with engine.slots:  # Somebody else's request is next.
+            return await asyncio.wait_for(short, 10)
+
+    complete = FakeVllm._complete
+    monkeypatch.setattr(FakeVllm, "_complete", with_slow_probes)
+    assert run_in_virtual_time(0, tmp_path, story)[0] == 50
+
+
+@pytest.mark.parametrize("streams", [False, True], ids=["unstreamed", "streamed"])
+def test_a_full_engine_that_hangs_is_still_caught(tmp_path, streams):
+    async def story(world):
+        engine = await leave_one_engine(world, slots=1)
+        asked = [ask(world, LONG, streams=streams), ask(world, LONG, streams=True, after_s=2)]
+        await asyncio.sleep(12)
+        engine.steps_again_s = time.monotonic() + 1000
+        await asyncio.sleep(QUIET_S + 2 * HUNG_S)
+        return fault_of(world), is_healthy(world), any(each.done() for each in asked)
+
+    fault, is_well, has_ended = run_in_virtual_time(0, tmp_path, story)
+    assert "no token" in fault and not is_well and not has_ended
+
+
+@pytest.mark.parametrize("logs_stats", [True, False], ids=["busy", "seems hung"])
+def test_a_full_engine_that_gets_other_weights_completes_no_reply_with_them(tmp_path, logs_stats):
+    async def story(world):
+        engine = await leave_one_engine(world, slots=1)
+        engine.logs_stats = logs_stats
+        asked = [ask(world, SHORT, streams=False), ask(world, SHORT, streams=False, after_s=2)]
+        await asyncio.sleep(12)
+        engine.weights, engine.started_s = 1, 2e9
+        return [said for said, _ in await asyncio.gather(*asked)], fault_of(world)
+
+    said, fault = run_in_virtual_time(0, tmp_path, story)
+    assert SHORT not in said and "does not serve the fleet's model" in fault
+
+
+async def fill_one_that_counts_no_tokens(world: World) -> tuple[str, tuple[int | str, float]]:
+    engine = await leave_one_engine(world, slots=1)
+    engine.logs_stats = False
+    asked = [ask(world, SHORT, streams=False), ask(world, LONG, streams=True, after_s=2)]
+    await asyncio.sleep(12)
+    return fault_of(world), await asked[0]
+
+
+def test_a_reply_is_not_held_even_if_its_engine_seemed_hung(tmp_path):
+    _, (tokens, took_s) = run_in_virtual_time(0, tmp_path, fill_one_that_counts_no_tokens)
+    assert tokens == SHORT and took_s < SHORT * TOKEN_S + 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing tells it from one that is hung.")
+def test_a_full_engine_that_counts_no_tokens_stays_in_service(tmp_path):
+    assert not run_in_virtual_time(0, tmp_path, fill_one_that_counts_no_tokens)[0]
