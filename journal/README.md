@@ -467,6 +467,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A busy event loop slowed uploads past their deadlines](bug-new-a-busy-loop-slowed-uploads.md) (**partly fixed**)
 - [The blocking client waited for DNS past its deadline](bug-new-a-look-up-outlasted-the-deadline.md) (**partly fixed**)
 - [With slow DNS, the asyncio client found no scheduler](bug-new-a-look-up-outlasted-every-probe.md) (**partly fixed**)
+- [A full downlink passed for a scheduler's silence](bug-new-a-full-downlink-passed-for-silence.md) (**partly fixed**)
 - [An unstreamed call raised after its deadline](bug-new-a-whole-reply-raised-after-its-deadline.md)
 - [Behind nginx, one dead machine failed a tenth of the shipped client's calls](bug-new-a-proxys-504-ended-a-call.md)
 - [After two partitions, a stream waited 34 s with every node well](bug-new-stalls-were-waited-out-after-they-ended.md)

@@ -293,3 +293,31 @@ def test_some_504s_are_still_the_answer(monkeypatch, why):
     if why == "with no call key":
         request = httpx2.Request("POST", "http://a/v1/other")
     assert (last_status(False, ["http://a"], request, inner=httpx2.MockTransport(proxy)), tries) == (504, 1)
+
+
+def silence_after_one_s(*, others_flow=True, is_direct=True, was_paused=False, deadline_ms=60_000):
+    """How long a resume bears silence, after its stream fell silent once."""
+    endpoints = Endpoints.of(["http://a"], Random(0))
+    journey = Journey(
+        post("http://a", "", deadline_ms=deadline_ms), endpoints, ClientTimeouts(), ClientState()
+    )
+    accepted = httpx2.Response(200, headers={"X-Heartbeat-Ms": "400", "X-Resume-From": "a"})
+    journey.takes(accepted)
+    journey.sift(b": keep-alive\n\n")
+    (endpoint,), journey.fell_silent = endpoints.all, True
+    endpoint.heard_s = time.monotonic() + (60 if others_flow else -60)
+    endpoint.sends_early_heartbeats = is_direct
+    journey.move_on(was_paused=was_paused)
+    journey.takes(accepted)
+    return journey.silence_s
+
+
+def test_only_a_stream_that_fell_silent_beside_flowing_ones_waits_longer_next_time():
+    assert silence_after_one_s() == 2.0
+    assert silence_after_one_s(deadline_ms=3000) < 1.0
+    assert silence_after_one_s(others_flow=False) == silence_after_one_s(was_paused=True) == 0.5
+
+
+@pytest.mark.xfail(strict=True, reason="a full downlink looks like one frozen scheduler behind the proxy")
+def test_a_stream_that_is_crowded_out_behind_a_proxy_waits_longer_next_time():
+    assert silence_after_one_s(is_direct=False) > 0.5

@@ -143,8 +143,11 @@ class Endpoint:
     can_serve: bool = True  # False if its last answer to a probe was that it has no pod.
     sends_early_heartbeats: bool | None = None  # A probe shows whether a proxy is in the way of those.
 
+    def is_flowing(self, now_s: float) -> bool:
+        return now_s - self.heard_s <= _HEARD_IS_FRESH_S
+
     def note_timeout(self, now_s: float) -> None:
-        if now_s - self.heard_s > _HEARD_IS_FRESH_S:
+        if not self.is_flowing(now_s):
             self.eject(now_s)
 
     def eject(self, now_s: float, *, is_only_slow: bool = False) -> None:

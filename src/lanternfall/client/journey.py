@@ -159,6 +159,7 @@ class Journey:
         self._failing_since_s, self._short_tries = 0.0, 0  # That time and the next are by the quiet clock.
         self._began_s, self._has_proxy_failed = client.quiet_s, False
         self._heard_if_open_s = math.inf  # A longer try has had `102` lines, or a slow upload.
+        self._lone_silences = 0  # While its scheduler's other streams flowed, as on a full downlink.
         self._upload_s = 0.0  # How long the kernel last took to accept a whole body.
         self._moves: threading.Semaphore | None = None
         self._partial = self._unconfirmed = b""
@@ -444,6 +445,8 @@ class Journey:
         is_direct = self.endpoint and self.endpoint.sends_early_heartbeats
         if self._mute_connections and not (self.streamed or is_direct):  # A whole reply can wait for its end.
             silence_s = max(silence_s, min(self.left_s, _MAX_HELD_BACK_S))
+        # Each resume would fill that link further. Most of the time left is still kept for another scheduler.
+        silence_s = max(silence_s, min(silence_s * 4.0 ** min(self._lone_silences, 3), self.left_s / 3))
         self.silence_s = min(silence_s * 2.0 ** min(self._mute_connections, 10), self._patience_s)
         self._mute_connections += 1
         self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.
@@ -466,6 +469,9 @@ class Journey:
         if self.is_closed:
             return 0.0
         count, now_s = len(self._endpoints.all), monotonic()
+        if self.fell_silent and not was_paused and self.endpoint and self.endpoint.is_flowing(now_s):
+            # Behind a proxy, those that flow may be another scheduler's.
+            self._lone_silences += self.endpoint.sends_early_heartbeats is not False
         silent_s = self.silence_s if self.fell_silent else 0.0
         self._patient_until_s = min(self._patient_until_s, now_s - silent_s + self._patience_s)
         if not self.begun and now_s > self._heard_if_open_s:
