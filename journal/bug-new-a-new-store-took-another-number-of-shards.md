@@ -8,7 +8,7 @@
 
 **Cause.** `stores` is also the number of the request log's shards. With no fleet in the store, `publish` compared the file with itself, so old and new schedulers looked for a page in different shards.
 
-**Fix.** With no fleet in the store, `publish` counts the shards that schedulers have made there, and holds the file to that. `stores` is also part of the digest by which nodes know each other's model,
+**Fix.** Each shard's description now says how many there are, and with no fleet in the store `publish` holds the file to that. A first fix counted the streams, and another tester showed that after a wipe they are made only as they are used. `stores` is also part of the digest by which nodes know each other's model,
 so it is [compared with the running nodes'](bug-new-publish-stopped-every-scheduler.md), and a node that missed a change of it stops.
 
 **Test.** `tests/cluster/test_publishing.py::test_a_store_with_no_fleet_keeps_the_number_of_shards_that_schedulers_have_made_in_it` and `test_nodes_that_would_shard_the_request_log_differently_do_not_run_together`.

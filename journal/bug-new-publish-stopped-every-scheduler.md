@@ -1,15 +1,17 @@
 # New: The first `publish` after an upgrade, or to a new store, could stop every scheduler
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent tester
 
 **How it showed.** After the upgrade from 0.2.0, an unchanged fleet file was published from a machine whose chat template differed by a word. `publish` exited with 0, both schedulers exited at once, and an open stream was cut. So it went with another `model`, after the store had lost its disks.
 
-**Cause.** The model was compared only with the one in the store. That of 0.2.0 has no digest of its files, and a new store has none at all.
+**Cause.** The model was compared only with the one in the store. That of 0.2.0 has no digest of its files, a restored one is out of date, and a new store has none at all.
 
-**Fix.** In those two cases it is compared with that of each running node.
+**Fix.** It is also compared with that of each node that the store lists. One that it does not list cannot be told from one that has stopped.
 
-**Test.** `tests/cluster/test_publishing.py::test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running_nodes`.
+**Test.** `tests/cluster/test_publishing.py::test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running_nodes`. The test after it is expected to fail.
 
-**Cost.** In those cases one running node with other files holds up a publication until it is stopped. The refusal names it.
+**Cost.** One listed node with other files holds up a publication until it has stopped. The refusal names it.
+
+**Known issue.** A `publish` of another model or `stores` is not refused if the store lists no running node, as in the first seconds of a new one, and the nodes then stop, so after a store is made anew publish the file that they run.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -17,6 +18,7 @@ import pytest
 import typer
 from msgspec.structs import replace
 
+from lanternfall.api.request_log.archive import Archive
 from lanternfall.api.tokenizer import load_tokenizer, text_digest
 from lanternfall.cli import serve
 from lanternfall.cli.options import find_cluster
@@ -307,12 +309,12 @@ def test_a_key_is_revoked_despite_a_store_node_that_has_no_peers_and_a_disk_that
 
 
 @pytest.mark.live
-@pytest.mark.parametrize("stored", ["as 0.2.0 left it", "nothing"])
+@pytest.mark.parametrize("stored", ["as 0.2.0 left it", "nothing", "restored"])
 def test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running_nodes(bare, stored):
     async def forget(table):
         bootstrap = decode_bootstrap((await table.get(BOOTSTRAP_KEY)).value)
-        old = b"" if stored == "nothing" else msgspec.msgpack.encode(replace(bootstrap, text_digest=""))
-        return await table.put(BOOTSTRAP_KEY, old)
+        old = replace(bootstrap, text_digest=other_digest if stored == "restored" else "")
+        return await table.put(BOOTSTRAP_KEY, b"" if stored == "nothing" else msgspec.msgpack.encode(old))
 
     fleet = replace(
         FLEET, tokenizer=write_tokenizer(path := bare.folder / "model/tokenizer.json", "one", "two")
@@ -321,10 +323,27 @@ def test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running
     bare.node("decode", POD, "us-east")
     eventually(lambda: bare.get(POD, "/health").json()["store"])
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
-    assert asyncio.run(retry_in_store(access.connection(1), forget, 60))
     eventually(lambda: config_sync.publish(fleet, access, check=True).members)
     write_tokenizer(path, "two", "one")
+    copy = write_tokenizer(bare.folder / "copy/tokenizer.json", "two", "one")  # A path is read only once.
+    other_digest = text_digest(replace(fleet, tokenizer=copy))
+    assert asyncio.run(retry_in_store(access.connection(1), forget, 60))
     assert "cannot change while nodes run" in bare.publish(fleet, status=2)
+
+
+@pytest.mark.live
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="A new store does not know who runs.")
+def test_and_with_that_of_a_node_that_has_yet_to_reach_a_new_store(bare):
+    bare.publish(FLEET)
+    bare.node("decode", POD, "us-east")
+    eventually(lambda: bare.get(POD, "/health").json()["store"])
+    bare.processes[POD].send_signal(signal.SIGSTOP)
+    bare.stop("store")
+    shutil.rmtree(bare.folder / "store")
+    bare.start_store()
+    access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+    with pytest.raises(InputError, match="cannot change while nodes run"):
+        config_sync.publish(replace(FLEET, model="another"), access, check=True)
 
 
 @pytest.mark.live
@@ -352,14 +371,14 @@ def test_a_publication_waits_until_up_has_put_its_fleet_back_in_a_store_that_los
 
 @pytest.mark.live
 def test_a_store_with_no_fleet_keeps_the_number_of_shards_that_schedulers_have_made_in_it(bare, monkeypatch):
-    async def leave_shards_alone(table):
-        for name in (f"outcomes-{shard}" for shard in range(3)):
-            await table.connection.ask(f"$JS.API.STREAM.CREATE.{name}", json.dumps({"name": name}).encode())
+    async def leave_one_shard_alone(table):
+        """After a wipe, a scheduler that runs makes only those that it uses."""
+        assert await Archive(table.connection, replace(FLEET, stores=3))._create(2)
         return await table.put(BOOTSTRAP_KEY, b"")
 
     bare.publish(FLEET)
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
-    assert asyncio.run(retry_in_store(access.connection(1), leave_shards_alone, 60))
+    assert asyncio.run(retry_in_store(access.connection(1), leave_one_shard_alone, 60))
     monkeypatch.setattr(StoreConnection, "ask_size", AsyncMock(return_value=5))
     with pytest.raises(InputError, match="must stay 3"):
         config_sync.publish(replace(FLEET, stores=5), access, check=True)

@@ -56,6 +56,7 @@ log = logging.getLogger(__name__)
 
 SETTINGS_KEY = "settings"
 _MODEL_FILES = "the content of `tokenizer` or `chat_template`"
+_MODEL = f"the model, `stores`, and {_MODEL_FILES}"  # A digest does not say which of them differs.
 _POLL_S, _REREAD_S, _RETRY_SAVING_S = 1.5, 60.0, 0.25
 _ASKED, _MAX_TOLD = 2, 8
 _PIECE_BYTES = 30_000  # Any node may send this much over any link.
@@ -483,9 +484,9 @@ def publish(
             is_in_force = _is_in_force(old, layout, before.serial)
             old_fleet = old.over(old_fleet) if is_in_force else _revoking(old_fleet, revoked, access.secret)
         changes = changed_keys(old_fleet, fleet)
-        is_same_model = models_agree(before.model_digest, wanted.model_digest)
-        if before is wanted or not before.text_digest:  # Then only the nodes know what they serve.
-            is_same_model &= all(models_agree(each.model_digest, wanted.model_digest) for each in members)
+        # The store's may be missing, restored, or of 0.2.0, which says less. The nodes know what they serve.
+        digests = [before.model_digest, *(member.model_digest for member in members)]
+        is_same_model = all(models_agree(each, wanted.model_digest) for each in digests)
         if not (is_same_model or any(incompatibilities(old_fleet, fleet))):
             changes.append(_MODEL_FILES)
         if layout.nodes or not force:
@@ -616,10 +617,7 @@ def _require_compatible(
     """Nodes may have the new fleet already, if the store was restored to one from before it."""
     new, digests = wanted.layout.fleet, (startup_digest(wanted.layout.fleet), wanted.model_digest)
     others = [member for member in members if (member.fleet_digest, member.model_digest) != digests]
-    if others and (what := next(incompatibilities(old, new), None if is_same_model else _MODEL_FILES)):
-        what = (
-            "the model, or `stores`," if old is new else what
-        )  # The store has no fleet to compare this with.
+    if others and (what := next(incompatibilities(old, new), None if is_same_model else _MODEL)):
         raise InputError(f"{what} cannot change while nodes run, such as {others[0].name}; stop them first")
     for member in members:
         if member.region not in new.region_named:

@@ -357,6 +357,7 @@ class Archive:
             copies = await self.connection.ask_copies()
         config: dict[str, Any] = {
             "name": self._stream(shard),
+            "description": _description(self._shards),
             "subjects": [f"{self._stream(shard)}.*"],
             "num_replicas": copies,
             "storage": "file",
@@ -452,11 +453,18 @@ class Archive:
 
 
 async def count_shards(connection: StoreConnection) -> int:
-    """How many the schedulers that used this store divided the log into. 0 if its streams do not say."""
-    if "error" in (answer := await connection.ask("$JS.API.STREAM.NAMES", b"")):
+    """How many the schedulers that used this store divided the log into. 0 if no stream says.
+
+    Not all of them need have been made yet.
+    """
+    if "error" in (answer := await connection.ask("$JS.API.STREAM.LIST", b"")):
         raise StoreAway
-    made = sum(name.startswith("outcomes-") for name in answer.get("streams") or ())
-    return next((count for count in STORE_COUNTS if made in (count, 2 * count)), 0)  # A reserve doubles them.
+    descriptions = {stream["config"].get("description") for stream in answer.get("streams") or ()}
+    return next((count for count in STORE_COUNTS if _description(count) in descriptions), 0)
+
+
+def _description(shards: int) -> str:
+    return f"A request log of {shards} shards"
 
 
 def _decompressed(body: bytes) -> bytes | None:
