@@ -10,9 +10,9 @@
 
 **Fix.** Every field is compared if a final answer may have been given, and the answer is `503` if any could differ. Few resumed requests would pass that, since a timeline shows each record.
 So each scheduler remembers the last 32,768 requests that it said were final (`FinalAnswers`), and says whether this may be one. It may, too, if it arrived before that memory begins,
-or before a scheduler left. If none may have said so, there is nothing to contradict, and the check is as it was. As in W18, the schedulers are those that this one knows of.
+or before a scheduler left. Under `up` a crash costs only the memory up to the last final answer, which the `CrashNote` dates: without that, `test_live.py` got `503`s. If none may have said so, there is nothing to contradict, and the check is as it was. As in W18, the schedulers are those that this one knows of.
 
-**Test.** In `tests/api/test_true_outcomes.py`: `test_no_field_of_a_final_answer_is_another_without_the_store`, the three that follow it, and `test_nor_on_one_that_changes_only_its_reason_and_timeline`.
+**Test.** In `tests/api/test_true_outcomes.py`: `test_no_field_of_a_final_answer_is_another_without_the_store`, the four that follow it, and `test_nor_on_one_that_changes_only_its_reason_and_timeline`.
 
 **Cost.** While the store is away, most resumed requests get `503` if they have been shown as final already, or if any scheduler has started or left since they arrived. A scheduler that still has the
 final answer in memory gives it. One more field in `TellOutcome`, which the wire version allows, and about 7 MB at a scheduler that answers many look-ups.

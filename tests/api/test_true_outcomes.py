@@ -498,6 +498,19 @@ async def test_but_a_request_that_nobody_was_told_is_final_is_still_answered(rig
     assert await outcome(first, heard) == ("completed", False, 20)
 
 
+def test_a_crash_puts_in_doubt_only_requests_that_arrived_before_the_last_final_answer(monkeypatch):
+    clock, note = SimpleNamespace(now_s=lambda: at_s, monotonic=lambda: at_s), CrashNote()
+    monkeypatch.setattr(reader, "time", clock)
+    at_s = 10.0
+    finals = reader.FinalAnswers(clock, note)
+    at_s = 20.0
+    finals.note("req-a")
+    at_s = 30.0
+    finals = reader.FinalAnswers(clock, note)
+    assert finals.may_include("req-a", 15_000) and not finals.may_include("req-b", 25_000)
+    assert reader.FinalAnswers(clock).may_include("req-b", 25_000)
+
+
 async def test_and_so_is_a_final_one_that_had_one_connection(rig, store):
     first, second = await registered(rig, "a", "b")
     first.core.stepping = False

@@ -215,7 +215,7 @@ class ApiServer:
             scheduler, name, fleet.model, *parts, self._tracer
         )
         watermarks = WatermarkReader(scheduler, archive, self._clock, self._writer.watermark)
-        self._reader = Reader(scheduler, archive, watermarks, self.streams, self._clock)
+        self._reader = Reader(scheduler, archive, watermarks, self.streams, self._clock, crash_note)
         self.streams.find_completion = self._reader.find_completion
         self.streams.find_first_prefill = self._reader.find_first_prefill
         self.streams.take_over, self.streams.hearing_s = self._reader.take_over, self._reader.hearing_s

@@ -202,6 +202,7 @@ class CrashNote(ctypes.Structure):
         # A disk that has the record with this checksum, or any if that is 0, has every ending since that time.
         ("last_ending_crc", ctypes.c_uint32),
         ("endings_since_s", ctypes.c_double),  # Monotonic, and 0 until a process has run.
+        ("said_final_s", ctypes.c_double),  # No look-up has been given a final answer since. Likewise.
     )
 
     @classmethod

@@ -58,6 +58,7 @@ from lanternfall.api.tenants import CpuBudget
 from lanternfall.protocol.messages import AskOutcome, TellOutcome
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.request import Placement
+from lanternfall.runtime.process import CrashNote
 from lanternfall.runtime.store import StoreAway
 
 GRACE_S = 5.0  # After the deadline. A scheduler whose clock is then set back might otherwise serve a resume.
@@ -117,12 +118,14 @@ class Meter:
 class FinalAnswers:
     """The requests that this process has said are final. No other answer may differ from such a one."""
 
-    def __init__(self, clock: FleetClock) -> None:
+    def __init__(self, clock: FleetClock, crash_note: CrashNote | None = None) -> None:
         self._clock, self._said_s = clock, OrderedDict[str, float]()
-        self._recalls_since_s = time.monotonic()
+        self._note = crash_note or CrashNote()
+        self._recalls_since_s = self._note.said_final_s = self._note.said_final_s or time.monotonic()
 
     def note(self, request_id: str) -> None:
-        self._said_s.setdefault(request_id, time.monotonic())
+        self._note.said_final_s = time.monotonic()
+        self._said_s.setdefault(request_id, self._note.said_final_s)
         if len(self._said_s) > _MAX_FINALS:
             _, self._recalls_since_s = self._said_s.popitem(last=False)
 
@@ -174,12 +177,13 @@ class Reader:
         watermarks: WatermarkReader,
         streams: OutputProcessor,
         clock: FleetClock,
+        crash_note: CrashNote | None = None,
     ) -> None:
         self._node, self._archive, self._watermarks = node, archive, watermarks
         self._streams, self._clock = streams, clock
         self._questions: dict[int, Question] = {}
         self._shown: OrderedDict[str, bytes] = OrderedDict()  # Completions that may have been made final.
-        self._finals = FinalAnswers(clock)
+        self._finals = FinalAnswers(clock, crash_note)
         node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
 
     async def describe(
