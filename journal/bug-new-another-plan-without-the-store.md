@@ -1,6 +1,6 @@
 # New: Without the store, a final request was shown with another plan
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the promise check
 
@@ -12,7 +12,12 @@
 So each scheduler remembers the last 32,768 requests that it said were final (`FinalAnswers`), and says whether this may be one. It may, too, if it arrived before that memory begins,
 or before a scheduler left. Under `up` a crash costs only the memory up to the last final answer, which the `CrashNote` dates: without that, `test_live.py` got `503`s. If none may have said so, there is nothing to contradict, and the check is as it was. As in W18, the schedulers are those that this one knows of.
 
-**Test.** In `tests/api/test_true_outcomes.py`: `test_no_field_of_a_final_answer_is_another_without_the_store`, the four that follow it, and `test_nor_on_one_that_changes_only_its_reason_and_timeline`.
+Another tester then got `plan: null` for a reply that could not be resumed, whose acceptance its scheduler had forgotten. Answering `503` there was tried and undone:
+it withholds a status and a bill that are right, which `test_without_the_store_a_failure_names_its_pods_though_its_acceptance_is_forgotten` requires.
+
+**Test.** In `tests/api/test_true_outcomes.py`: `test_no_field_of_a_final_answer_is_another_without_the_store`, the four that follow it, and `test_nor_on_one_that_changes_only_its_reason_and_timeline`. `test_an_ending_whose_acceptance_is_forgotten_does_not_contradict_a_final_answer` is expected to fail.
 
 **Cost.** While the store is away, most resumed requests get `503` if they have been shown as final already, or if any scheduler has started or left since they arrived. A scheduler that still has the
 final answer in memory gives it. One more field in `TellOutcome`, which the wire version allows, and about 7 MB at a scheduler that answers many look-ups.
+
+**Known issue.** While the store is away, a final request that could not be resumed, and whose stream lasted over 90 s or whose scheduler has restarted, can be shown with `final: false`, `plan: null` and a shorter `timeline`, though with the same status, usage, pods and transport, so keep the final answer once you have it.

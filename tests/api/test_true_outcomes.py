@@ -520,6 +520,20 @@ async def test_and_so_is_a_final_one_that_had_one_connection(rig, store):
     assert final["final"] and (await second.look_up(heard.id)).json() | {"final": True} == final
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the store still has its plan.")
+async def test_an_ending_whose_acceptance_is_forgotten_does_not_contradict_a_final_answer(rig, store):
+    first, second = await registered(rig, "a", "b")
+    heard = await first.open(completion(5), x_resumable="0")
+    await shipped(first)
+    first.api_server.streams.request_log._recent.clear()  # As after 90 s.
+    first.core.emit(7)
+    await heard.until()
+    final = (await first.look_up(heard.id)).json()
+    await store.kill()
+    later = await second.look_up(heard.id)
+    assert final["final"] and (later.status_code == 503 or later.json() | {"final": True} == final)
+
+
 async def test_without_the_store_a_scheduler_that_has_forgotten_a_resume_does_not_rule_it_out(
     rig, store, monkeypatch
 ):
