@@ -475,6 +475,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bug-new-an-edit-at-the-upgrade-revives-a-key.md) (**open**)
 - [After the store was made anew, `publish` took another `stores`, and completions became `cancelled`](bug-new-a-new-store-took-another-number-of-shards.md)
 - [The first `publish` after an upgrade, or to a new store, could stop every scheduler](bug-new-publish-stopped-every-scheduler.md) (**partly fixed**)
+- [After the store was made anew, `publish` took another first tenant](bug-new-a-new-store-took-another-first-tenant.md)
 - [Under `up`, a `publish` soon after the store lost its disks revoked nothing](bug-new-publish-before-up-had-restored-its-fleet.md)
 - [`status` blamed the secret when every store node that ran was waiting](bug-new-status-blamed-the-secret.md)
 - [`publish --check` named no change though it would revive a key](bug-new-publish-hid-a-revived-key.md)

@@ -14,4 +14,4 @@
 
 **Cost.** One listed node with other files holds up a publication until it has stopped. The refusal names it.
 
-**Known issue.** A `publish` of another model or `stores` is not refused if the store lists no running node, as in the first seconds of a new one, and the nodes then stop, so after a store is made anew publish the file that they run.
+**Known issue.** A `publish` of another model, `stores` or first tenant is not refused if the store does not list the running nodes, as in the first seconds of a new one, and they then stop or hand the cluster's key to that tenant, so after a store is made anew publish the file that they run.

@@ -386,3 +386,18 @@ def test_a_store_with_no_fleet_keeps_the_number_of_shards_that_schedulers_have_m
 
 def test_nodes_that_would_shard_the_request_log_differently_do_not_run_together():
     assert not models_agree(*(model_digest(replace(FLEET, stores=stores), b"", "") for stores in (1, 3)))
+
+
+@pytest.mark.live
+def test_a_store_that_has_lost_the_settings_does_not_let_another_tenant_be_first(bare):
+    async def lose(table):
+        return await table.connection.ask(f"$JS.API.STREAM.DELETE.{table.name}", b"")
+
+    bare.publish(fleet := replace(FLEET, tenants=(tenant("first"), tenant("second"))))
+    bare.node("scheduler", SCHEDULER, "us-east")
+    access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+    eventually(lambda: config_sync.publish(fleet, access, check=True).members)
+    assert asyncio.run(retry_in_store(access.connection(1), lose, 60))["success"]
+    with pytest.raises(InputError, match="must begin with first"):
+        config_sync.publish(replace(fleet, tenants=fleet.tenants[::-1]), access)
+    assert config_sync.publish(fleet, access).in_force_on == 1

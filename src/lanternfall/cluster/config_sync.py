@@ -475,6 +475,10 @@ def publish(
         before = _published(stored_bootstrap.value, force) or wanted
         if is_under_up and not before.layout.nodes:
             return None  # The store has lost it, and `up` will soon put it back.
+        has_scheduler = any(member.role == "scheduler" for member in members)
+        if has_scheduler and not (stored_bootstrap.value or stored_settings.value or force):
+            await table.create()  # It then puts its settings back, and they say which tenant is first.
+            return None
         layout = before.layout if before.layout.nodes else wanted.layout
         old_fleet, old_serial, revoked = before.layout.fleet, before.serial, frozenset[str]()
         history: tuple[int, ...] = ()
