@@ -8,8 +8,8 @@
 
 **Cause.** When a holder falls silent, the next is sent only what is unconfirmed. It had the completion and not the move, and shipped first. Nothing that is stored after a first connection's completion counts.
 
-**Fix.** The copy of such a completion is its request's whole history, if the stream has moved.
+**Fix.** The copy of such a completion is its request's whole history, if the stream has moved. So is that of any ending of a stream that cannot be resumed, which another tester showed to be as final.
 
-**Test.** `tests/api/test_record_safety.py::test_a_peer_that_was_not_sent_a_move_gets_it_with_the_completion`.
+**Test.** `tests/api/test_record_safety.py::test_a_peer_that_was_not_sent_a_move_gets_it_with_the_ending`.
 
 **Cost.** The records of a stream that moved are copied twice.

@@ -17,6 +17,7 @@ answer changes. Nothing is charged for a scheduler that has no record, however l
 
 That was not enough against 200 connections, so a resume with no token is also charged 0.5 ms for each question, and as much for asking the store, [if its history here is long](bug-new-charges-slowed-a-mass-failover.md). Nor was charging enough for look-ups
 without the store, since 16 at once held the loop for half a second. One that is told more than 16 KiB now stops before decoding it, and takes its turn like any other `LongHistory`.
+A resume that comes after its deadline is charged too, since another tester flooded with those.
 
 **Test.** `tests/api/test_long_histories.py` and `tests/engine/vllm/test_charged_resumes.py`. The floods were run again once each, only on simulated pods. On 16 connections, 99 of 100 were good beside resumes, and 100 beside look-ups. Beside resumes on 200 connections 100 were good, though only 78 in an earlier run on a machine with no CPU to spare.
 

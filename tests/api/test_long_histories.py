@@ -132,6 +132,17 @@ async def test_so_is_any_resume_that_does_not_finish_a_reply(rig, monkeypatch, h
     await eventually(lambda: cpu.recent_use(time.monotonic()) > 1)
 
 
+async def test_and_one_that_comes_after_its_deadline(rig, monkeypatch):
+    (site,) = await registered(rig, "a")
+    monkeypatch.setattr(reader, "_RESUME_CPU_S", 100)
+    heard = await site.open(completion(), x_deadline_ms="1000")
+    site.core.emit(2)
+    await hang_up(site, await heard.until(lambda heard: heard.marks))
+    await asyncio.sleep(1)
+    assert (await site.run(completion(), last_event_id=heard.marks[-1][0])).ending == "resume_timed_out"
+    assert site.api_server.quotas.of_tenant["ada"].cpu.recent_use(time.monotonic()) > 1
+
+
 @pytest.mark.parametrize("page", [0, 200, 2**40])
 def test_a_record_is_found_by_its_event_and_not_by_the_same_word_elsewhere(page):
     decoy = Record("req-a", page, "cancelled", 1, scheduler="completed", reason="accepted")

@@ -581,16 +581,21 @@ def test_a_holder_logs_all_of_a_batch_that_begins_with_a_completion_that_was_sen
     assert set(logged) == {accepted, completed, other}
 
 
-async def test_a_peer_that_was_not_sent_a_move_gets_it_with_the_completion(rig):
+@pytest.mark.parametrize(("ending", "resumable"), [("completed", "1"), ("cancelled", "0")])
+async def test_a_peer_that_was_not_sent_a_move_gets_it_with_the_ending(rig, ending, resumable):
     site, _ = await rig.start("a"), await rig.start("b")
     site.core.stepping = True
-    heard = await site.open(completion(5))
+    heard = await site.open(completion(5), x_resumable=resumable)
     site.api_server.streams.placed(site.core.last, PLACEMENT)
     moved_s = time.monotonic()
     await eventually(lambda: not log_of(site)._copies._unsent)
     sent, send = [], site.core.send
     site.core.send = lambda to, message: sent.append(message) or send(to, message)
-    site.core.emit(7)
-    await heard.until()
+    if ending == "completed":
+        site.core.emit(7)
+        await heard.until()
+    else:
+        await hang_up(site, heard)
+        await eventually(lambda: not log_of(site)._copies._unsent)
     keeps = [each for each in sent if isinstance(each, KeepRecords) and each.from_s > moved_s]
-    assert [record.event for keep in keeps for record in unpack(keep.records)][-2:] == ["moved", "completed"]
+    assert [record.event for keep in keeps for record in unpack(keep.records)][-2:] == ["moved", ending]

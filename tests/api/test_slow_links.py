@@ -295,12 +295,13 @@ def test_some_504s_are_still_the_answer(monkeypatch, why):
     assert (last_status(False, ["http://a"], request, inner=httpx2.MockTransport(proxy)), tries) == (504, 1)
 
 
-def silence_after_one_s(*, others_flow=True, is_direct=True, was_paused=False, deadline_ms=60_000):
+def silence_after_one_s(
+    *, others_flow=True, is_direct=True, was_paused=False, deadline_ms=60_000, timeout_s=600
+):
     """How long a resume bears silence, after its stream fell silent once."""
     endpoints = Endpoints.of(["http://a"], Random(0))
-    journey = Journey(
-        post("http://a", "", deadline_ms=deadline_ms), endpoints, ClientTimeouts(), ClientState()
-    )
+    request = post("http://a", "", deadline_ms=deadline_ms, timeout_s=timeout_s)
+    journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
     accepted = httpx2.Response(200, headers={"X-Heartbeat-Ms": "400", "X-Resume-From": "a"})
     journey.takes(accepted)
     journey.sift(b": keep-alive\n\n")
@@ -315,6 +316,8 @@ def silence_after_one_s(*, others_flow=True, is_direct=True, was_paused=False, d
 def test_only_a_stream_that_fell_silent_beside_flowing_ones_waits_longer_next_time():
     assert silence_after_one_s() == 2.0
     assert silence_after_one_s(deadline_ms=3000) < 1.0
+    assert silence_after_one_s(timeout_s=3) <= 1.0
+    assert silence_after_one_s(is_direct=None) == 0.5  # With one URL, it may be a proxy's.
     assert silence_after_one_s(others_flow=False) == silence_after_one_s(was_paused=True) == 0.5
 
 

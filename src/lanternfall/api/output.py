@@ -245,8 +245,10 @@ class OutputProcessor:
             self._metrics.resumes += 1
             stream.accept()
             if stream.end or request.give_up_s <= time.monotonic() + _CLOCKS_AGREE_S:
-                if not stream.end and not self._inquire(self._replay_if_completed(stream)):
-                    stream.fail(errors.DEADLINE)
+                if not stream.end:
+                    self._charge_if_resumed(parsed)  # Such ids cost their holder nothing to keep.
+                    if not self._inquire(self._replay_if_completed(stream)):
+                        stream.fail(errors.DEADLINE)
                 return
             # The answers have as long to come as an error would have to arrive.
             left_s = request.give_up_s - time.monotonic()

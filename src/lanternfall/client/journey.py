@@ -446,7 +446,8 @@ class Journey:
         if self._mute_connections and not (self.streamed or is_direct):  # A whole reply can wait for its end.
             silence_s = max(silence_s, min(self.left_s, _MAX_HELD_BACK_S))
         # Each resume would fill that link further. Most of the time left is still kept for another scheduler.
-        silence_s = max(silence_s, min(silence_s * 4.0 ** min(self._lone_silences, 3), self.left_s / 3))
+        spare_s = min(self.left_s, self._patience_s) / 3
+        silence_s = max(silence_s, min(silence_s * 4.0 ** min(self._lone_silences, 3), spare_s))
         self.silence_s = min(silence_s * 2.0 ** min(self._mute_connections, 10), self._patience_s)
         self._mute_connections += 1
         self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.
@@ -471,7 +472,7 @@ class Journey:
         count, now_s = len(self._endpoints.all), monotonic()
         if self.fell_silent and not was_paused and self.endpoint and self.endpoint.is_flowing(now_s):
             # Behind a proxy, those that flow may be another scheduler's.
-            self._lone_silences += self.endpoint.sends_early_heartbeats is not False
+            self._lone_silences += self.endpoint.sends_early_heartbeats is True
         silent_s = self.silence_s if self.fell_silent else 0.0
         self._patient_until_s = min(self._patient_until_s, now_s - silent_s + self._patience_s)
         if not self.begun and now_s > self._heard_if_open_s:

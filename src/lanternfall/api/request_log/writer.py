@@ -649,9 +649,9 @@ class Writer:
             self._crash_note.last_ending_crc = zlib.crc32(packed) or 1
         if record.event == "resumed":
             self._traces.note_resume(self._written_s)
-        elif record.event == "completed":
+        elif record.event == "completed" or record.verdict:
             # Nothing that is stored after it counts, so it must not overtake a move.
-            if record.verdict and not self._far.send_ahead(history, self._written_s):
+            if record.verdict == "completed" and not self._far.send_ahead(history, self._written_s):
                 self._copies.send_ahead(history, self._written_s)
             # That may have gone to another peer, and only a resume's completion waits for it.
             if not record.connection_number and first_with("moved", history, record.id):
