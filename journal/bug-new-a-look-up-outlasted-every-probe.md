@@ -10,9 +10,10 @@
 
 **Fix.** A probe that connects by name also looks it up apart, with no timeout. If that takes over 0.5 s, and nothing has connected by that name meanwhile, connections go straight to its addresses for 30 s, to each until it fails. The new calls now complete in under 3 s, and the broken ones in 4.7 to 6.1 s.
 Doubling a probe's wait, which would cover a long round trip too, was tried and not kept. A search then waits on a frozen scheduler while another comes back: against stand-ins, a call that takes 5 s missed its deadline of 8 s, three times of three.
+An address is dropped when any step of a request to it fails: at first only a failed connection did that, and another tester had a client stay with a frozen scheduler.
 
 **Test.** `tests/api/test_client_names.py::test_the_asyncio_client_finds_a_scheduler_though_a_look_up_outlasts_a_probe`.
 
-**Cost.** One more look-up for each probe that connects by name. After a slow one, a change of address can go unseen for 30 s, while the old one still accepts connections.
+**Cost.** One more look-up for each probe that connects by name. After a slow one, a change of address can go unseen for 30 s, while the old one still answers.
 
 **Known issue.** Given several URLs, the shipped client finds no scheduler whose round trip takes over 1 s, and under asyncio a new call can raise `APIConnectionError` if a name look-up outlasts the SDK's retries (about 3 s by default), so give it one URL, or addresses, there.

@@ -10,7 +10,7 @@ went out of reach. That is how [a holder that logged out of order](bug-new-a-hel
 
 **Cause.** An ending's pods were compared only with the plan that was made last. If that was another connection's, the ending's own plan was taken for one that is not on record.
 
-**Fix.** They are then compared, with the transport and the reason, with that connection's latest plan. If it made none, or was given a completed reply, another's will do. Records of 0.2.0 are read as before.
+**Fix.** They are then compared, with the transport and the reason, with that connection's latest plan. If it made none, or was given a completed reply, another's will do. For one that made none, another tester showed that it may be an earlier plan too. Records of 0.2.0 are read as before.
 
 **Test.** `tests/api/test_plan_of_an_outcome.py`.
 

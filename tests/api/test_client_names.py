@@ -145,6 +145,7 @@ def test_a_new_call_with_no_retries_outlasts_a_slow_look_up(dns, port):
         pytest.param(
             True, ["failed"] * 4, ["a.test", "::1", "127.0.0.1", "a.test"], id="each until it fails"
         ),
+        pytest.param(True, ["failed", "frozen", "complete"], ["a.test", "::1", "127.0.0.1"], id="or freezes"),
         pytest.param(True, ["complete"] * 2, ["a.test"] * 2, id="not if the name has worked meanwhile"),
         pytest.param(False, ["failed"] * 2, ["a.test"] * 2, id="not if it was quick"),
     ],
@@ -158,7 +159,12 @@ def test_when_an_address_stands_in_for_its_name(dns, monkeypatch, is_slow, outco
         trace = slow_names.spared(request, is_probe=True).extensions["trace"]
         await trace("connection.connect_tcp.started", info := {"host": "a.test", "port": 80})
         await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
-        await trace(f"connection.connect_tcp.{outcome}", {"exception": OSError()})
+        step = (
+            "http11.receive_response_headers.failed"
+            if outcome == "frozen"
+            else f"connection.connect_tcp.{outcome}"
+        )
+        await trace(step, {"exception": OSError()})
         return info["host"]
 
     async def probes():

@@ -36,6 +36,11 @@ CASES = {
         [FIRST, FAR],
     ),
     "a resume found the first pod": (history(("b", "moved", FAR), ("c", "completed", FIRST)), FIRST, [FAR]),
+    "a resume found the pod that the first connection had left": (
+        history(("a", "moved", FAR), ("b", "completed", FIRST)),
+        FIRST,
+        [FAR],
+    ),
     "a resume was given the completed reply": (history(*REPLAYED), FIRST, [FAR]),
     "the first plan had guessed another hit": (
         history(*REPLAYED, hit_tokens=FIRST.cached_tokens + 1),

@@ -99,7 +99,8 @@ class SlowNames:
                 info["host"] = address or info["host"]
             elif event.endswith("connect_tcp.complete") and not address:
                 self._forget(name)
-            elif event.endswith("connect_tcp.failed") and isinstance(info["exception"], Exception):
+            # At any step, since a frozen scheduler's kernel still accepts.
+            elif event.endswith(".failed") and isinstance(info["exception"], Exception):
                 known = self._look_ups.get(name)
                 if known and address in known.addresses:
                     known.addresses.remove(address)

@@ -643,8 +643,8 @@ def _plan_behind(outline: Outline, in_order: list[Record], hit_tokens: int | Non
     latest = {(r.scheduler, r.connection): r for r in in_order if r.placement}
     own = next((r.scheduler, r.connection) for r in reversed(in_order) if r.inherited is outline)
     completed = [(r.scheduler, r.connection) for r in in_order if r.event == "completed"]
-    for connection in [own, *completed] if own in latest else reversed(latest):
-        if (record := latest.get(connection)) and (plan := record.placement):
+    for record in map(latest.get, [own, *completed]) if own in latest else reversed(in_order):
+        if record and (plan := record.placement):
             # The first plan's hit is never corrected on record.
             is_true = record.event != "accepted" or plan.cached_tokens == hit_tokens
             if is_true and _OUTLINE(plan) == _OUTLINE(outline):
@@ -669,7 +669,8 @@ def _response(signed_id: RequestId, records: list[Record], is_final: bool = Fals
     in_order = sorted(dict.fromkeys(records), key=lambda record: (record.connection_number, record.at_ms))
     plans = _plans(in_order)
     inherited = _unrecorded_plan(in_order, plans)
-    if inherited and (found := _plan_behind(inherited, in_order, outcome.cached_tokens)):
+    found = _plan_behind(inherited, in_order, outcome.cached_tokens) if inherited else None
+    if found and found in plans:  # Its measured hit may have taken its place.
         plans.remove(found)
         plans, inherited = [*plans, found], None
     plan = plans[-1] if plans and not inherited else None
