@@ -18,7 +18,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.manifest import read_manifest
-from lanternfall.cluster.store.disk import blocks_in, groups_of
+from lanternfall.cluster.store.disk import blocks_in, current_era, groups_of
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
@@ -490,7 +490,7 @@ async def test_a_node_that_is_vouched_for_still_gives_back_what_was_set_aside(st
     with store.stopped(signal.SIGKILL, 0, 1, 2):
         for disk in store.disks:
             (disk / "jetstream").rename(disk / "damaged-1")
-            (disk / "vouched").touch()
+            (disk / "vouched").write_text(str(current_era()))  # No other counts on an empty disk.
     store.until_all_hold(range(3))
     eventually(lambda: not any((disk / "damaged-1").exists() for disk in store.disks))
 

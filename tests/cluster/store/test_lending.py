@@ -16,6 +16,7 @@ from lanternfall.cluster.store.peers import (
     PeerStatus,
     choose_loan,
     may_need_a_lender,
+    stand_in_for_running,
 )
 from lanternfall.cluster.store.server import StoreSite
 
@@ -253,3 +254,22 @@ async def test_a_closed_node_is_judged_by_the_logs_that_it_has_now(tmp_path, mon
         assert await node._history_of(at) is None
     peers = {name: PeerStatus(DiskStatus.RUNNING, positions=LOGS[name]) for name in ("holder", "second")}
     assert not choose_loan(node.me, peers, {"holder": LOGS["holder"]})
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The holders are the two left out of the list of streams."
+)
+def test_one_of_five_nodes_lends_though_two_streams_are_stranded():
+    nodes = {"a": left_out_of_all_but("one"), "b": left_out_of_all_but("other")}
+    nodes["a"].positions["one"] = nodes["b"].positions["other"] = LATER
+    nodes["c"] = left_out_of_all_but(META_GROUP)
+    nodes |= {name: PeerStatus(DiskStatus.RUNNING, server_name=name) for name in "de"}
+    logs = {name: (nodes["c"] if node.runs else node).positions for name, node in nodes.items()}
+
+    def lends(name: str) -> bool:
+        me, peers = nodes[name], {at: node for at, node in nodes.items() if at != name}
+        stand_ins = stand_in_for_running(me, peers.values())
+        present = {at: logs[at] for at, peer in peers.items() if peer.runs or peer in stand_ins}
+        return may_need_a_lender(me, list(peers.values())) and bool(choose_loan(me, peers, present))
+
+    assert any(map(lends, "abc"))

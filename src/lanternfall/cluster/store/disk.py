@@ -444,8 +444,11 @@ def is_vouched_for(disk: Path) -> bool:
 
 
 def drop_old_voucher(disk: Path) -> None:
-    """A `vouched` file that was left beside a server's data says nothing of what has happened to the disk since."""
-    if has_data(disk):
+    """A `vouched` file that was left beside a server's data says nothing of what has happened to the disk since.
+
+    Nor does it once that data has been moved or erased. Only `up` vouches for an empty disk, and it names an era.
+    """
+    if has_data(disk) or not (read_if_present(disk / _VOUCHER) or b"").isdigit():
         (disk / _VOUCHER).unlink(missing_ok=True)
 
 
@@ -466,13 +469,18 @@ def found_if_vouched_for(disk: Path) -> int:
 
 
 def note_learning(disk: Path) -> None:
-    """Marks an empty disk as copying. Data that merely lacks a seal may be whole, and must never be set aside."""
+    """Marks an empty disk as copying. Data that merely lacks a seal may be whole, and is not marked."""
     if not has_data(disk):
         write_atomically(disk / _SEAL, _LEARNING, durably=True)
 
 
 def is_half_learned(disk: Path) -> bool:
     return read_if_present(disk / _SEAL) == _LEARNING and has_data(disk)
+
+
+def lacks_seal(disk: Path) -> bool:
+    """As after a restore of the data alone, or if the node was stopped as it founded a store."""
+    return has_data(disk) and not (disk / _SEAL).exists()
 
 
 def set_aside(disk: Path, label: str) -> None:
@@ -485,6 +493,12 @@ def set_aside(disk: Path, label: str) -> None:
 def leftovers(disk: Path) -> list[str]:
     """The data that has been set aside, and may hold the last copy of something."""
     return sorted(path.name for label in ("damaged", "half-learned") for path in disk.glob(f"{label}-*"))
+
+
+def lift_nested_leftovers(disk: Path) -> None:
+    """`mv` puts the data inside a folder that exists already. There it would be deleted unread."""
+    while nested := [disk / data / _DATA for data in leftovers(disk) if has_data(disk / data)]:
+        nested[0].rename(disk / f"damaged-{time.time_ns()}")
 
 
 def require_capacity(disk: Path, retained_bytes: int) -> None:

@@ -106,6 +106,7 @@ def become_store(site: StoreSite) -> NoReturn:
     wait_for_room(site.disk)
     replays = watch_this_process(site.log_file, disk.damage_note(site.disk) if site.peers else None)
     disk.drop_old_voucher(site.disk)
+    disk.lift_nested_leftovers(site.disk)
     admission = Admission(site)
     if site.peers and not disk.is_vouched_for(site.disk):
         asyncio.run(admission.run())
@@ -148,6 +149,7 @@ class Admission:
         self._left_behind: set[str] = set()  # The peers that waited with disks of a history that was left.
         self._was_left = False  # This is such a disk.
         self._strays: set[str] = set()  # Then, its Raft groups that are no part of the store's history.
+        self._has_lent = False  # Its vote. What the others commit from then on may have needed it.
         self._on_routes = asyncio.Lock()  # For a relay or a loan. Peers refuse a second server of one name.
         self._replicas_request = f"{key_for('store-replicas', site.secret)}\r\n".encode()
         self._dates_request = keeper.report_request(site)  # As long.
@@ -306,7 +308,9 @@ class Admission:
             await self._set_aside("damaged")
             me.disk_status = DiskStatus.BLANK
         while True:
-            await _first_of(self._commit_through_peers(), self._until_needed(), self._rescue_stranded())
+            waits = self._commit_through_peers(), self._until_needed(), self._rescue_stranded()
+            has_committed = await _first_of(*waits) == 0
+            await self._set_aside_unsealed(is_spare=has_committed and not self._has_lent)
             if await self._learn():  # Until then, peers must not count on it for a majority.
                 return None
 
@@ -697,8 +701,9 @@ class Admission:
         while True:
             loan = await self._find_stranded()
             log.warning("too few nodes have these Raft groups", extra={"groups": sorted(loan.stranded)})
+            await self._set_aside_unsealed(is_spare=False)
             disk.note_learning(site.disk)
-            me.is_learning = True
+            me.is_learning = self._has_lent = True
             try:
                 async with self._on_routes:
                     await _first_of(lend(loan), until_one_restarts(loan.running))
@@ -761,6 +766,23 @@ class Admission:
         )
         await self._set_aside("half-learned")
         self.me.positions = {}
+
+    async def _set_aside_unsealed(self, *, is_spare: bool) -> None:
+        """Data with no seal was never compared. If it is another store's, NATS would delete it or stall on it.
+
+        It may hold a confirmed write, so it stays unless the others have committed without it, or have left it.
+        """
+        site = self.site
+        if self.me.disk_status != DiskStatus.BLANK or not disk.lacks_seal(site.disk):
+            return
+        if not is_spare:
+            logs, peers = await asyncio.to_thread(self._read_positions, {}), await self._ask_peers()
+            closed = [at for at, peer in peers.items() if peer.runs and not peer.server_name]
+            reports = [*[await self._history_of(at) for at in closed], *await keeper.reports_with_logs(site)]
+            if all(eras.left_at(logs, each.logs, each.notes) is None for each in reports if each):
+                return
+        log.error("this disk has data but no seal; it will be replaced by a copy of the others")
+        await self._set_aside("damaged")
 
     async def _set_aside(self, label: str) -> None:
         disk.set_aside(self.site.disk, label)
