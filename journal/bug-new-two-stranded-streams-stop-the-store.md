@@ -13,14 +13,16 @@ Such a peer tells its present logs on its own port, and no vote is lent until it
 A node that votes on the list never lends in this way, so two never lend to each other.
 
 That is not enough for five nodes, which leave two out of the list. With each stream logged on only one of those two, three nodes still waited after 130 and 240 s, 2 times of 2.
-Neither holder counts for a loan, the third that waits votes on the list and so lends to no waiting peer, and NATS wants two loans at once. No fix for that was tried: nothing is lost, and a wrong loan could lose writes.
+Neither holder counts for a loan, the third that waits votes on the list and so lends to no waiting peer, and NATS wants two loans at once. Nor is it enough for three if the holder that votes on the list has a damaged replica of another stream, since it then does not count: two shards took no write in 130 s, 2 times of 2.
+No fix for either was tried: nothing is lost, and a wrong loan could lose writes.
 
 **Test.** `tests/cluster/store/test_empty_logs.py::test_two_stranded_streams_get_leaders_though_a_different_node_is_left_out_of_each`,
 `tests/cluster/store/test_lending.py::test_a_waiting_peer_counts_for_a_loan_only_by_the_logs_that_it_has_now`, and
 `tests/cluster/store/test_lending.py::test_one_of_two_nodes_lends_though_each_is_left_out_of_another_stranded_stream`.
 By hand, the first case opened in 38 to 43 s, 3 times of 3. With five nodes it opened in 49 and 73 s.
-`tests/cluster/store/test_lending.py::test_one_of_five_nodes_lends_though_two_streams_are_stranded` is expected to fail.
+`tests/cluster/store/test_lending.py::test_one_of_five_nodes_lends_though_two_streams_are_stranded` and
+`tests/cluster/store/test_lending.py::test_one_of_two_nodes_lends_though_another_replica_is_damaged` are expected to fail.
 
 **Cost.** The loans are made one after the other, so that is slower than a plain restart. A waiting node's report has one more field.
 
-**Known issue.** If all five nodes of a store stop while two streams are being made, and each stream is logged on only one node, a different one, the store may not take writes again by itself; no record was lost, three nodes do open, and the state has only been made by emptying Raft logs.
+**Known issue.** If all store nodes stop while two streams are being made, and each stream is logged on only one node, a different one, a store of five, or one of three with a damaged disk, may not take all writes again by itself; no record was lost, and the state has only been made by emptying Raft logs.

@@ -273,3 +273,11 @@ def test_one_of_five_nodes_lends_though_two_streams_are_stranded():
         return may_need_a_lender(me, list(peers.values())) and bool(choose_loan(me, peers, present))
 
     assert any(map(lends, "abc"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a whole disk counts for a loan.")
+def test_one_of_two_nodes_lends_though_another_replica_is_damaged():
+    first, second = left_out_of_all_but("one"), left_out_of_all_but(META_GROUP, "other")
+    second.positions["damaged"] = EARLIER._replace(looks_whole=False)
+    third = PeerStatus(DiskStatus.RUNNING, server_name="third")
+    assert may_need_a_lender(first, [second, third]) or may_need_a_lender(second, [first, third])
