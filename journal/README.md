@@ -501,6 +501,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The shipped client began a deadline only after it had parsed the body](bug-new-the-clients-deadline-began-late.md)
 - [A full engine was taken for hung, and its finished replies were held](bug-new-a-full-engine-was-taken-for-hung.md) (**partly fixed**)
 - [Loading an adapter failed a base reply that was right](bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
+- [An adapter's stream stands still while its engine has no free slot](bug-new-an-adapters-stream-waits-for-a-free-slot.md) (**open**)
 - [A load of somebody else's adapter threw away unstreamed replies](bug-new-an-unrelated-load-threw-away-replies.md) (**partly fixed**)
 - [With no generation prompt, a reply's role was not vLLM's](bug-new-a-replys-role-was-not-vllms.md)
 - [A test on vLLM failed on a slower machine, since a request waits for only a minute](bug-new-a-test-needed-a-quick-engine.md)

@@ -33,6 +33,13 @@ An adapter that is loaded again from the same path moves no count and no listing
 To examine it for every few tokens was tried first: on a CPU that took 0.65 s each time, and 150 tokens took 36 s. So its tokens now wait for a *glance*, begun after they came, at four of the 32 logprobs.
 If any has moved, the whole examination decides. On vLLM, in two runs each, such a stream was sent 234 and 249 wrong tokens before, and none now.
 
+That examination passed if either of its two fingerprints matched. So an adapter that was put back within 1.5 s got past it though a glance had seen it, and on vLLM 10 of 12 such replies completed with its tokens.
+Now a glance in which most logprobs moved counts as a load if the next fingerprint bears it out: that differs too, or its first eight logprobs all moved, or the glance moved by over 0.3 and none of the other 24 moved at all.
+The adapter's open requests are then made again, and the cache salts change. An answer and an ending have a glance before their examination too. A glance alone does not count, since rounding can move four logprobs, and do so each time.
+
+While the examination ran, the stream was silent, and after a second its scheduler went on with it on another engine. No token made after the load was sent, but a race decided whether the reply failed or completed,
+and so a test failed now and then. A pod now says that it is working on an adapter's streams while it examines such a glance.
+
 Logprobs may differ by four times the engine's own noise, and no longer by a fixed 0.3. Noise is measured by comparing
 a decode step with a prefill. In bfloat16 on a CPU that gave exactly 0, though the engine does not repeat itself, so
 half precision is also detected by the grid on which its logits lie. The limit is then 0.06, and 0.0004 in float32. The
@@ -52,7 +59,7 @@ again after each answer, as such an adapter is.
 What is left cannot be seen from outside. Only vLLM's development routes show the weights, and a change that is smaller
 than the rounding moves no answer more than the rounding does, so any limit that caught it would shut honest engines
 out. An adapter that is loaded from the same path and put back between two glances leaves the engine as it was, with no count or listing moved. Only the reply's own tokens
-differ, and an engine that does not repeat itself cannot check those. An unstreamed passthrough is checked only at its end. A change so slight that none of four logprobs shows it, though
+differ, and an engine that does not repeat itself cannot check those. One that a single glance saw, and that moved its logprobs by under 0.3, cannot be told from rounding. An unstreamed passthrough is checked only at its end. A change so slight that none of four logprobs shows it, though
 three quarters of the 32 do, is found only by the next examination. A load of weights is counted
 only once vLLM has answered it, so a look relies on the API server's doing that before it has passed on a later token and answered the look. With several API servers that is not certain.
 
@@ -63,9 +70,9 @@ only once vLLM has answered it, so a look relies on the API server's doing that 
 **Cost.** Engines must be started with the same `--model` and precision, and the model changes only when all pods and schedulers stop
 together. A scheduler makes no offer for 0.4 s after it first hears of an engine. Each status and offer has about 400
 more bytes, and a status 350 for each adapter. Each call to an engine has a connection of its own, and is followed by a read of two metrics (1 ms), and an
-examination takes 0.4 s on a CPU. With no start time, each first token waits for a shorter one. On an engine with development routes, or for a stream with or on a CPU beside an adapter that can be reloaded, tokens wait for up to 50 ms and one look of one to three short calls, which all streams share. A token can need two looks. With development routes, in one run each on a busy machine, 16 clients got 183 tokens a second where they had 236, and a first token took 0.28 s where it took 0.10. They also wait while the engine does not answer those. On an engine that can load adapters, each adapter that has a stream also costs a request of four short prompts, with 0.1 s of rest between them. That took 0.14 s on a CPU, and tokens then came every 0.3 s. In one run each on a busy machine, four such streams took 21 s where they took 19. If the engine has a queue, the glance waits in it, and so do those tokens. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
+examination takes 0.4 s on a CPU. With no start time, each first token waits for a shorter one. On an engine with development routes, or for a stream with or on a CPU beside an adapter that can be reloaded, tokens wait for up to 50 ms and one look of one to three short calls, which all streams share. A token can need two looks. With development routes, in one run each on a busy machine, 16 clients got 183 tokens a second where they had 236, and a first token took 0.28 s where it took 0.10. They also wait while the engine does not answer those. On an engine that can load adapters, each adapter that has a stream also costs a request of four short prompts, with 0.1 s of rest between them. That took 0.14 s on a CPU, and tokens then came every 0.3 s. In one run each on a busy machine, four such streams took 21 s where they took 19. Each of an adapter's answers and endings waits for one more glance. If the engine has no free slot, [the glance waits for one](bug-new-an-adapters-stream-waits-for-a-free-slot.md), and so do those tokens. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
 `Serving` meanwhile, and requests got `503`. It now waits for its pods, for up to 2 minutes
 (`tests/cluster/test_without_the_lab.py::test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_it`).
 
 **Known issue.** Give each version of a model its own path, and restart an engine to change its weights: new weights at the same path
-are taken for the original if they move its logprobs by little more than its own rounding does, and a stream may keep tokens of an adapter that is loaded from the same path as its own and put back between two of the pod's checks, which are usually under half a second apart, as may an unstreamed passthrough reply if that happens at any time while it is made.
+are taken for the original if they move its logprobs by little more than its own rounding does, and a stream may keep tokens of an adapter that is loaded from the same path as its own and put back before two of the pod's checks in a row have seen it, which usually takes under a second, as may an unstreamed passthrough reply if that happens at any time while it is made.

@@ -116,6 +116,22 @@ def test_a_full_engine_that_hangs_is_still_caught(tmp_path, streams):
     assert "no token" in fault and not is_well and not has_ended
 
 
+@pytest.mark.parametrize("running", [1, 16])
+def test_so_is_one_that_crawls(tmp_path, running):
+    async def story(world):
+        engine = await leave_one_engine(world, slots=1)
+        asked, faults = ask(world, LONG, streams=False), set()
+        await asyncio.sleep(2)
+        engine.token_s, engine.running = 2.0 / running, running  # A step takes 2 s.
+        for _ in range(int(QUIET_S + 3 * HUNG_S)):
+            await asyncio.sleep(1)
+            faults.add(fault_of(world))
+        asked.cancel()
+        return faults
+
+    assert any("no token" in fault for fault in run_in_virtual_time(0, tmp_path, story))
+
+
 @pytest.mark.parametrize("logs_stats", [True, False], ids=["busy", "seems hung"])
 def test_a_full_engine_that_gets_other_weights_completes_no_reply_with_them(tmp_path, logs_stats):
     async def story(world):

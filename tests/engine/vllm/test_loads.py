@@ -1,6 +1,7 @@
 """Some engines can load weights under a running stream. It is sent no token of theirs, however it then ends."""
 
 import asyncio
+from random import Random
 from unittest import mock
 
 import pytest
@@ -88,21 +89,87 @@ async def test_nor_does_an_adapter_that_is_loaded_from_the_same_path_and_put_bac
     assert LOADED_TOKEN not in (await heard.until()).tokens
 
 
+@pytest.mark.parametrize("at_ending", [False, True], ids=["midway", "at its ending"])
+@pytest.mark.parametrize("prompts", [4, 10, 20, 36])
+async def test_nor_does_one_that_is_seen_and_put_back_before_its_examination_ends(rig, prompts, at_ending):
+    """The other adapter makes a token, and stays for that many of the pod's prompts."""
+    del rig.engines[1]
+    rig.set_all(reloads_adapters=True, loads_reach_streams=True)
+    site, (engine,), seen, steps = await rig.start(adapters=("adapter",)), rig.engines, [], []
+    body = completion(2 if at_ending else 50, temperature=0, **ADAPTED)
+
+    def other_for_the_second_token(call):
+        steps.extend([call] if call.get("stream") else [])
+        if len(steps) < 3:  # The first is for the call itself.
+            return 0
+        del engine.weights_now
+        engine.rounding, engine.token_s = lambda prompt: seen.append(prompt) or len(seen) <= prompts, 0.0
+        return 1
+
+    engine.weights_now, engine.token_s = other_for_the_second_token, 0.3
+    assert outcome(await site.run(body)) == reply_to(body)
+    assert LOADED_TOKEN in engine.replies[0]
+    assert engine.calls[-1]["cache_salt"] != engine.calls[0]["cache_salt"]
+
+
+@pytest.mark.parametrize("glances_differ", [False, True], ids=["at random", "in every glance"])
+async def test_rounding_in_half_precision_does_not_pass_for_such_a_load(rig, monkeypatch, glances_differ):
+    async def glance(*args):
+        return tuple([each - 0.1 * glances_differ for each in await real_glance(*args)])
+
+    del rig.engines[1]
+    rig.set_all(repeats_itself=False)
+    heard, engine = await start_stream(rig, seed=1, **ADAPTED)
+    real_glance, rng = health.glance_at, Random(0)
+    monkeypatch.setattr(health, "glance_at", glance)
+    engine.rounding = lambda _: 0.8 if not glances_differ and rng.random() < 0.15 else 0.02
+    engine.token_s = 0.001
+    assert [outcome(await heard.until())] == engine.replies
+
+
+async def test_how_a_stream_ends_does_not_depend_on_how_long_its_adapter_is_examined_for(rig, monkeypatch):
+    async def examine_slowly(*args):
+        await asyncio.sleep(1.0)  # Its scheduler takes a silent stream for stalled after that.
+        return await examine(*args)
+
+    rig.set_all(repeats_itself=False)
+    heard, engine = await start_stream(rig, **ADAPTED)
+    examine, engine.adapter_weights = health.identify_adapter, 1
+    monkeypatch.setattr(health, "identify_adapter", examine_slowly)
+    rig.set_all(token_s=0.0)
+    await heard.until()
+    assert (heard.ending, LOADED_TOKEN in heard.tokens, len(rig.calls)) == ("engine_error", False, 1)
+
+
 @pytest.mark.parametrize("trouble", ["is slow", "fails"])
 async def test_an_adapters_stream_is_only_held_up_if_a_look_at_it(rig, monkeypatch, trouble):
     async def look_once_troubled(*args):
-        monkeypatch.setattr(health, "seems_unchanged", look)
+        monkeypatch.setattr(health, "glance_at", look)
         rig.set_all(token_s=0.0)
         if trouble == "fails":
             raise EngineAway("its connection was reset")
         await asyncio.sleep(1.5)  # Its scheduler takes the stream for stalled after 1 s.
         return await look(*args)
 
-    look = health.seems_unchanged
+    look = health.glance_at
     rig.set_all(repeats_itself=False)
     heard, engine = await start_stream(rig, seed=1, **ADAPTED)
-    monkeypatch.setattr(health, "seems_unchanged", look_once_troubled)
+    monkeypatch.setattr(health, "glance_at", look_once_troubled)
     assert outcome(await heard.until()) == engine.replies[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing else would show a load.")
+async def test_an_adapters_stream_goes_on_while_a_glance_gets_no_answer(rig):
+    """As when the engine has no slot for it, or its connection is lost."""
+    del rig.engines[1]
+    heard, engine = await start_stream(rig, temperature=0, **ADAPTED)
+    engine.first_scoring_s = 60
+    await eventually(lambda: not engine.first_scoring_s)
+    engine.token_s = 0.0
+    ending = asyncio.create_task(heard.until())
+    has_ended = bool((await asyncio.wait([ending], timeout=2))[0])
+    ending.cancel()
+    assert has_ended
 
 
 async def test_a_stream_is_only_held_up_while_its_pod_cannot_look_for_loads(rig):

@@ -399,10 +399,12 @@ class VllmEngine(Engine[VllmSequence]):
             sequence.tokens[: chunk.end_tokens * TOKEN_BYTES],
             time.monotonic() - sequence.opened_s,
         )
+        adapter_loads = self._health.adapter_loads(offer.adapter)
         answer = await self._client.prefill(
             tokens, offer.root, export=chunk.is_last, adapter=offer.adapter, offloads=sequence.offloads
         )
         self._check_adapter(offer)
+        self._check_same_adapter(offer.adapter, adapter_loads)
         await self._check_slots(sequence, has_ended=True)
         sequence.note_request(chunk.end_tokens, answer.cached_tokens)
         self._remember(sequence, tokens)
@@ -423,6 +425,10 @@ class VllmEngine(Engine[VllmSequence]):
     def _check_adapter(self, offer: Offer) -> None:
         if self._health.has_other_adapter(offer.model):
             raise EngineError(f"its adapter {offer.adapter} is not the fleet's", OTHER_ADAPTER)
+
+    def _check_same_adapter(self, adapter: str, loads: int) -> None:
+        if self._health.adapter_loads(adapter) != loads:
+            raise EngineError(f"its adapter {adapter} was replaced during a request, and then put back")
 
     def _submit(
         self, sequence: VllmSequence, work: Callable[[], Awaitable[None]], on_output: Callable[[], None]
@@ -541,7 +547,7 @@ class VllmEngine(Engine[VllmSequence]):
         a scheduler may end the reply at a stop string, or go on from its last token on another engine.
         """
         health, adapter, held = self._health, sequence.offer.adapter, list[Output]()
-        weight_loads = health.weight_loads
+        weight_loads, adapter_loads = health.weight_loads, health.adapter_loads(adapter)
         async with aclosing(self._client.generate(generation)) as outputs:
             async for output in outputs:
                 sequence.accept()
@@ -560,6 +566,7 @@ class VllmEngine(Engine[VllmSequence]):
                     if not (has_looked and health.weight_loads == weight_loads + 1):
                         raise EngineError("it may have loaded weights more than once during a reply")
                     weight_loads += 1
+                self._check_same_adapter(adapter, adapter_loads)
                 for each in held:
                     yield each
                 held.clear()
@@ -636,6 +643,11 @@ class VllmEngine(Engine[VllmSequence]):
             elif sequence.is_whole:  # All that can be known is that the engine has its request, and is well.
                 news += [] if self.fault or not sequence.outputs else [(sequence, Working(sequence.attempt))]
             elif sequence.outputs > sequence.polled_outputs and not sequence.unsent:
+                news.append((sequence, Working(sequence.attempt)))
+            elif (
+                sequence.outputs and not self.fault and self._health.is_judging_a_load(sequence.offer.adapter)
+            ):
+                # Its tokens are held. If it passed for stalled, a race with its failover would decide its end.
                 news.append((sequence, Working(sequence.attempt)))
             sequence.polled_outputs = sequence.outputs
             news += [(sequence, message) for message in sequence.take_passthrough()]

@@ -30,10 +30,13 @@ from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.errors import EngineAway, EngineError, NoSpareSlot
 from lanternfall.engine.vllm.identity import (
     OtherModel,
+    glance_at,
     identify,
     identify_adapter,
+    most_moved,
+    moved,
     samples_plainly,
-    seems_unchanged,
+    shows_a_load,
     with_long_prompts,
 )
 from lanternfall.engine.vllm.lease_meter import SHORTEST_S, LeaseMeter
@@ -47,6 +50,8 @@ _REQUESTS = re.compile(r"^vllm:num_requests_(?:running|waiting)(?:\{.*\})? (\d+)
 _SOME_WAIT = re.compile(r"^vllm:num_requests_waiting(?:\{.*\})? [1-9]", re.M)
 _MADE_METRIC = "vllm:generation_tokens_total"
 _MADE = re.compile(rf"^{_MADE_METRIC}(?:\{{.*\}})? (\d+(?:\.\d+)?(?:e\+\d+)?)$", re.M)
+_RUNNING_METRIC = "vllm:num_requests_running"
+_RUNNING = re.compile(rf"^{_RUNNING_METRIC}(?:\{{.*\}})? (\d+)(?:\.0)?$", re.M)
 _STARTED = re.compile(r"^process_start_time_seconds (.*)$", re.M)
 _LOADS = re.compile(r'^http_requests_total\{.*handler="[^"]*(?:weight|collective_rpc).*$', re.M)
 _DEVELOPMENT_ROUTE = "/collective_rpc"
@@ -102,7 +107,8 @@ _GLANCE_INTERVAL_S = 0.1  # The same for those at an adapter, which take a step.
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
 _COUNT_S = 2.0  # The time allowed after that to read its own count of tokens.
-LONG_PROMPT_S = 60.0  # The same for each long prompt of an examination, whatever the profile says.
+_LEAST_STEPS = 8  # That count must show this many, since about when the token was asked for.
+LONG_PROMPT_S = 60.0  # The time allowed for each long prompt of an examination, whatever the profile says.
 _SHORT_SCRAPES = 3  # In a row. A call that has just been sent, or answered, is not counted either.
 _TRIES = 2  # An engine may be examined at every answer, so even the rarest rounding would be met in the end.
 _NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to hand over its work"
@@ -125,6 +131,9 @@ class _Glances:
     asked_s: float = -inf  # When the last began.
     seen_s: float = -inf  # When the last that worked began.
     rests_until_s: float = -inf
+    odd: tuple[float, ...] = ()  # One in which most logprobs moved, until an examination has judged it.
+    is_borne_out: bool = False  # That one has been. This outlasts an examination that fails halfway.
+    loads: int = 0  # How many times other weights have been seen under its name.
 
 
 class EngineHealth:
@@ -231,6 +240,8 @@ class EngineHealth:
         if not self._shows_start:
             await self._examine_again("")
         if adapter and self.reloads_adapters:
+            # One fingerprint alone may be odd, and the adapter may be put back before a second.
+            await self._glance(adapter)
             await self._examine_again(adapter)
 
     async def look_for_loads(self, came_s: float) -> bool:
@@ -257,16 +268,15 @@ class EngineHealth:
 
     async def look_at_adapter(self, name: str, came_s: float) -> bool:
         """The same for a load from the same path, which shows only in the adapter's answers."""
-        client, glances, came_s = self._client, self._glances[name], min(came_s, time.monotonic())
+        glances, came_s = self._glances[name], min(came_s, time.monotonic())
         if not (name and self.reloads_adapters) or glances.seen_s > came_s:
             return True
         async with glances.lock:
             if glances.asked_s <= came_s:
                 await asyncio.sleep(max(glances.rests_until_s - time.monotonic(), 0))
-                began_s, known = time.monotonic(), self._adapters.get(name)
-                may_ask = name in client.adapters and (client.has_spare_slot or not client.is_cpu)
+                began_s = time.monotonic()
                 try:
-                    if not (known and may_ask and await seems_unchanged(client, self._alphabet, name, known)):
+                    if not await self._glance(name):
                         await self._examine_again(name)
                     glances.seen_s = began_s
                 except EngineError as error:
@@ -274,6 +284,24 @@ class EngineHealth:
                         self._note_away(time.monotonic())
                 glances.asked_s, glances.rests_until_s = began_s, time.monotonic() + _GLANCE_INTERVAL_S
         return glances.seen_s > came_s
+
+    async def _glance(self, name: str) -> bool:
+        """Whether the adapter seems unchanged. Any logprob that has moved calls for a whole examination."""
+        client, glances, known = self._client, self._glances[name], self._adapters.get(name)
+        if not (known and name in client.adapters and (client.has_spare_slot or not client.is_cpu)):
+            return False
+        if not known.logprobs:
+            return True
+        logprobs = await glance_at(client, self._alphabet, name)
+        if most_moved(logprobs, known):
+            glances.odd = logprobs
+        return bool(logprobs) and not (glances.odd or any(moved(logprobs, known)))
+
+    def adapter_loads(self, name: str) -> int:
+        return self._glances[name].loads
+
+    def is_judging_a_load(self, name: str) -> bool:
+        return bool(self._glances[name].odd) and self._examining.locked()
 
     async def _examine_again(self, name: str) -> None:
         """Callers share this too, or a burst of answers would fill the engine's steps with examinations."""
@@ -480,14 +508,24 @@ class EngineHealth:
                 raise
             return  # It is never asked for one.
         if self._model and name in self._client.adapters:
+            glances, judged = self._glances[name], None
             for _ in range(_TRIES):
+                odd = glances.odd
                 adapter = await identify_adapter(self._client, self._alphabet, name, self._model.noise)
-                if name in self._adapters and not adapter.difference_from(self._adapters[name]):
-                    return
-            if name in self._adapters:
-                log.warning("%s has another adapter under the name %s", self._client.url, name)
+                known = self._adapters.get(name)
+                if known and odd is not judged:
+                    glances.is_borne_out |= shows_a_load(odd, adapter.logprobs, known)
+                judged, is_same = odd, known and not adapter.difference_from(known)
+                if is_same:
+                    break
+            if known and (glances.is_borne_out or not is_same):
+                log.warning("%s has had another adapter under the name %s", self._client.url, name)
                 self._client.leases.start_era()  # vLLM keeps what the last one cached.
-            self._adapters[name], self._since_s[name] = adapter, time.monotonic()
+                glances.loads, glances.is_borne_out = glances.loads + 1, False
+            if glances.odd is judged or not is_same:  # One that came meanwhile needs a later fingerprint.
+                glances.odd = ()
+            if not is_same:
+                self._adapters[name], self._since_s[name] = adapter, time.monotonic()
 
     async def _in_time(self, probe: Awaitable[object]) -> None:
         within_s = HUNG_S + 2 * self._queued_s()
@@ -506,12 +544,16 @@ class EngineHealth:
         self._is_known = False  # It is only busy, so the probe is tried again.
 
     async def _has_made_more(self) -> bool:
-        """Since the last scrape. With unstreamed replies in all its slots, only its own count shows tokens."""
+        """Since the last scrape. With unstreamed replies in all its slots, only its own count shows tokens.
+
+        That excuses a probe only after more steps than the probe needs, or an engine that crawls would pass.
+        """
         if self._made_tokens is not None:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_COUNT_S):
-                    page = await self._client.some_metrics(_MADE_METRIC)
-                return (_tokens_made(page) or 0) > self._made_tokens
+                    page = await self._client.some_metrics(_MADE_METRIC, _RUNNING_METRIC)
+                running = max(sum(map(int, _RUNNING.findall(page))), 1)
+                return (_tokens_made(page) or 0) >= self._made_tokens + _LEAST_STEPS * running
         return False
 
     def _set_fault(self, fault: str) -> None:

@@ -28,6 +28,7 @@ T = TypeVar("T")
 
 _PROMPT_TOKENS, _TOP_LOGPROBS, _SURE_BIAS = 32, 5, 100.0
 _GLANCED_PROMPTS = 4  # On a CPU, all 32 take as long as 15 decode steps.
+_TELLING_PROMPTS = 8  # Rounding hardly ever moves this many in a row.
 _HALF_PRECISION_GRID, _HALF_PRECISION_NOISE = 2**-12, 0.015
 _PREFIXES, _PREFIX_TOKENS, _ENDINGS, _ENDING_TOKENS = 4, 1024, 3, 8
 _NUDGED_TOKENS, _LEAST_LONG_NOISE = slice(100, None, 256), 1e-3
@@ -86,16 +87,36 @@ async def identify_adapter(client: VllmClient, alphabet: Tokens, name: str, nois
     )
 
 
-async def seems_unchanged(client: VllmClient, alphabet: Tokens, name: str, known: EngineModel) -> bool:
-    """Asks an adapter for a few of its logprobs. Any one that has moved calls for a whole examination."""
-    if not known.logprobs:
-        return True
+async def glance_at(client: VllmClient, alphabet: Tokens, name: str) -> tuple[float, ...]:
+    """The first few logprobs of an adapter's fingerprint."""
     tokens = _prompt_in(alphabet)
-    logprobs = _last_logprobs(await _score(client, _pairs_of(tokens)[:_GLANCED_PROMPTS], tokens, model=name))
-    return bool(logprobs) and not any(
-        replace(known, logprobs=(now,)).difference_from(replace(known, logprobs=(before,)))
+    return _last_logprobs(await _score(client, _pairs_of(tokens)[:_GLANCED_PROMPTS], tokens, model=name))
+
+
+def moved(logprobs: tuple[float, ...], known: EngineModel) -> list[bool]:
+    """For each, whether it is further from the known one than rounding usually takes it."""
+    return [
+        bool(replace(known, logprobs=(now,)).difference_from(replace(known, logprobs=(before,))))
         for now, before in zip(logprobs, known.logprobs, strict=False)
-    )
+    ]
+
+
+def most_moved(logprobs: tuple[float, ...], known: EngineModel) -> bool:
+    return bool(replace(known, logprobs=logprobs).difference_from(known))
+
+
+def shows_a_load(glance: tuple[float, ...], fingerprint: tuple[float, ...], known: EngineModel) -> bool:
+    """Whether the next fingerprint bears out a glance in which most logprobs moved. Rounding can move so few.
+
+    Its prompts are run in order, and the adapter may be put back before, among or after them.
+    """
+    now = moved(fingerprint, known)
+    if not (now and most_moved(glance, known)):
+        return False
+    has_stayed = most_moved(fingerprint, known) and most_moved(fingerprint[: len(glance)], known)
+    # Rounding that moved a whole glance so far would not leave all those others where they were.
+    is_far = all(moved(glance, known)) and most_moved(glance, replace(known, noise=MOST_NOISE))
+    return has_stayed or all(now[:_TELLING_PROMPTS]) or (is_far and not any(now[_TELLING_PROMPTS:]))
 
 
 async def with_long_prompts(client: VllmClient, alphabet: Tokens, model: EngineModel) -> EngineModel:
