@@ -425,6 +425,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store node that awaited a give-back kept the giver from lending its vote](bug-new-a-node-that-awaited-a-give-back-kept-out-a-lender.md)
 - [A store node that stayed closed to give back was lent no vote](bug-new-a-closed-giver-was-lent-no-vote.md)
 - [A half-learned store node lent its vote, and lost the only copy of its streams](bug-new-a-half-learned-lender-lost-its-streams.md)
+- [Only half of what would fit was given back](bug-new-only-half-of-what-fits-is-given-back.md) (**open**)
 - [Two stranded streams stopped the store](bug-new-two-stranded-streams-stop-the-store.md) (**partly fixed**)
 - [Store data that was moved into an existing folder was deleted unread](bug-new-nested-data-was-deleted-unread.md)
 - [A leftover `vouched` opened an empty store disk](bug-new-a-leftover-voucher-opened-an-empty-disk.md)

@@ -143,3 +143,13 @@ async def test_one_that_waits_for_a_give_back_opens_once_most_run_though_a_strea
     third.disk_status = DiskStatus.RUNNING
     await asyncio.wait_for(opening, 10)
     assert node.may_be_behind and server.hand_over.called
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Room is left ahead of later records.")
+async def test_all_that_fits_is_given_back_where_the_oldest_files_were_lost(tmp_path):
+    write(tmp_path, history(1, 90), ROOMY)
+    disk.set_aside(tmp_path, "damaged")
+    write(tmp_path, history(21, 90), ROOMY)
+    ask = AsyncMock(return_value={"seq": 1})
+    await give_back(SimpleNamespace(ask=ask), tmp_path, Reader(tmp_path).read())
+    assert ask.call_count == 20

@@ -1,0 +1,17 @@
+# New: Only half of what would fit was given back
+
+**Status:** open
+
+**Found by:** an independent tester of the store's fixes
+
+**How it showed.** The log was full. One disk was damaged and set aside, one was erased, and the third lost a shard's oldest files. About 535 records were given back and 540 deleted, the oldest tenth of the shard, 3 times of 3.
+
+**Cause.** A stream drops by position, so [as much room is left as was taken](bug-new-old-records-pushed-out-new-ones.md) ahead of a later message that a client wrote. There always is one if the oldest files were lost.
+
+**Fix.** None was tried. Without that room, the next writes would push out later records while the older ones stayed.
+
+**Test.** `tests/cluster/store/test_giving_back.py::test_all_that_fits_is_given_back_where_the_oldest_files_were_lost` is expected to fail.
+
+**Cost.** None.
+
+**Known issue.** If the only copy of a full log's oldest records is on a store disk that was set aside, which takes three bad disks, up to half of those records are deleted though they would fit, so read the log often enough not to need its oldest quarter.
