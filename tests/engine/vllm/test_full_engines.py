@@ -116,10 +116,13 @@ def test_a_full_engine_that_hangs_is_still_caught(tmp_path, streams):
     assert "no token" in fault and not is_well and not has_ended
 
 
-@pytest.mark.parametrize("running", [1, 16])
-def test_so_is_one_that_crawls(tmp_path, running):
+ANSWERS_PROBES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It answers probes in time.")
+
+
+@pytest.mark.parametrize(("running", "slots"), [(1, 1), (16, 1), pytest.param(1, 2, marks=ANSWERS_PROBES)])
+def test_so_is_one_that_crawls(tmp_path, running, slots):
     async def story(world):
-        engine = await leave_one_engine(world, slots=1)
+        engine = await leave_one_engine(world, slots=slots)
         asked, faults = ask(world, LONG, streams=False), set()
         await asyncio.sleep(2)
         engine.token_s, engine.running = 2.0 / running, running  # A step takes 2 s.
