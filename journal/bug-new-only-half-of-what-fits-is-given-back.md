@@ -8,7 +8,7 @@
 
 **Cause.** A stream drops by position, so [as much room is left as was taken](bug-new-old-records-pushed-out-new-ones.md) ahead of a later message that a client wrote. There always is one if the oldest files were lost.
 
-**Fix.** None was tried. Without that room, the next writes would push out later records while the older ones stayed.
+**Fix.** Leaving no room was tried, and undone. All that fits is then given back, but the next writes push out later records while the older ones stay, and three tests of that fail.
 
 **Test.** `tests/cluster/store/test_giving_back.py::test_all_that_fits_is_given_back_where_the_oldest_files_were_lost` is expected to fail.
 
