@@ -16,8 +16,8 @@ The engine finished one reply after 19 s, and its client got `504` after 44 s. W
 
 **Fix.**
 
-1. An engine whose `vllm:generation_tokens_total` has risen by eight tokens for each running request is only busy. At first any rise would do. An engine that ran for 50 ms in every 3 s then kept an unstreamed reply until its deadline, beside an idle one.
-   That is only partly cured. In three runs on a busy machine it was caught after 10 s, after 30 s and never, so two replies were still late. Before the count was read, five of five were in time. Why is not known. One that answers each probe within 5 s passes.
+1. An engine whose `vllm:generation_tokens_total` has risen by eight tokens for each running request, and that has a queue, is only busy. At first any rise would do. An engine that ran for 50 ms in every 3 s then kept an unstreamed reply until its deadline, beside an idle one.
+   The eight tokens alone saved one such reply in three. With no queue, an engine is now judged as it was before the count was read. One that answers each probe within 5 s passes.
 2. A missing token alone raises no doubt of the model, if the engine shows its start time. That is still read after every answer.
 3. Beside a real engine's running replies, a stalled prefill counts for no slower steps than they have had, or 3 TPOTs if that is more. So the pod is still too slow for more work.
 4. A reply that has ended waits for no probe.

@@ -173,6 +173,7 @@ class FakeVllm:
         self.scored_token_s = 0.0  # For each token of an examination's prompts. They take part in its steps.
         self.steps_again_s = 0.0  # Until then, on the monotonic clock, it is in one slow step.
         self.running: int | None = None  # What its metrics say, if anything.
+        self.waiting: int | None = None  # Likewise.
         self.slots, self.made_tokens = asyncio.Semaphore(2**20), 0  # As with `--max-num-seqs`.
         self.logs_stats = True  # If not, its metrics do not count tokens.
         self.can_fetch = self.has_adapter = True
@@ -234,6 +235,7 @@ class FakeVllm:
                 f"vllm:kv_cache_usage_perc {self.used}",
                 f'vllm:generation_tokens_total{{engine="0"}} {self.made_tokens:e}' * self.logs_stats,
                 "" if self.running is None else f'vllm:num_requests_running{{engine="0"}} {self.running}.0',
+                "" if self.waiting is None else f'vllm:num_requests_waiting{{engine="0"}} {self.waiting}.0',
                 f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',
             )
             expired = sum([until_s < time.monotonic() for until_s in self._unfetched_until_s])

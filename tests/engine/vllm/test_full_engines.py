@@ -135,6 +135,23 @@ def test_so_is_one_that_crawls(tmp_path, running, slots):
     assert any("no token" in fault for fault in run_in_virtual_time(0, tmp_path, story))
 
 
+@pytest.mark.parametrize("waiting", [0, 1])
+def test_tokens_excuse_a_late_probe_only_if_the_engine_has_a_queue(tmp_path, waiting):
+    """Without one, they may be from before it began to crawl."""
+
+    async def story(world):
+        engine = await leave_one_engine(world, slots=1)
+        engine.waiting = waiting
+        asked, faults = ask(world, LONG, streams=False), set()
+        for _ in range(int(QUIET_S + 2 * HUNG_S)):
+            await asyncio.sleep(1)
+            faults.add(fault_of(world))
+        asked.cancel()
+        return faults
+
+    assert any("no token" in fault for fault in run_in_virtual_time(0, tmp_path, story)) == (not waiting)
+
+
 @pytest.mark.parametrize("logs_stats", [True, False], ids=["busy", "seems hung"])
 def test_a_full_engine_that_gets_other_weights_completes_no_reply_with_them(tmp_path, logs_stats):
     async def story(world):

@@ -47,7 +47,8 @@ log = logging.getLogger(__name__)
 
 _WANTED = re.compile(r"^vllm:(?:cache_config_info|kv_cache_usage_perc)\b.*$", re.M)
 _REQUESTS = re.compile(r"^vllm:num_requests_(?:running|waiting)(?:\{.*\})? (\d+)(?:\.0)?$", re.M)
-_SOME_WAIT = re.compile(r"^vllm:num_requests_waiting(?:\{.*\})? [1-9]", re.M)
+_WAITING_METRIC = "vllm:num_requests_waiting"
+_SOME_WAIT = re.compile(rf"^{_WAITING_METRIC}(?:\{{.*\}})? [1-9]", re.M)
 _MADE_METRIC = "vllm:generation_tokens_total"
 _MADE = re.compile(rf"^{_MADE_METRIC}(?:\{{.*\}})? (\d+(?:\.\d+)?(?:e\+\d+)?)$", re.M)
 _RUNNING_METRIC = "vllm:num_requests_running"
@@ -537,21 +538,24 @@ class EngineHealth:
                     return
                 waited_s = waited_s + within_s if answered == self._client.answered_posts else 0.0
                 answered = self._client.answered_posts
+            # Asked while the probe is still in its queue.
+            if time.monotonic() - self._client.last_token_s > within_s and not await self._is_only_full():
+                raise _NoToken(f"it made no token in {within_s:.0f} s")
         finally:
             task.cancel()
-        if time.monotonic() - self._client.last_token_s > within_s and not await self._has_made_more():
-            raise _NoToken(f"it made no token in {within_s:.0f} s")
         self._is_known = False  # It is only busy, so the probe is tried again.
 
-    async def _has_made_more(self) -> bool:
-        """Since the last scrape. With unstreamed replies in all its slots, only its own count shows tokens.
+    async def _is_only_full(self) -> bool:
+        """With unstreamed replies in all its slots, only its own count shows tokens since the last scrape.
 
-        That excuses a probe only after more steps than the probe needs, or an engine that crawls would pass.
+        That excuses a probe only in a queue, and after more steps than it needs, or an engine that crawls would pass.
         """
         if self._made_tokens is not None:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_COUNT_S):
-                    page = await self._client.some_metrics(_MADE_METRIC, _RUNNING_METRIC)
+                    page = await self._client.some_metrics(_MADE_METRIC, _RUNNING_METRIC, _WAITING_METRIC)
+                if _WAITING_METRIC in page and not _SOME_WAIT.search(page):
+                    return False
                 running = max(sum(map(int, _RUNNING.findall(page))), 1)
                 return (_tokens_made(page) or 0) >= self._made_tokens + _LEAST_STEPS * running
         return False
