@@ -548,7 +548,7 @@ class EngineHealth:
     async def _is_only_full(self) -> bool:
         """With unstreamed replies in all its slots, only its own count shows tokens since the last scrape.
 
-        That excuses a probe only in a queue, and after more steps than it needs, or an engine that crawls would pass.
+        That excuses a probe only in a queue, and after more steps than it needs. A crawl would otherwise pass.
         """
         if self._made_tokens is not None:
             with suppress(TimeoutError):
