@@ -465,7 +465,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One event with over 2 MiB of logprobs broke a stream](bug-new-one-large-event-broke-a-stream.md)
 - [Over a slow uplink, the blocking client sent a long prompt again and again](bug-new-a-slow-upload-was-sent-again-and-again.md)
 - [Slow uploads used up the SDK's timeout](bug-new-slow-uploads-used-up-the-timeout.md)
-- [A slow or shared uplink passed for a scheduler's silence](bug-new-a-shared-uplink-passed-for-silence.md)
+- [A slow or shared uplink passed for a scheduler's silence](bug-new-a-shared-uplink-passed-for-silence.md) (**partly fixed**)
 - [Under eventlet, every call with a body over 8 KiB failed](bug-new-eventlet-failed-long-calls.md)
 - [Over TLS 1.3, an upload stayed for 10 s with a dead machine](bug-new-tls-tickets-passed-for-an-answer.md)
 - [A busy event loop slowed uploads past their deadlines](bug-new-a-busy-loop-slowed-uploads.md) (**partly fixed**)
