@@ -1,6 +1,6 @@
 # New: A backup without its seal was deleted, or stopped a new store
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent tester of the documented operations
 
@@ -8,9 +8,12 @@
 
 **Cause.** Data with no seal counts as blank, so it was never compared or set aside, and NATS was started on another history's files.
 
-**Fix.** Such data is set aside, and so given back, once the others have committed without it. If they need this node's vote, it is set aside only if the notes of a running peer show that the store has left its history, since it may otherwise hold a confirmed write. 0.2.0 sealed its disks too, so those are read as before.
+**Fix.** Such data is set aside, and so given back, once the others have committed without it. If they need this node's vote, it stays, since it may hold a confirmed write.
+Setting it aside then, if a peer's notes showed another history, was tried and undone: another tester had it take two honest disks that were ahead for foreign, and read a stale value. 0.2.0 sealed its disks too, so those are read as before.
 
 **Test.** `tests/cluster/store/test_moved_data.py::test_an_earlier_stores_data_is_given_back_though_it_has_no_seal`, and
 `tests/cluster/store/test_moved_data.py::test_data_with_no_seal_is_set_aside_only_if_the_store_can_do_without_it`.
 
 **Cost.** A disk that has lost only its seal, or whose node was stopped as it founded the store, is copied again.
+
+**Known issue.** If another store's `jetstream` folder is restored without its `sealed` file while the other nodes cannot commit without that node, its records can be deleted or the store can stall, so back up and restore the whole of a store node's disk.

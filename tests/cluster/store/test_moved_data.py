@@ -71,12 +71,17 @@ def test_a_new_store_that_up_has_vouched_for_does_not_wait(tmp_path, monkeypatch
 
 
 # Why it goes on, whether the store was made anew since, and whether its data is set aside before a server runs.
+CANNOT_TELL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Nothing tells it from the next case."
+)
 UNSEALED = {
     "the others have committed": ("committed", False, True),
     "they need it": ("needed", False, False),
-    "they need it, and are another store": ("needed", True, True),
+    "they need it, and are another store": pytest.param("needed", True, True, marks=CANNOT_TELL),
+    "they need it, and began an era while it was ahead": ("needed", True, False),
     "it lends": ("lends", False, False),
-    "it lends to another store": ("lends", True, True),
+    "it lends to another store": pytest.param("lends", True, True, marks=CANNOT_TELL),
+    "it lends to one that began an era while it was ahead": ("lends", True, False),
     "they may have committed with its loan": ("lent", False, False),
 }
 

@@ -309,8 +309,8 @@ class Admission:
             me.disk_status = DiskStatus.BLANK
         while True:
             waits = self._commit_through_peers(), self._until_needed(), self._rescue_stranded()
-            has_committed = await _first_of(*waits) == 0
-            await self._set_aside_unsealed(is_spare=has_committed and not self._has_lent)
+            if await _first_of(*waits) == 0 and not self._has_lent:
+                await self._set_aside_unsealed()
             if await self._learn():  # Until then, peers must not count on it for a majority.
                 return None
 
@@ -701,7 +701,6 @@ class Admission:
         while True:
             loan = await self._find_stranded()
             log.warning("too few nodes have these Raft groups", extra={"groups": sorted(loan.stranded)})
-            await self._set_aside_unsealed(is_spare=False)
             disk.note_learning(site.disk)
             me.is_learning = self._has_lent = True
             try:
@@ -767,22 +766,14 @@ class Admission:
         await self._set_aside("half-learned")
         self.me.positions = {}
 
-    async def _set_aside_unsealed(self, *, is_spare: bool) -> None:
+    async def _set_aside_unsealed(self) -> None:
         """Data with no seal was never compared. If it is another store's, NATS would delete it or stall on it.
 
-        It may hold a confirmed write, so it stays unless the others have committed without it, or have left it.
+        It may hold a confirmed write, so call this only once the others have committed without it.
         """
-        site = self.site
-        if self.me.disk_status != DiskStatus.BLANK or not disk.lacks_seal(site.disk):
-            return
-        if not is_spare:
-            logs, peers = await asyncio.to_thread(self._read_positions, {}), await self._ask_peers()
-            closed = [at for at, peer in peers.items() if peer.runs and not peer.server_name]
-            reports = [*[await self._history_of(at) for at in closed], *await keeper.reports_with_logs(site)]
-            if all(eras.left_at(logs, each.logs, each.notes) is None for each in reports if each):
-                return
-        log.error("this disk has data but no seal; it will be replaced by a copy of the others")
-        await self._set_aside("damaged")
+        if self.me.disk_status == DiskStatus.BLANK and disk.lacks_seal(self.site.disk):
+            log.error("this disk has data but no seal; it will be replaced by a copy of the others")
+            await self._set_aside("damaged")
 
     async def _set_aside(self, label: str) -> None:
         disk.set_aside(self.site.disk, label)
