@@ -429,7 +429,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Two stranded streams stopped the store](bug-new-two-stranded-streams-stop-the-store.md) (**partly fixed**)
 - [Store data that was moved into an existing folder was deleted unread](bug-new-nested-data-was-deleted-unread.md)
 - [A leftover `vouched` opened an empty store disk](bug-new-a-leftover-voucher-opened-an-empty-disk.md)
-- [A backup without its seal was deleted, or stopped a new store](bug-new-a-backup-without-its-seal-was-deleted.md)
+- [A backup without its seal was deleted, or stopped a new store](bug-new-a-backup-without-its-seal-was-deleted.md) (**partly fixed**)
 - [Records that several disks gave back changed their order](bug-new-given-back-records-changed-their-order.md)
 - [`publish --force` over an unreadable fleet could change `stores`](bug-new-force-skipped-the-guard-on-stores.md)
 - [`publish` exited with 2 after it had written](bug-new-publish-said-that-it-wrote-nothing.md)

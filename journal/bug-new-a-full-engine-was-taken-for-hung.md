@@ -17,7 +17,7 @@ The engine finished one reply after 19 s, and its client got `504` after 44 s. W
 **Fix.**
 
 1. An engine whose `vllm:generation_tokens_total` has risen by eight tokens for each running request, and that has a queue, is only busy. At first any rise would do. An engine that ran for 50 ms in every 3 s then kept an unstreamed reply until its deadline, beside an idle one.
-   The eight tokens alone saved one such reply in three. With no queue, an engine is now judged as it was before the count was read. One that answers each probe within 5 s passes.
+   The eight tokens alone saved one such reply in three. With no queue, an engine is now judged as it was before the count was read, and three of three were in time. One that answers each probe within 5 s passes.
 2. A missing token alone raises no doubt of the model, if the engine shows its start time. That is still read after every answer.
 3. Beside a real engine's running replies, a stalled prefill counts for no slower steps than they have had, or 3 TPOTs if that is more. So the pod is still too slow for more work.
 4. A reply that has ended waits for no probe.
@@ -27,5 +27,5 @@ The engine finished one reply after 19 s, and its client got `504` after 44 s. W
 **Cost.** An engine that hangs in the middle of unstreamed replies can be caught up to about 6 s later. A full engine whose steps take more than about a second is still taken for hung. An engine that was away, or shows no start time, must still be
 examined before its answers are used, and that waits for a slot.
 
-**Known issue.** With `--disable-log-stats`, an engine whose slots are all taken by unstreamed passthroughs is reported as hung and gets no work until one ends, and their replies may start afresh on another, so leave its stats on. An engine that crawls can keep an unstreamed passthrough until its deadline, beside an idle one.
-Such an engine answers every call as a hung one does. `test_a_full_engine_that_counts_no_tokens_stays_in_service` is expected to fail, and so is one case of `test_so_is_one_that_crawls`.
+**Known issue.** With `--disable-log-stats`, or steps of about a second or more, an engine whose slots are all taken by unstreamed passthroughs is reported as hung and gets no work until one ends, and their replies may start afresh on another, so leave its stats on. An engine that crawls can keep an unstreamed passthrough until its deadline, beside an idle one.
+Such an engine answers every call as a hung one does. `test_a_full_engine_that_counts_no_tokens_stays_in_service` is expected to fail, and so are `test_a_full_engine_whose_steps_are_slow_stays_in_service` and one case of `test_so_is_one_that_crawls`.

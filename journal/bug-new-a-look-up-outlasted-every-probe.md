@@ -14,6 +14,6 @@ An address is dropped when any step of a request to it fails: at first only a fa
 
 **Test.** `tests/api/test_client_names.py::test_the_asyncio_client_finds_a_scheduler_though_a_look_up_outlasts_a_probe`.
 
-**Cost.** One more look-up for each probe that connects by name. After a slow one, a change of address can go unseen for 30 s, while the old one still answers.
+**Cost.** One more look-up for each probe that connects by name. After a slow one, a change of address can go unseen for 30 s, while the old one still answers. With look-ups of 4 s, a pause of 1.5 s at both schedulers costs their addresses: 20 of 60 calls then missed a deadline of 7 s, against 7.
 
-**Known issue.** Given several URLs, the shipped client finds no scheduler whose round trip takes over 1 s, and under asyncio a new call can raise `APIConnectionError` if a name look-up outlasts the SDK's retries (about 3 s by default), so give it one URL, or addresses, there.
+**Known issue.** Given several URLs, the shipped client finds no scheduler whose round trip takes over 1 s, and under asyncio a new call can raise `APIConnectionError` if a name look-up outlasts the SDK's retries (about 3 s by default), and calls can miss short deadlines if every scheduler then pauses, so give it one URL, or addresses, there.

@@ -13,4 +13,4 @@ so it is [compared with the running nodes'](bug-new-publish-stopped-every-schedu
 
 **Test.** `tests/cluster/test_publishing.py::test_a_store_with_no_fleet_keeps_the_number_of_shards_that_schedulers_have_made_in_it` and `test_nodes_that_would_shard_the_request_log_differently_do_not_run_together`.
 
-**Cost.** To change `stores` with a new store, stop the schedulers before they reach it. A node that stops for this says that the model, tokenizer or chat template differs.
+**Cost.** A fleet of 0.2.0 with `stores = 1` on three nodes can be published to a new store only once a scheduler has recorded a request there. To change `stores` with a new store, stop the schedulers before they reach it. A node that stops for this says that the model, tokenizer or chat template differs.

@@ -8,10 +8,10 @@
 
 **Cause.** The model was compared only with the one in the store. That of 0.2.0 has no digest of its files, a restored one is out of date, and a new store has none at all.
 
-**Fix.** It is also compared with that of each node that the store lists. One that it does not list cannot be told from one that has stopped.
+**Fix.** Except under `up`, where the store's is always right, it is also compared with that of each node that the store lists. One that it does not list cannot be told from one that has stopped.
 
 **Test.** `tests/cluster/test_publishing.py::test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running_nodes`. The test after it is expected to fail.
 
 **Cost.** One listed node with other files holds up a publication until it has stopped. The refusal names it.
 
-**Known issue.** A `publish` of another model, `stores` or first tenant is not refused if the store does not list the running nodes, as in the first seconds of a new one, and they then stop or hand the cluster's key to that tenant, so after a store is made anew publish the file that they run.
+**Known issue.** A `publish` of another model, `stores` or first tenant is not refused if the store lists no running scheduler, as in the first seconds of a new one, and the nodes then stop or hand the cluster's key to that tenant, so after a store is made anew publish the file that they run.

@@ -73,6 +73,7 @@ more bytes, and a status 350 for each adapter. Each call to an engine has a conn
 examination takes 0.4 s on a CPU. With no start time, each first token waits for a shorter one. On an engine with development routes, or for a stream with or on a CPU beside an adapter that can be reloaded, tokens wait for up to 50 ms and one look of one to three short calls, which all streams share. A token can need two looks. With development routes, in one run each on a busy machine, 16 clients got 183 tokens a second where they had 236, and a first token took 0.28 s where it took 0.10. They also wait while the engine does not answer those. On an engine that can load adapters, each adapter that has a stream also costs a request of four short prompts, with 0.1 s of rest between them. That took 0.14 s on a CPU, and tokens then came every 0.3 s. In one run each on a busy machine, four such streams took 21 s where they took 19. Each of an adapter's answers and endings waits for one more glance. If the engine has no free slot, [the glance waits for one](bug-new-an-adapters-stream-waits-for-a-free-slot.md), and so do those tokens. The limit for noise has not been tried on a GPU. Judging by the quartile lets a change of weights pass that is about 2.5 times as large, and short prompts show little of how positions are encoded. vLLM compiles some code when it is first asked for logprobs, which took over 9 s on a busy CPU. `up` said
 `Serving` meanwhile, and requests got `503`. It now waits for its pods, for up to 2 minutes
 (`tests/cluster/test_without_the_lab.py::test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_it`).
+The last check of each answer made a burst of 24 short adapter replies take about 14 s on a CPU, against 9 to 10.
 
 **Known issue.** Give each version of a model its own path, and restart an engine to change its weights: new weights at the same path
 are taken for the original if they move its logprobs by little more than its own rounding does, and a stream may keep tokens of an adapter that is loaded from the same path as its own and put back before two of the pod's checks in a row have seen it, which usually takes under a second, as may an unstreamed passthrough reply if that happens at any time while it is made.

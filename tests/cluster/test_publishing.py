@@ -401,3 +401,33 @@ def test_a_store_that_has_lost_the_settings_does_not_let_another_tenant_be_first
     with pytest.raises(InputError, match="must begin with first"):
         config_sync.publish(replace(fleet, tenants=fleet.tenants[::-1]), access)
     assert config_sync.publish(fleet, access).in_force_on == 1
+
+
+@pytest.mark.live
+def test_a_dead_node_that_the_store_lists_is_named_or_passed_over(bare, monkeypatch):
+    def change_store(act):
+        assert asyncio.run(retry_in_store(access.connection(1), act, 60))
+
+    bare.publish(FLEET)
+    access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+    dead = SimpleNamespace(
+        name=SCHEDULER,
+        role="scheduler",
+        region="us-east",
+        fleet_digest="",
+        model_digest="of an earlier model",
+    )
+    records = [SimpleNamespace(member=dead, state="joined")]
+    monkeypatch.setattr(config_sync, "_read_all_members", AsyncMock(return_value=records))
+
+    layout = lay_out(FLEET, ["127.0.0.1"], count(10_000).__next__)
+    under_up = BootstrapConfig(
+        layout, load_tokenizer(FLEET.tokenizer).alphabet.tobytes(), 1, text_digest(FLEET)
+    )
+    change_store(lambda table: table.put(BOOTSTRAP_KEY, msgspec.msgpack.encode(under_up)))
+    assert not config_sync.publish(FLEET, access, check=True, is_under_up=True).changed_keys
+
+    change_store(lambda table: table.connection.ask(f"$JS.API.STREAM.DELETE.{table.name}", b""))
+    monkeypatch.setattr(config_sync, "_AWAIT_ELECTION_S", 8)
+    with pytest.raises(InputError, match=f"{SCHEDULER} .* --force"):
+        config_sync.publish(FLEET, access)

@@ -460,6 +460,7 @@ def publish(
     wanted = BootstrapConfig(Layout(fleet, (), (), (), {}), alphabet, 0, text_digest(fleet))
 
     has_written = False
+    awaited = list[str]()  # The schedulers that should put their settings back.
 
     async def put(table: Table, key: str, value: bytes, revision: int) -> bool:
         nonlocal has_written
@@ -475,9 +476,10 @@ def publish(
         before = _published(stored_bootstrap.value, force) or wanted
         if is_under_up and not before.layout.nodes:
             return None  # The store has lost it, and `up` will soon put it back.
-        has_scheduler = any(member.role == "scheduler" for member in members)
-        if has_scheduler and not (stored_bootstrap.value or stored_settings.value or force):
-            await table.create()  # It then puts its settings back, and they say which tenant is first.
+        is_lost = not (stored_bootstrap.value or stored_settings.value or force)
+        awaited[:] = [member.name for member in members if is_lost and member.role == "scheduler"]
+        if awaited:
+            await table.create()  # They then put their settings back, which say which tenant is first.
             return None
         layout = before.layout if before.layout.nodes else wanted.layout
         old_fleet, old_serial, revoked = before.layout.fleet, before.serial, frozenset[str]()
@@ -489,7 +491,7 @@ def publish(
             old_fleet = old.over(old_fleet) if is_in_force else _revoking(old_fleet, revoked, access.secret)
         changes = changed_keys(old_fleet, fleet)
         # The store's may be missing, restored, or of 0.2.0, which says less. The nodes know what they serve.
-        digests = [before.model_digest, *(member.model_digest for member in members)]
+        digests = [before.model_digest, *(member.model_digest for member in members if not layout.nodes)]
         is_same_model = all(models_agree(each, wanted.model_digest) for each in digests)
         if not (is_same_model or any(incompatibilities(old_fleet, fleet))):
             changes.append(_MODEL_FILES)
@@ -538,6 +540,8 @@ def publish(
 
     async def run() -> Publication:
         publication = await retry_in_store(access.connection(fleet.stores), write, _AWAIT_ELECTION_S)
+        if publication is None and awaited:
+            raise InputError(f"the store has lost its settings; if {awaited[0]} has stopped, add --force")
         if publication is None:
             raise access.complaint(f"no store of {fleet.stores} nodes there takes writes with this secret")
         if not check:

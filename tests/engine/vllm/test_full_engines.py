@@ -135,6 +135,21 @@ def test_so_is_one_that_crawls(tmp_path, running, slots):
     assert any("no token" in fault for fault in run_in_virtual_time(0, tmp_path, story))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It cannot be told from one that crawls.")
+def test_a_full_engine_whose_steps_are_slow_stays_in_service(tmp_path):
+    async def story(world):
+        engine = await leave_one_engine(world, slots=1)
+        engine.token_s, engine.running, engine.waiting = 1.2, 1, 1
+        asked, faults = ask(world, LONG, streams=False), set()
+        for _ in range(int(QUIET_S + 3 * HUNG_S)):
+            await asyncio.sleep(1)
+            faults.add(fault_of(world))
+        asked.cancel()
+        return faults
+
+    assert run_in_virtual_time(0, tmp_path, story) == {""}
+
+
 @pytest.mark.parametrize("waiting", [0, 1])
 def test_tokens_excuse_a_late_probe_only_if_the_engine_has_a_queue(tmp_path, waiting):
     """Without one, they may be from before it began to crawl."""
