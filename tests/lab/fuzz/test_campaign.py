@@ -138,3 +138,8 @@ def test_a_failure_prints_the_command_that_replays_it():
     again = CliRunner().invoke(app, line.split()[2:])
     assert first.exit_code == again.exit_code == 1
     assert again.output.split(line)[1].splitlines()[1] == first.output.split(line)[1].splitlines()[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The hit of an abandoned attempt is kept.")
+def test_a_resume_that_goes_back_to_the_first_attempt_has_that_attempts_hit():
+    assert not run_seed(15_011_394).breaches
