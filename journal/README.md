@@ -282,7 +282,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 ### Untrue reports
 
 - [U1: A scheduler's own refusals were not counted](bug-u1-refusals-for-cpu-are-not-counted.md)
-- [U2: A reply that was resumed after it had been written was counted twice](bug-u2-resumed-reply-counted-twice.md)
+- [U2: A reply that was resumed after it had been written was counted twice](bug-u2-resumed-reply-counted-twice.md) (**partly fixed**)
 - [U3: Two alerts were silent in the outage that they name](bug-u3-alerts-silent-in-their-outage.md)
 - [U4: Some options were accepted and ignored](bug-u4-openai-options-are-ignored.md)
 - [U5: The shipped client ignored the SDK's `timeout`](bug-u5-client-ignores-sdk-timeout.md)
@@ -511,3 +511,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A long prefill was given up while a resume waited for it](bug-new-a-long-prefill-was-given-up.md)
 - [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md)
 - [Deferred work waited on an idle fleet, since it asked only one pod](bug-new-deferred-work-asked-one-pod.md)
+- [Tests could take each other's ports](bug-new-tests-took-each-others-ports.md)
+- [A node could go on dialling a dead store node](bug-new-a-dead-store-was-dialled-too-long.md)
+- [On Python 3.11.2, a node that could not run gave a traceback](bug-new-a-traceback-on-python-3-11-2.md)

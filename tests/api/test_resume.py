@@ -19,6 +19,7 @@ from lanternfall.client.failover import delivered_text_header
 from lanternfall.protocol.messages import KeepReply
 from lanternfall.protocol.request import Ending, Refusal, Resume
 from tests.api.rig import FLEET, PLACEMENT, TOKENIZER, completion, eventually, expected, tenant
+from tests.api.test_two_completions import partition
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
@@ -353,6 +354,17 @@ async def test_a_reply_that_is_resumed_is_counted_once(rig, lost):
     pages = "".join(site.api_server._metrics.render().decode() for site in sites)
     for name, count in (("request_success", 1), ("generation_tokens", 20)):
         assert sum(map(float, re.findall(rf"^vllm:{name}_total.* (.*)$", pages, re.MULTILINE))) == count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silence passes for no earlier completion")
+async def test_a_reply_whose_end_is_fetched_again_across_a_partition_is_counted_once(rig):
+    sites = first, other = await rig.start("a"), await rig.start("b")
+    heal = partition(rig, other)
+    heard = await first.run(completion())
+    await other.run(completion(), last_event_id=heard.marks[-2][0])
+    await eventually(lambda: not other.api_server.streams._inquiries)
+    heal()
+    assert sum(site.api_server._keyring.accounts["ada"].totals.completed for site in sites) == 1
 
 
 async def test_of_two_resumes_that_complete_together_one_is_counted(rig):

@@ -1,11 +1,9 @@
 """No answer about a request contradicts its client, or an answer that was final. Against a real NATS server."""
 
 import asyncio
-import ctypes
 import json
 import shutil
 import socket
-import struct
 import sys
 import time
 from base64 import b64decode
@@ -620,7 +618,7 @@ def test_a_first_token_that_was_written_after_its_client_had_left_is_not_the_req
     assert [step["at"] for step in timeline(records) if step["event"] == "first_token"] == first_tokens
 
 
-_SO_ATTACH_FILTER, _SO_DETACH_FILTER, _RETURN = 26, 27, 6
+_IP_MINTTL = 21
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells whether data is acknowledged")
@@ -632,10 +630,7 @@ async def test_a_reply_is_neither_billed_nor_completed_into_a_connection_that_ha
     with socket.create_connection(("127.0.0.1", int(site.url.rpartition(":")[2]))) as client:
         client.sendall(head % len(body) + body)
         await eventually(lambda: site.core.jobs)
-        drop_all = ctypes.create_string_buffer(struct.pack("HBBI", _RETURN, 0, 0, 0))
-        client.setsockopt(
-            socket.SOL_SOCKET, _SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop_all))
-        )
+        client.setsockopt(socket.IPPROTO_IP, _IP_MINTTL, 255)  # It drops every packet, and needs no root.
         site.core.emit(5)
         (stream,) = site.api_server.streams.open.values()
         ours = stream.connection.transport.get_extra_info("socket")
@@ -645,7 +640,7 @@ async def test_a_reply_is_neither_billed_nor_completed_into_a_connection_that_ha
         site.core.emit(7)
         assert await outcome(site, site.core.last) == UNKNOWN
         if comes_back:
-            client.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)
+            client.setsockopt(socket.IPPROTO_IP, _IP_MINTTL, 0)
         else:
             stream.sse_encoder.deadline_s = 0.0
         await eventually(lambda: stream.closed)

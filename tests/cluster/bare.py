@@ -6,9 +6,9 @@ import subprocess
 import sys
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from random import Random
 
@@ -20,11 +20,13 @@ from lanternfall.client import connect
 from lanternfall.cluster.layout import FreePorts
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol import reference
+from lanternfall.runtime.node import last_port
 from lanternfall.runtime.tls import key_for
 from tests.cluster.live import eventually
 
 SECRET = b"a secret for a cluster without up"
 API_KEY = key_for("api", SECRET)
+_HELD = ExitStack()
 
 
 class BareCluster:
@@ -46,6 +48,7 @@ class BareCluster:
     def node(self, role: str, name: str, region: str, *options: str) -> None:
         url = self.urls.setdefault(name, f"http://127.0.0.1:{self.ports.take()}")
         place = f"--name={name}", f"--region={region}", f"--http-port={url.rpartition(':')[2]}"
+        self._hold_last_port(name)
         self.start(name, "node", role, *place, f"--state={self.folder}", *options)
 
     def dashboard(self) -> str:
@@ -81,6 +84,7 @@ class BareCluster:
     def stop(self, name: str) -> None:
         self.processes[name].terminate()
         self.processes[name].wait(60)
+        self._hold_last_port(name)
 
     def close(self) -> None:
         """Fails if any node logged an exception."""
@@ -90,6 +94,10 @@ class BareCluster:
             process.wait(60)
         lines = (line for log in self.folder.glob("logs/*.log") for line in log.read_text().splitlines())
         assert not [line for line in lines if '"exception":' in line]
+
+    def _hold_last_port(self, name: str) -> None:
+        """The node will take it again. Another test could be given it meanwhile, and only one can listen."""
+        self.ports.take(last_port(self.folder / "disks" / name, name))
 
     def _command(self, words: tuple[str, ...]) -> list[str]:
         return [sys.executable, "-m", "lanternfall", *words, *self.access]
@@ -121,10 +129,24 @@ def streaming(urls: list[str], clients: int = 6) -> Iterator[Counter[str]]:
 
 
 def free_port_pair(apart: int) -> int:
-    """A port, and the one that far above it. Both are below the range that the system hands out."""
-    for port in Random().sample(range(20_000, 30_000), 100):
-        with suppress(OSError), socket.socket() as first, socket.socket() as second:
-            first.bind(("127.0.0.1", port))
-            second.bind(("127.0.0.1", port + apart))
-            return port
-    raise OSError("no pair of ports is free")
+    """A port, and the one that far above it."""
+    return hold_ports((0, apart))
+
+
+def hold_ports(offsets: Sequence[int]) -> int:
+    """A port from which all of those are free. They are below the range that the system hands out.
+
+    On Linux they stay bound, as with `FreePorts`, or another test could choose one while its server is down.
+    """
+    for first in Random().sample(range(20_000, 30_000), 1000):
+        with suppress(OSError), ExitStack() as stack:
+            for offset in offsets:
+                held = stack.enter_context(socket.socket())
+                held.bind(("127.0.0.1", first + offset))
+                held.setsockopt(
+                    socket.SOL_SOCKET, socket.SO_REUSEADDR, 1
+                )  # Only now, to share with no holder.
+            if sys.platform == "linux":
+                _HELD.push(stack.pop_all())
+            return first
+    raise OSError("no such ports are free")

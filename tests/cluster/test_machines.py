@@ -1,10 +1,8 @@
 """Several machines, played by several supervisors on loopback, with TLS on every hop."""
 
-import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from random import randrange
 from urllib.error import URLError
 
 import msgspec
@@ -16,20 +14,14 @@ from lanternfall.cluster.launch import tls_from
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall_lab.emulation.events import Kill
 from tests.api.rig import tenant
+from tests.cluster.bare import hold_ports
 from tests.cluster.live import eventually, fetch, named, serves_exactly, small_fleet
 
 pytestmark = pytest.mark.live
 
 
-def free_base_port(count: int = 60) -> int:
-    while True:
-        base = randrange(10_000, 30_000)
-        try:
-            for port in range(base, base + count):
-                socket.create_server(("127.0.0.1", port)).close()
-        except OSError:
-            continue
-        return base
+def free_base_port() -> int:
+    return hold_ports(range(60))
 
 
 def test_two_machines_make_one_cluster_that_outlives_a_crash_and_a_node_can_join(start_cluster, tmp_path):

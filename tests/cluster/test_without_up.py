@@ -1,5 +1,7 @@
 """An operator's day on a cluster of `store`, `publish` and `node`, while clients stream and check every token."""
 
+import socket
+import sys
 import time
 from contextlib import closing
 from types import SimpleNamespace
@@ -11,6 +13,7 @@ from msgspec.structs import replace
 from lanternfall.cluster import manifest
 from lanternfall.config.fleet import Objectives
 from lanternfall.protocol.node import Member
+from lanternfall.runtime.node import last_port
 from lanternfall.runtime.tls import key_for
 from tests.api.rig import tenant
 from tests.cluster.bare import SECRET, BareCluster, streaming
@@ -96,6 +99,19 @@ def test_a_scheduler_that_the_store_has_dropped_is_named_by_publish_and_serves_w
     bare.until_healthy(FIRST)
     with streaming([bare.urls[FIRST]], clients=1) as completed:
         eventually(lambda: completed)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only there can a port be held for its server")
+def test_no_other_test_can_be_given_the_ports_of_what_is_stopped(tmp_path):
+    with closing(BareCluster(tmp_path)) as bare:
+        bare.publish(fleet_of(1))
+        bare.node("scheduler", FIRST, "us-east")
+        port = eventually(lambda: last_port(tmp_path / "disks" / FIRST, FIRST))
+        bare.stop(FIRST)
+        bare.stop("store")
+        for held in (port, int(bare.access[0].rpartition(":")[2]) + 2000):
+            with socket.socket() as other, pytest.raises(OSError):
+                other.bind(("127.0.0.1", held))
 
 
 BOTH_MOVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither knows where the other is")

@@ -1,4 +1,5 @@
 import asyncio
+import socket
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from functools import partial
 
@@ -30,6 +31,24 @@ async def test_a_connection_ends_at_whichever_turn_it_is_cancelled(answer):
             assert keeping.done(), turns
         for writer in callers:
             writer.close()
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
+def test_dialling_a_store_that_is_down_ends_at_whichever_turn_it_is_cancelled(run, monkeypatch):
+    async def cancel_at_each_turn():
+        for turns in range(20):
+            keeping = asyncio.create_task(StoreConnection([f"127.0.0.1:{port}"], b"", 1).keep())
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            keeping.cancel()
+            await asyncio.wait([keeping], timeout=20)
+            assert keeping.done(), turns
+
+    monkeypatch.setattr(store, "TIMEOUT_S", 60)  # Otherwise that would cancel it again.
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        port = deaf.getsockname()[1]
+        run(cancel_at_each_turn())
 
 
 @pytest.mark.parametrize("refusals", [1, 2])

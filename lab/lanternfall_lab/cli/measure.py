@@ -95,10 +95,13 @@ def bench(
         if cluster:  # The result must not credit the defaults with this run.
             options = replace(options, fleet=target.fleet.name, policy="unknown", sizer="unknown")
         run = LiveRun(options, target, share, start_at, processes, history, beside_schedulers, ramp)
+        void: BaseException | None = None
         try:
             part = asyncio.run(run.run(show))
         except* VoidRun as voids:
-            raise SystemExit(f"lanternfall: the run is void, because {voids.exceptions[0]}.") from None
+            void = voids.exceptions[0]
+        if void:  # Python 3.11.2 would wrap it in a group if it were raised in the clause above.
+            raise SystemExit(f"lanternfall: the run is void, because {void}.")
     _conclude([part], json, {"part": part} if share.of > 1 else {})
 
 

@@ -45,6 +45,7 @@ from lanternfall.cluster.layout import (
     lock,
     lock_for_up,
     own_secret,
+    saying_why_it_cannot_run,
 )
 from lanternfall.cluster.manifest import (
     MANIFEST_FILE,
@@ -544,10 +545,8 @@ def node(
     )
     _warn_of_missing_native_modules()
     on_starting(setup.url_of(spec))
-    try:
+    with saying_why_it_cannot_run(name):
         run_core(setup, spec, SupervisorPipe())
-    except* (OSError, InputError) as errors:
-        raise InputError(f"{name} could not run: {_first_of(errors)}") from None
 
 
 def _checked_text_digest(bootstrap: BootstrapConfig) -> str:
@@ -563,10 +562,6 @@ def _checked_text_digest(bootstrap: BootstrapConfig) -> str:
             "`tokenizer`, the model's files beside it or `chat_template` differ here from those that were published"
         )
     return own
-
-
-def _first_of(error: BaseException) -> BaseException:
-    return _first_of(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
 
 
 def _is_dynamic(layout: Layout, name: str, role: Role, region: str, rented: bool) -> bool:

@@ -16,6 +16,7 @@ import sys
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import combinations
@@ -372,6 +373,20 @@ def lock(path: Path, if_taken: str) -> int:
 
 def lock_for_up(state: Path) -> int:
     return lock(state / "up.lock", f"another cluster is running in {state}; choose another --state")
+
+
+@contextmanager
+def saying_why_it_cannot_run(name: str) -> Iterator[None]:
+    """Turns the first failure of a node's tasks into one line for the operator."""
+    cause: BaseException | None = None
+    try:
+        yield
+    except* (OSError, InputError) as errors:
+        cause = errors
+    while isinstance(cause, BaseExceptionGroup):
+        cause = cause.exceptions[0]
+    if cause:  # Python 3.11.2 would wrap it in a group if it were raised in the clause above.
+        raise InputError(f"{name} could not run: {cause}")
 
 
 def read_secret(path: Path) -> bytes:

@@ -263,6 +263,7 @@ class StoreConnection:
     ) -> bool:
         async def on_error(error: Exception) -> None:
             log.debug("store connection: %r", error)
+            stop_if_cancelled()  # Otherwise nats-py would dial a closed port for two minutes more.
 
         client = _Client()
         unwanted: Client | None = client

@@ -36,7 +36,7 @@ import msgspec
 from nats.errors import Error as NatsError
 
 from lanternfall.api.request_log.archive import MIN_RETAINED_BYTES, SLACK_BYTES_PER_SHARD
-from lanternfall.cluster.layout import bind_host_for, lock
+from lanternfall.cluster.layout import bind_host_for, lock, saying_why_it_cannot_run
 from lanternfall.cluster.store import disk, eras, keeper, room, salvage
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition, require_capacity, wait_for_room
 from lanternfall.cluster.store.eras import era_of
@@ -883,10 +883,5 @@ def run_alone(
         require_capacity(disk, MIN_RETAINED_BYTES + SLACK_BYTES_PER_SHARD * len(places))
     log_to(disk / "admission.log", name, and_stdout=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # A container's first process ignores it by default.
-    try:
+    with saying_why_it_cannot_run(name):
         become_store(site)
-    except* (OSError, InputError) as errors:
-        cause: BaseException = errors
-        while isinstance(cause, BaseExceptionGroup):
-            cause = cause.exceptions[0]
-        raise InputError(f"{name} could not run: {cause}") from None
