@@ -394,7 +394,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A final record lost its move, since a holder logged its copies out of order](bug-new-a-held-move-was-overtaken.md)
 - [A holder confirmed a batch of copies and never logged it](bug-new-a-history-sent-ahead-voided-a-batch.md)
 - [Without the store, a final request was shown with another plan](bug-new-another-plan-without-the-store.md) (**partly fixed**)
-- [In the campaign, a reply had the cache hit of an abandoned attempt](bug-new-the-hit-of-an-abandoned-attempt.md) (**open**)
+- [A reply had the cache hit of an abandoned attempt](bug-new-the-hit-of-an-abandoned-attempt.md)
 - [After two resumes at once, a final record had no plan](bug-new-twin-resumes-left-no-plan.md)
 - [A final record lost its move when the holder of its copies changed](bug-new-a-change-of-holder-lost-a-move.md)
 - [A client could void its bill with one resume](bug-new-a-failed-resume-voided-a-bill.md)

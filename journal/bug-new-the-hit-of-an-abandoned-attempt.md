@@ -1,18 +1,21 @@
-# New: In the campaign, a reply had the cache hit of an abandoned attempt
+# New: A reply had the cache hit of an abandoned attempt
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the campaign, at seed 15011394
 
 **How it showed.** A reply was told that 0 tokens were cached. The attempts that made its tokens had 1,152 and more.
 
-**Cause.** Its client went back to before its first token. That resume was planned with no hit, and hung up before any token. A later one was served by the first attempt, with no new plan, so the 0 stayed.
-The campaign's stand-in for the API keeps that figure from one connection to the next. The real one takes it from the event id, so the fault may be the stand-in's alone. That has not been shown.
+**Cause.** Its client went back to before its first token. That resume was planned with no hit, and hung up before any token. A later one was served by the first attempt, with no new plan.
+That attempt had been handed over, so its pod had no hit to tell, and the 0 stayed.
 
-**Fix.** None has been tried, and the checker is unchanged.
+The real API did the same, in the reply and in its record. An event id carried the hit of the current plan, whether or not that plan ever ran. A reply that is not streamed gets a new id
+with each plan, and a stream's first id has the first plan's.
 
-**Test.** `tests/lab/fuzz/test_campaign.py::test_a_resume_that_goes_back_to_the_first_attempt_has_that_attempts_hit` is expected to fail.
+**Fix.** An event id carries a plan's hit only once the attempt has made a token, or its engine has measured the hit. A resume from an earlier id takes the figure from its pod, its own plan or a
+completion, and otherwise reports `null`. The campaign's stand-in for the API does likewise. The checker is unchanged.
 
-**Cost.** None.
+**Test.** `tests/api/test_cache_hits.py`: `test_a_resume_that_was_planned_and_left_gives_its_hit_to_no_later_one` and the two after it. The seed is in `tests/lab/fuzz/test_campaign.py`.
 
-**Known issue.** In one simulated run of about 20,000, a client that resumed several times from before its first token was told the `cached_tokens` of an attempt that it had abandoned; this has not been seen on real processes, but bill from the record.
+**Cost.** A resume from before the first token, whose pod took the reply over from another, reports `null` where the id's figure was usually right. If it then fails over, it may report the hit that
+the next attempt measures, as any stream with an unknown hit does. A resumable reply signs its id once more, and one that is not streamed gets one more empty event.

@@ -212,3 +212,54 @@ async def test_so_has_one_that_stays_cut_off_from_it_until_it_ends(rig):
     streams.placed(other.core.last, COLD)
     other.core.emit(7)
     assert (await again.until()).events[-2]["usage"] == heard.events[-2]["usage"]
+
+
+def hit_of(answer):
+    return answer["usage"]["prompt_tokens_details"]["cached_tokens"]
+
+
+async def hang_up_on(site, heard):
+    await heard.response.aclose()
+    await eventually(lambda: not site.core.jobs)
+
+
+async def final_hit(site, body, event_id):
+    """Of a resume whose pod was handed the reply, and so has no hit to tell."""
+    heard = await site.open(body, last_event_id=event_id, x_resumable_whole="1")
+    site.core.emit(7)
+    told, kept = (await heard.until()).events[-2], (await site.look_up(heard.id)).json()
+    assert told["usage"] == kept["usage"]
+    return hit_of(told)
+
+
+async def test_a_resume_that_was_planned_and_left_gives_its_hit_to_no_later_one(rig):
+    site, body = await rig.start(stepping=True), completion(5, stream=False)
+    first = await (await site.open(body, x_resumable_whole="1")).until(lambda heard: heard.marks)
+    site.core.emit(1)
+    await hang_up_on(site, first)
+    left = await site.open(body, last_event_id=first.marks[-1][0], x_resumable_whole="1")
+    site.core.api_server.placed(site.core.last, COLD)
+    await left.until(lambda heard: len(heard.marks) == 2)
+    await hang_up_on(site, left)
+    assert await final_hit(site, body, left.marks[-1][0]) is None
+
+
+async def test_nor_does_a_first_plan_that_was_given_up(rig):
+    site, body = await rig.start(stepping=True), completion(5, stream_options={"include_usage": True})
+    first = await (await site.open(body)).until(lambda heard: heard.marks)
+    site.core.api_server.placed(site.core.last, COLD)
+    site.core.emit(1)
+    await hang_up_on(site, first)
+    assert await final_hit(site, body, first.marks[0][0]) is None
+
+
+@pytest.mark.parametrize("streamed", [True, False])
+async def test_a_plan_that_has_made_a_token_does(rig, streamed):
+    usage = {"stream_options": {"include_usage": True}} if streamed else {}
+    site, body = await rig.start(stepping=True), completion(5, stream=streamed, **usage)
+    first = await site.open(body, x_resumable_whole="1")
+    site.core.emit(1)
+    async with asyncio.timeout(20):
+        await first.until(lambda heard: len(heard.marks) == 2)
+    await hang_up_on(site, first)
+    assert await final_hit(site, body, first.marks[-1][0]) == PLACEMENT.cached_tokens

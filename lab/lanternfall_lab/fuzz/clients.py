@@ -175,6 +175,8 @@ class StrictClients:
         )
         client.connection, client.connected_s = (api_server, request), self.clock.now_s
         client.is_first_prefill = True
+        if not client.tokens:  # Its event id has no hit. See `ResponseStream.note_first_token`.
+            client.cached_tokens = None
         api_server.host.run(api_server.submit, (request,))
 
     def _hang_up(self, client: StrictClient) -> None:

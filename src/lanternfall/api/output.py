@@ -715,7 +715,7 @@ class OutputProcessor:
         metrics.transports[placement.transport] += 1
 
     def _first_token(self, stream: ResponseStream, now_s: float) -> None:
-        stream.first_token_s = now_s
+        stream.note_first_token(now_s)
         self._count_cache_hit(stream)
         if not stream.parsed.resume_token:
             ttft_s, totals = now_s - stream.parsed.request.arrived_s, stream.parsed.account.totals

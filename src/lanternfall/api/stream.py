@@ -234,6 +234,7 @@ class ResponseStream:
         self.is_hit_counted = resumed is not None  # In the metrics, by this connection or an earlier one.
         # After a token, the pod that a resume attaches to may be running a later attempt, with another hit.
         self._is_first_prefill = not position
+        self._is_hit_planned = False  # Its attempt has made no token, and may never.
         self.is_hit_final = False  # It is that of another connection, which was ahead of this one.
         self.is_hit_billed = False  # And that one has completed.
         self.is_hit_stale = False  # It has run for so long that its ending must ask for a completion again.
@@ -266,6 +267,7 @@ class ResponseStream:
         self._is_first_prefill = not has_begun and placement.cached_tokens < self.prompt_tokens
         if self._is_first_prefill and not self.is_hit_final:
             self.cached_tokens = placement.cached_tokens if placement.is_hit_known else None
+            self._is_hit_planned = placement.is_hit_known
         self._placement = placement
         is_guess = placement.awaits_prefix and not placement.is_disaggregated
         transport = "unknown" if is_guess else placement.transport
@@ -304,8 +306,15 @@ class ResponseStream:
     def note_cache_hit(self, cached_tokens: int) -> None:
         """The engine's own figure. After a failover it may include some of the reply, which is left out."""
         if (self._is_first_prefill or self.cached_tokens is None) and not self.is_hit_final:
-            self.cached_tokens = min(cached_tokens, self.prompt_tokens)
+            self.cached_tokens, self._is_hit_planned = min(cached_tokens, self.prompt_tokens), False
         self._correct_plan(cached_tokens)
+
+    def note_first_token(self, now_s: float) -> None:
+        """Only now do ids carry a plan's hit. A resume from an earlier one may be served by another attempt."""
+        self.first_token_s = now_s
+        if self._is_hit_planned and self.parsed.is_resumable:
+            self._is_hit_planned = False
+            self._renew_id()
 
     def note_recomputed(self) -> None:
         if self._placement and self._placement.is_disaggregated:
@@ -755,7 +764,7 @@ class ResponseStream:
             stem = event_stem(
                 self.parsed.signed_id.id,
                 self.connection_number,
-                self.cached_tokens,
+                None if self._is_hit_planned and not self.is_hit_final else self.cached_tokens,
                 self._outline,
                 self._transcript_mark(),
                 self.reply_turn,

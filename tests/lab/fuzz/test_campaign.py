@@ -140,6 +140,5 @@ def test_a_failure_prints_the_command_that_replays_it():
     assert again.output.split(line)[1].splitlines()[1] == first.output.split(line)[1].splitlines()[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The hit of an abandoned attempt is kept.")
-def test_a_resume_that_goes_back_to_the_first_attempt_has_that_attempts_hit():
+def test_a_resume_that_goes_back_to_the_first_attempt_is_not_told_the_hit_of_an_abandoned_one():
     assert not run_seed(15_011_394).breaches
