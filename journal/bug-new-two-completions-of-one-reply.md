@@ -17,15 +17,22 @@ holds later resumes to it, so one that is cut off afterwards cannot make another
 different lengths, or one was sent more than the completion had. A resume that hears of both replies is sent only the one that counts,
 except in the last 1.5 s before its deadline, when it takes the first that is found.
 
+A restart used to make a scheduler forget what it had been shown. It now writes that to a second write-ahead log, in `DISK/ledger.shown`, before it answers, and reads it back at its start.
+A completion that is past its deadline is not written, and pushes out no other. Files go by size and not by deadline, so that a wrong clock cannot remove one.
+
 Refusing the resume instead would have ended every such stream whose scheduler dies, since silence looks the same.
 
 **Test.** `tests/api/test_two_completions.py`. In the tester's case on real vLLM, 0 of 16 records are now wrong.
+The restart is `test_a_scheduler_that_is_cut_off_later_holds_a_resume_to_the_final_record[True]`, with `tests/api/test_shown.py`. It was not run on real vLLM.
 
 **Cost.** Only for resumable replies on real engines. The first look-up of a completion asks every scheduler and writes to the store. While any
 scheduler is away, or after one was killed with a resume of it open, it is not final for up to six hours. A look-up, or a resume of a completed
 reply, waits 0.75 s for a silent scheduler. With the store away too, a completion that was not yet made final gets `503`. Each scheduler
 remembers up to 65,536 completions. `AskOutcome` and a record's outline each have one more field.
+That first look-up also waits for each scheduler's disk to sync, for at most 31 ms at its peers and 31 ms at its own. The files take up to 24 MiB, and reading them when full adds about a second to a start. Every scheduler has three more threads.
 
-**Known issue.** On real engines, a final record can have another length than its client received if the scheduler that took the resume stays cut off for over six hours (the record then has `usage_in_doubt`), or if a reply that is already final is resumed at a scheduler that has since restarted, or been shown 65,536 other completions, and can reach no other scheduler and no store. A scheduler that is cut off cannot be told from one that will never be back, so any bound on the wait allows the first. The
-second needs what a scheduler is shown to be kept on its disk until the deadline, which was not tried. The expected failures are
-`test_a_scheduler_that_is_back_after_a_day_still_corrects_the_usage` and `test_a_scheduler_that_is_cut_off_later_holds_a_resume_to_the_final_record[True]`.
+**Known issue.** On real engines, a final record can have another length than its client received if the scheduler that took the resume stays cut off for over six hours (the record then has `usage_in_doubt`), or if a reply that is already final is resumed at a scheduler that has since restarted without a working disk, or been shown 65,536 other completions before their deadlines, and can reach no other scheduler and no store. A scheduler that is cut off cannot be told from one that will never be back, so any bound on the wait allows the first. The
+second is left where the disk was lost, rolled back, or had not taken the completion before the restart, and at the bound. A scheduler that has lost its disk cannot know that it was shown anything, so it
+would have to refuse every resume while it is cut off. One whose disk or table is full could decline to answer, but then one bad disk, or one busy tenant, would keep every bill in the fleet open until its deadline. Neither was built.
+The expected failures are `test_a_scheduler_that_is_back_after_a_day_still_corrects_the_usage`, `test_so_does_one_that_lost_its_disk` and, in `tests/api/test_shown.py`,
+`test_others_do_not_push_out_one_that_can_still_be_resumed[True]`.

@@ -263,7 +263,7 @@ class Rig:
         del self._cores[site.core.me.name], self._sites[site.core.me.name]
         site.api_server._server.close()
         request_log = site.api_server.streams.request_log
-        for wal in (request_log.wal, request_log.spare):
+        for wal in (request_log.wal, request_log.spare, request_log.shown.wal):
             wal.close()
             wal._writing.thread.join(2)  # A real kill would end it, and a test may go on to copy its folder.
         for duty in site.api_server._background_tasks:

@@ -1,7 +1,9 @@
 """A real engine may make a reply again at another length, and two connections may each complete one."""
 
 import asyncio
+import errno
 import shutil
+import threading
 import time
 from array import array
 from contextlib import suppress
@@ -11,7 +13,7 @@ import pytest
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.output import OutputProcessor
 from lanternfall.api.replies import CompletedReplies
-from lanternfall.api.request_log import copies, reader, writer
+from lanternfall.api.request_log import copies, reader, wal, writer
 from lanternfall.api.request_log.records import Record, pack, unpack
 from lanternfall.protocol.request import Ending, Sampling
 from tests.api.rig import PLACEMENT, completion, eventually
@@ -148,9 +150,7 @@ async def test_two_resumes_from_one_event_must_agree(rig, tokens, expected):
     assert await outcome(east, first) == await outcome(west, first) == expected
 
 
-@pytest.mark.parametrize(
-    "restarts", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a known issue"))]
-)
+@pytest.mark.parametrize("restarts", [False, True])
 async def test_a_scheduler_that_is_cut_off_later_holds_a_resume_to_the_final_record(
     rig, monkeypatch, restarts
 ):
@@ -168,6 +168,47 @@ async def test_a_scheduler_that_is_cut_off_later_holds_a_resume_to_the_final_rec
     await resume(west, event_id)
     heal()
     assert west.core.last.resume.furthest[0] == 40
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+async def test_so_does_one_that_lost_its_disk(rig, monkeypatch, tmp_path):
+    monkeypatch.setattr(writer, "ALONE_S", 0)
+    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
+    monkeypatch.setattr(copies.CopyHolder, "find", lambda *_: [])
+    east, west = await registered(rig, "a", "b")
+    first, event_id = await begin(east)
+    await finish(east, first, 40)
+    await outcome(east, first)
+    await shipped(east)
+    rig.kill(west)
+    (tmp_path / "b").rename(tmp_path / "lost")
+    (west,) = await registered(rig, "b")
+    heal = partition(rig, west)
+    await resume(west, event_id)
+    heal()
+    assert west.core.last.resume.furthest[0] == 40
+
+
+@pytest.mark.parametrize("trouble", ["stalled", "full"])
+async def test_a_disk_that_cannot_keep_what_was_shown_holds_up_nothing(rig, monkeypatch, trouble):
+    write, is_over = wal._write, threading.Event()
+
+    def write_badly(path, *what):
+        if path.parent.suffix != ".shown":
+            return write(path, *what)
+        if trouble == "stalled":
+            is_over.wait(120)
+        raise OSError(errno.ENOSPC, "full")
+
+    monkeypatch.setattr(wal, "_write", write_badly)
+    east, west = await registered(rig, "a", "b")
+    try:
+        for site in (east, west):
+            heard, _ = await begin(site)
+            await finish(site, heard, 40)
+            assert await outcome(east, heard) == ("completed", True, 40)
+    finally:
+        is_over.set()
 
 
 async def test_a_scheduler_that_restarted_holds_up_no_completion(rig):

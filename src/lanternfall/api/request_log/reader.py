@@ -11,7 +11,8 @@ add anything, and every scheduler's watermark shows that the store has all that 
 that writes the final record, so nothing has to watch for it.
 
 A tentative completion (see `records`) is final once every scheduler has said that it has no rival to it. Each is
-shown the completion as it is asked, and holds any later resume to that, even if it is cut off by then.
+shown the completion as it is asked, and holds any later resume to that, even if it is cut off by then, or has
+restarted (see `shown`).
 """
 
 import asyncio
@@ -21,6 +22,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from functools import partial
 from math import inf
 from operator import attrgetter
 from typing import Any
@@ -67,7 +69,7 @@ _STORE_TRIPS = 24  # To make an outcome final, one after another. Each call has 
 _READ_TRIPS, _MIN_HEARING_S = 4, 0.3
 # After a tentative completion. A scheduler that has been silent for so long may never be back, and a bill is due.
 MAX_DOUBT_S = 6 * 3600.0
-_MAX_SHOWN, _MAX_FINALS = 65_536, 32_768
+_MAX_FINALS = 32_768
 _MAX_COMPARED = 4
 USUAL_RECORDS = 64  # Each connection of a request writes two. This many cost about what a look-up is charged.
 # What a resume is charged covers this many, so one that a fault has caused is charged no more.
@@ -182,7 +184,6 @@ class Reader:
         self._node, self._archive, self._watermarks = node, archive, watermarks
         self._streams, self._clock = streams, clock
         self._questions: dict[int, Question] = {}
-        self._shown: OrderedDict[str, bytes] = OrderedDict()  # Completions that may have been made final.
         self._finals = FinalAnswers(clock, crash_note)
         node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
 
@@ -390,6 +391,9 @@ class Reader:
         question = await self._ask(signed_id, lambda _: False, shown=shown)
         if question.forgetful and not question.silent:  # What one has lost, a peer may not have shipped yet.
             question = await self._ask(signed_id, lambda _: False, wants_copies=True, shown=shown)
+        is_kept = asyncio.Event()  # This scheduler has been shown it too.
+        self._streams.request_log.shown.wal.when_synced(is_kept.set)
+        await is_kept.wait()
         unaccounted_for, may_have_discarded = await asyncio.gather(
             self._watermarks.unaccounted_for(*_lifetime_ms(signed_id)),
             self._archive.may_have_discarded(signed_id.page, signed_id.arrived_ms / 1000),
@@ -487,7 +491,7 @@ class Reader:
             packed = first_with("completed", packed, ask.request_id)
         packed += b"".join(map(pack, self._streams.progress(ask.request_id, takes_over=ask.takes_over)))
         if ask.wants_copies:
-            packed += request_log.recall_copies(ask.request_id) + self._shown.get(ask.request_id, b"")
+            packed += request_log.recall_copies(ask.request_id) + request_log.shown.recall(ask.request_id)
         if is_cut:
             return TellOutcome(ask.question, packed, is_complete=False, is_whole=False)
         is_complete = request_log.recalls_all_unstored(ask.from_ms, ask.until_ms)
@@ -503,16 +507,18 @@ class Reader:
         return TellOutcome(ask.question, packed, is_complete, is_whole, may_have_lost, may_be_final)
 
     def _note_shown(self, ask: AskOutcome) -> None:
+        can_resume = self._clock.now_s() < ask.until_ms / 1000
         with suppress(msgspec.DecodeError):
-            if best := decisive(unpack(self._shown.get(ask.request_id, b"") + ask.shown)):
-                self._shown[ask.request_id] = pack(best)
-        if len(self._shown) > _MAX_SHOWN:
-            self._shown.popitem(last=False)
+            self._streams.request_log.shown.note(ask.request_id, ask.shown, can_resume=can_resume)
 
     def _on_ask(self, sender: str, ask: AskOutcome) -> None:
         if ask.takes_over:
             self._streams.end_connections(ask.request_id)
-        self._node.io.send(sender, self._answer(ask))
+        tell = partial(self._node.io.send, sender, self._answer(ask))
+        if ask.shown:
+            self._streams.request_log.shown.wal.when_synced(tell)
+        else:
+            tell()
 
     def _on_tell(self, sender: str, tell: TellOutcome) -> None:
         if question := self._questions.get(tell.question):

@@ -40,6 +40,7 @@ from lanternfall.api.request_log.records import (
     unpack,
 )
 from lanternfall.api.request_log.refill import Refills
+from lanternfall.api.request_log.shown import ShownCompletions
 from lanternfall.api.request_log.traces import Receipts, ResumeTraces
 from lanternfall.api.request_log.wal import HOLD_S, SPARE, Safeguard, SpareLog, WriteAheadLog, read
 from lanternfall.config.fleet import Fleet, LinkQuotas
@@ -570,6 +571,7 @@ class Writer:
         self.held_endings = HeldEndings()
         self.wal = WriteAheadLog(folder, self.held_endings.review)
         self.spare = SpareLog(folder)
+        self.shown = ShownCompletions(folder.with_suffix(".shown"))
         self._copies, self._far = CopySender(node, self._on_copied), FarCopySender(node, self._on_copied)
         self._senders = self._copies, self._far
         # With no supervisor nobody will read the note, so no peer need hold its watermark back for a trace.
@@ -600,6 +602,8 @@ class Writer:
             self.wal.keep_syncing,
             self.spare.keep_writing,
             self.spare.keep_syncing,
+            self.shown.wal.keep_writing,
+            self.shown.wal.keep_syncing,
             self._keep_dropping_spares,
             self._refills.keep_refilling,
             *(s.keep_sending for s in self._senders),
@@ -779,6 +783,7 @@ class Writer:
             await asyncio.sleep(0.01)
         self.wal.close()
         self.spare.close()
+        self.shown.wal.close()
 
     async def _ship(self) -> None:
         started_s = time.monotonic()
