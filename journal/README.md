@@ -514,3 +514,5 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Tests could take each other's ports](bug-new-tests-took-each-others-ports.md)
 - [A node could go on dialling a dead store node](bug-new-a-dead-store-was-dialled-too-long.md)
 - [On Python 3.11.2, a node that could not run gave a traceback](bug-new-a-traceback-on-python-3-11-2.md)
+- [A reply was `completed` though its ending was never sent](bug-new-completed-without-an-ending.md) (**open**)
+- [A node that lent its vote stalled on a backup with no seal, or deleted it](bug-new-a-lender-kept-unsealed-data.md)

@@ -95,6 +95,17 @@ async def test_no_reply_is_seen_complete_before_a_peer_has_its_record(rig, store
     assert (await running).ending == "length"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either the record or the ending must be first")
+async def test_a_reply_whose_scheduler_dies_before_it_sends_the_ending_is_not_completed(rig, patient):
+    site, peer = await rig.start("a"), await rig.start("b")
+    peer.core.handlers[KeepRecords] = lambda *_: None
+    heard = await site.open(completion(), x_resumable="0")
+    await eventually(lambda: log_of(site).held_endings)
+    await shipped(site)
+    rig.kill(site)
+    assert await outcome(peer, heard) != COMPLETED
+
+
 @pytest.mark.parametrize("nearest_is_away", [False, True])
 async def test_a_completion_outlasts_its_schedulers_disk_while_the_store_is_away(
     rig,

@@ -23,6 +23,7 @@ from tests.cluster.store.test_lending import for_ever
 from tests.cluster.store.test_replicas import ROOMY, span, write
 
 store = test_last_copies.store
+LOAN = Loan(set(), set(), set(), {"b"}, set())
 
 
 def site_at(root: Path) -> StoreSite:
@@ -80,9 +81,9 @@ UNSEALED = {
     "they need it, and are another store": pytest.param("needed", True, True, marks=CANNOT_TELL),
     "they need it, and began an era while it was ahead": ("needed", True, False),
     "it lends": ("lends", False, False),
-    "it lends to another store": pytest.param("lends", True, True, marks=CANNOT_TELL),
     "it lends to one that began an era while it was ahead": ("lends", True, False),
     "they may have committed with its loan": ("lent", False, False),
+    "they have committed again since its loan": ("repaid", False, True),
 }
 
 
@@ -95,7 +96,13 @@ async def test_data_with_no_seal_is_set_aside_only_if_the_store_can_do_without_i
 
     async def lend(*_: object) -> None:
         lends.set()
-        await (for_ever() if why == "lent" else stop())
+        await (stop() if why == "lends" else for_ever())
+
+    async def commit_with_loan_only() -> None:
+        await (stop() if lends.is_set() else lends.wait())
+
+    async def find_loan() -> Loan:
+        return await for_ever() if lends.is_set() else LOAN
 
     (tmp_path / "jetstream").mkdir()
     mine, theirs = ({META_GROUP: LogPosition(True, era * ERA_TERMS, 5)} for era in (1, 2))
@@ -106,10 +113,10 @@ async def test_data_with_no_seal_is_set_aside_only_if_the_store_can_do_without_i
     monkeypatch.setattr(StoreSite, "connection_to", lambda *_: Mock(kept=AsyncMock))
     node = Admission(site_at(tmp_path))
     await node.examine()
-    node._commit_through_peers = {"committed": AsyncMock(), "lent": lends.wait}.get(why, for_ever)
+    commits = {"committed": AsyncMock(), "lent": commit_with_loan_only, "repaid": lends.wait}
+    node._commit_through_peers = commits.get(why, for_ever)
     node._until_needed, node._learn = AsyncMock() if why == "needed" else for_ever, stop
-    loan = Loan(set(), set(), set(), {"b"}, set())
-    node._find_stranded = AsyncMock(return_value=loan) if why in ("lends", "lent") else for_ever
+    node._find_stranded = for_ever if why in ("committed", "needed") else find_loan
 
     async def ask_peers() -> dict[str, PeerStatus]:
         await asyncio.sleep(0)
@@ -118,7 +125,30 @@ async def test_data_with_no_seal_is_set_aside_only_if_the_store_can_do_without_i
     node._ask_peers = ask_peers
     with pytest.RaisesGroup(EOFError, flatten_subgroups=True, allow_unwrapped=True):
         await asyncio.wait_for(node._rejoin_or_copy(), 30)
-    assert bool(disk.leftovers(tmp_path)) == node.me.has_leftovers == sets_aside
+    assert disk.has_data(tmp_path) != sets_aside
+    assert bool(disk.leftovers(tmp_path)) == node.me.has_leftovers == (sets_aside or lends.is_set())
+
+
+async def test_data_with_no_seal_is_given_back_though_its_server_deletes_it_as_it_lends(
+    tmp_path, monkeypatch
+):
+    async def delete(*_: object) -> None:
+        shutil.rmtree(tmp_path / "jetstream")
+        raise EOFError
+
+    write(tmp_path, history(1, 5), ROOMY)
+    monkeypatch.setattr(rejoin, "list_streams", delete)
+    monkeypatch.setattr(StoreSite, "connection_to", lambda *_: Mock(kept=AsyncMock))
+    node = Admission(site_at(tmp_path))
+    await node.examine()
+    node._find_stranded = AsyncMock(return_value=LOAN)
+    node._ask_peers = AsyncMock(return_value={"b": PeerStatus(DiskStatus.RUNNING, server_name="b")})
+    with pytest.RaisesGroup(EOFError, flatten_subgroups=True, allow_unwrapped=True):
+        await node._rescue_stranded()
+    write(tmp_path, span(1001, 1001), ANEW)
+    ask = AsyncMock(return_value={"seq": 1})
+    await give_back(SimpleNamespace(ask=ask), tmp_path, Reader(tmp_path).read())
+    assert [call.args[0] for call in ask.call_args_list] == [f"log.{n}" for n in range(1, 6)]
 
 
 @pytest.mark.live

@@ -490,6 +490,12 @@ def set_aside(disk: Path, label: str) -> None:
     damage_note(disk).unlink(missing_ok=True)
 
 
+def link_aside(disk: Path) -> None:
+    """Keeps the data's files among the leftovers too, in case NATS deletes them. It does so only once."""
+    with suppress(OSError):
+        shutil.copytree(disk / _DATA, disk / "damaged-0", copy_function=os.link)
+
+
 def leftovers(disk: Path) -> list[str]:
     """The data that has been set aside, and may hold the last copy of something."""
     return sorted(path.name for label in ("damaged", "half-learned") for path in disk.glob(f"{label}-*"))

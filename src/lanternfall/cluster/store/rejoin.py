@@ -149,7 +149,7 @@ class Admission:
         self._left_behind: set[str] = set()  # The peers that waited with disks of a history that was left.
         self._was_left = False  # This is such a disk.
         self._strays: set[str] = set()  # Then, its Raft groups that are no part of the store's history.
-        self._has_lent = False  # Its vote. What the others commit from then on may have needed it.
+        self._has_lent = False  # Its vote. What the others have just committed may have needed it.
         self._on_routes = asyncio.Lock()  # For a relay or a loan. Peers refuse a second server of one name.
         self._replicas_request = f"{key_for('store-replicas', site.secret)}\r\n".encode()
         self._dates_request = keeper.report_request(site)  # As long.
@@ -308,8 +308,11 @@ class Admission:
             await self._set_aside("damaged")
             me.disk_status = DiskStatus.BLANK
         while True:
+            self._has_lent = False
             waits = self._commit_through_peers(), self._until_needed(), self._rescue_stranded()
-            if await _first_of(*waits) == 0 and not self._has_lent:
+            if await _first_of(*waits) == 0:
+                if self._has_lent and disk.lacks_seal(self.site.disk):
+                    continue  # They must commit once more, without its vote.
                 await self._set_aside_unsealed()
             if await self._learn():  # Until then, peers must not count on it for a majority.
                 return None
@@ -701,6 +704,8 @@ class Admission:
         while True:
             loan = await self._find_stranded()
             log.warning("too few nodes have these Raft groups", extra={"groups": sorted(loan.stranded)})
+            if disk.lacks_seal(site.disk):  # It may be another store's, whose streams a lender deletes.
+                disk.link_aside(site.disk)
             disk.note_learning(site.disk)
             me.is_learning = self._has_lent = True
             try:
