@@ -516,3 +516,4 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [On Python 3.11.2, a node that could not run gave a traceback](bug-new-a-traceback-on-python-3-11-2.md)
 - [A reply was `completed` though its ending was never sent](bug-new-completed-without-an-ending.md) (**open**)
 - [A node that lent its vote stalled on a backup with no seal, or deleted it](bug-new-a-lender-kept-unsealed-data.md)
+- [A resume from the last event lost its count of reasoning tokens](bug-new-a-resume-lost-its-reasoning-tokens.md)

@@ -30,7 +30,7 @@ _ARRAY_OF = b"\xdd"  # In MessagePack, before its length.
 Choice = dict[str, Any]  # One of `choices`, in OpenAI's JSON.
 Run = TypeVar("Run", str, list[Any])
 _Progress = dict[str, tuple[int, int]]  # By field: its length, and the checksum of that much.
-_Mark = tuple[_Progress, str, StopReason]
+_Mark = tuple[_Progress, str, StopReason, int | None]
 
 
 class Diverged(Exception):
@@ -49,13 +49,15 @@ class Transcript:
 
     def __init__(self, mark: str = "") -> None:
         packed = urlsafe_b64decode(mark + "==")
-        known = msgspec.msgpack.decode(packed, type=_Mark) if mark else ({}, "", None)
-        self._delivered, self.finish_reason, self.stop_reason = known  # Of the last choice to have ended.
+        known = msgspec.msgpack.decode(packed, type=_Mark) if mark else ({}, "", None, None)
+        # The reasons are those of the last choice to have ended.
+        self._delivered, self.finish_reason, self.stop_reason, self.reasoning_tokens = known
         self.start_again()
 
     @property
     def mark(self) -> str:
-        packed = msgspec.msgpack.encode((self._delivered, self.finish_reason, self.stop_reason))
+        known = self._delivered, self.finish_reason, self.stop_reason, self.reasoning_tokens
+        packed = msgspec.msgpack.encode(known)
         return urlsafe_b64encode(packed).decode().rstrip("=")
 
     def start_again(self) -> None:
@@ -138,7 +140,6 @@ class PassthroughStream(ResponseStream):
         self._transcript = Transcript(parsed.resume_token.transcript if parsed.resume_token else "")
         self._waiting: deque[tuple[int, Delta]] = deque()  # Each with the position at which it ends.
         self._received_tokens = self._waiting_bytes = 0
-        self._token_details: Any = None
         self._packed, self._packed_count, self._packed_charge_bytes = bytearray(), 0, 0
         self._has_packed_all = False
 
@@ -285,11 +286,12 @@ class PassthroughStream(ResponseStream):
 
     def _note_details(self, delta: Delta) -> None:
         if delta.reasoning_tokens is not None:
-            self._token_details = {"reasoning_tokens": delta.reasoning_tokens}
+            self._transcript.reasoning_tokens = delta.reasoning_tokens
 
     def _usage(self, completion_tokens: int) -> dict[str, Any]:
         used = usage(self.prompt_tokens, self.cached_tokens, completion_tokens)
-        return used | ({"completion_tokens_details": self._token_details} if self._token_details else {})
+        count = self._transcript.reasoning_tokens
+        return used | ({} if count is None else {"completion_tokens_details": {"reasoning_tokens": count}})
 
 
 def _size_bytes(delta: Delta) -> int:

@@ -114,6 +114,20 @@ async def test_a_resume_from_the_last_event_is_told_the_stop_reason_again(rig, k
     assert again.events[-2]["choices"][0]["stop_reason"] == wanted
 
 
+async def test_a_resume_from_the_last_event_is_told_the_reasoning_tokens_again(rig, monkeypatch):
+    stream, details = fake_vllm.FakeVllm._stream, {"completion_tokens_details": {"reasoning_tokens": 3}}
+    monkeypatch.setattr(
+        fake_vllm.FakeVllm,
+        "_stream",
+        lambda self, http, body, usage: stream(self, http, body, usage | details),
+    )
+    site, body = await rig.start(), completion(5, logprobs=1, stream_options={"include_usage": True})
+    first = await site.run(body)
+    again = await site.run(body, last_event_id=first.marks[-1][0])
+    assert not again.tokens
+    assert all(details.items() <= heard.events[-2]["usage"].items() for heard in (first, again))
+
+
 async def test_a_whole_reply_may_take_longer_than_a_scheduler_waits_for_a_token(rig):
     site = await rig.start()
     rig.set_all(token_s=0.04)
