@@ -39,6 +39,7 @@ The adapter's open requests are then made again, and the cache salts change. An 
 
 While the examination ran, the stream was silent, and after a second its scheduler went on with it on another engine. No token made after the load was sent, but a race decided whether the reply failed or completed,
 and so a test failed now and then. A pod now says that it is working on an adapter's streams while it examines such a glance.
+A slow glance, or a slow examination of loaded weights, can still let another engine complete the reply. That is right too, so each ending has a test of its own.
 
 Logprobs may differ by four times the engine's own noise, and no longer by a fixed 0.3. Noise is measured by comparing
 a decode step with a prefill. In bfloat16 on a CPU that gave exactly 0, though the engine does not repeat itself, so

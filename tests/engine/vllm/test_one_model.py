@@ -14,9 +14,10 @@ from lanternfall.engine.vllm import health
 from lanternfall.engine.vllm.client import Generation, VllmClient
 from lanternfall.engine.vllm.errors import EngineAway
 from lanternfall.protocol.request import EngineModel, Sampling
+from lanternfall.scheduler import dispatcher
 from lanternfall.scheduler.fleet_model import FleetModel
 from tests.api.rig import completion, eventually
-from tests.engine.vllm.fake_vllm import reply_to
+from tests.engine.vllm.fake_vllm import LOADED_TOKEN, reply_to
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
 
@@ -254,7 +255,7 @@ async def test_other_rope_scaling_is_noticed_after_a_swap_that_leaves_no_trace(r
     await site.run(GREEDY)
     rig.set_all(**LONG_CONTEXTS["RoPE scaling"])
     await site.run(GREEDY, x_deadline_ms="3000")
-    assert pod.engine.fault
+    assert "fleet's model" in pod.engine.fault  # On a busy machine, a slow health check is a fault too.
 
 
 async def test_engines_are_not_told_apart_because_rounding_builds_up_over_every_long_prompt(rig):
@@ -402,8 +403,12 @@ async def test_a_reply_does_not_complete_if_its_adapter_was_replaced_while_it_ra
 
 
 @pytest.mark.parametrize("what", ["weights", "adapter_weights"])
-async def test_plain_sampling_does_not_complete_with_tokens_that_were_made_after_a_load(rig, what):
-    rig.set_all(repeats_itself=False, reloads_adapters=True, weight_loads=0)
+async def test_plain_sampling_does_not_complete_with_tokens_that_were_made_after_a_load(
+    rig, monkeypatch, what
+):
+    """The pod's verdict is waited for. If that is slow, another engine may rightly complete the reply."""
+    monkeypatch.setattr(dispatcher, "_TIMEOUT_S", 60)
+    rig.set_all(repeats_itself=False, reloads_adapters=True, weight_loads=0, loads_reach_streams=True)
     site = await rig.start(adapters=("adapter",))
     rig.set_all(token_s=0.01)
     body = completion(2000) | ({} if what == "weights" else {"model": "adapter"})
@@ -411,7 +416,25 @@ async def test_plain_sampling_does_not_complete_with_tokens_that_were_made_after
     engine = next(engine for engine in rig.engines if engine.calls)
     vars(engine).update({what: 1, "weight_loads": int(what == "weights")})
     rig.set_all(token_s=0.0)
-    assert (await heard.until()).ending == "engine_error"
+    assert ((await heard.until()).ending, LOADED_TOKEN in heard.tokens) == ("engine_error", False)
+
+
+@pytest.mark.parametrize("what", ["weights", "adapter_weights"])
+async def test_nor_does_it_if_its_pod_gives_no_verdict_and_another_engine_goes_on(rig, monkeypatch, what):
+    async def never(*_):
+        await asyncio.Future()
+
+    rig.set_all(repeats_itself=False, reloads_adapters=True, weight_loads=0, loads_reach_streams=True)
+    site = await rig.start(adapters=("adapter",))
+    rig.set_all(token_s=0.01)
+    body = completion(2000) | ({} if what == "weights" else {"model": "adapter"})
+    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
+    number = int(bool(rig.engines[1].calls))
+    monkeypatch.setattr(rig.pods[number].engine._health, "_examine", never)
+    monkeypatch.setattr(rig.pods[number].engine._health, "_glance", never)
+    vars(rig.engines[number]).update({what: 1, "weight_loads": int(what == "weights")})
+    rig.set_all(token_s=0.0)
+    assert ((await heard.until()).ending, LOADED_TOKEN in heard.tokens) == ("length", False)
 
 
 async def test_a_reply_goes_on_if_the_same_weights_are_loaded_again(rig):
