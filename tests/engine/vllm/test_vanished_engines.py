@@ -18,8 +18,9 @@ BODY = completion(100, **SAMPLED)
 
 
 async def go_away_for_a_moment(rig) -> None:
+    """A check must fail. One that is only slow, on a busy machine, is a fault too, but no absence."""
     rig.engines[0].hangs_up = True
-    await eventually(lambda: rig.pods[0].engine.fault)
+    await eventually(lambda: "not serving" in rig.pods[0].engine.fault)
     rig.engines[0].hangs_up = False
 
 
