@@ -463,6 +463,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A record said `ship` for a prompt that was computed again](bug-new-a-record-said-ship-for-a-recomputed-prompt.md)
 - [A rolling restart of engines was blamed on a long stream](bug-new-a-rolling-restart-was-blamed-on-a-stream.md)
 - [After one lost health check, a slow step ended a healthy stream](bug-new-a-slow-step-was-taken-for-silence.md)
+- [One quiet slot retired a pod in the middle of a surge](bug-new-one-quiet-slot-retired-a-pod.md)
 - [One event with over 2 MiB of logprobs broke a stream](bug-new-one-large-event-broke-a-stream.md)
 - [Over a slow uplink, the blocking client sent a long prompt again and again](bug-new-a-slow-upload-was-sent-again-and-again.md)
 - [Slow uploads used up the SDK's timeout](bug-new-slow-uploads-used-up-the-timeout.md)

@@ -3,9 +3,13 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Sizing
 from lanternfall.config.loader import load_fleet
+from lanternfall.controller.dpp import DriftPlusPenalty
+from lanternfall.controller.policy import Observation, RegionObservation, Size, Traffic
 from lanternfall_lab.emulation.events import Reclaim, SetBootFailures, SetPrice
+from lanternfall_lab.studies.peers.stands import REGION, one_region
 from lanternfall_lab.studies.sizing.fluid import Serving
 from tests.controller.rig import POD_S, Rig
 
@@ -376,3 +380,26 @@ def test_a_fleet_that_lives_on_its_cache_shrinks_gradually_and_misses_nothing():
     assert rig.total() < 36
     assert max(len(decision.actions) for decision in rig.snapshot().decisions) <= 48 / 4
     assert rig.worst_good_share(400) > 0.999
+
+
+def pods_after(loads_pods, pods):
+    """What one small region of servers is to have after each slot, with the default room for a surge."""
+    fleet = one_region(0, 1, Profile(engine="server", lanes=1))
+    fleet = replace(fleet, boot_s=2, sizing=Sizing(slot_s=2, preemptions_per_pod_hour=0))
+    sizer, memory, prices = DriftPlusPenalty(fleet), b"", [fleet.default_profile.spot_usd_per_hour] * 2
+    for load_pods in loads_pods:
+        traffic = Traffic(offered_per_s=4 * load_pods, load_pods=load_pods)
+        region = RegionObservation(traffic, Size(pods), Size(0), 0, *prices, True, room_pods=2 - pods)
+        plan, memory = sizer.decide(Observation(2, {REGION: region}), memory)
+        yield plan.sizes[REGION].pods
+
+
+@pytest.mark.parametrize(("load_pods", "pods"), [(0.5, 1), (0.75, 2)])
+def test_a_second_server_is_rented_once_one_has_no_room_for_a_surge(load_pods, pods):
+    assert set(pods_after([load_pods] * 10, pods=1)) == {pods}
+
+
+def test_the_room_for_a_surge_outlasts_one_quiet_slot():
+    """As when a small fleet's clients are held up for a moment."""
+    *busy, _, _, _, _, _, quiet = pods_after([0.8] * 10 + [0.3] + [0.8] * 5 + [0.3] * 6, pods=2)
+    assert (set(busy), quiet) == ({2}, 1)

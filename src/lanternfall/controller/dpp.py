@@ -181,6 +181,7 @@ class _Demand(NamedTuple):
     later_pods: float  # The demand to order pods for.
     present_pods: float  # The demand that serving pods must be kept for.
     surge_pods: float  # What a surge would bring. The fleet has room for this whatever pods cost.
+    kept_surge_pods: float  # The room that serving pods are kept for. A brief dip does not lower it.
 
 
 class _Memory(Struct, rename={"demand_forecast": "outlook"}):
@@ -209,7 +210,7 @@ class DriftPlusPenalty:
         )
         rented = _pools([region.rented for region in regions])
         serving = rented - _pools([region.booting for region in regions])
-        later_pods, present_pods, surge_pods = self._forecast(observation, kept)
+        later_pods, present_pods, surge_pods, kept_surge_pods = self._forecast(observation, kept)
         later = self._objective(observation, kept, speeds, later_pods, surge_pods, rented)
 
         in_stock = np.array([region.spot_in_stock for region in regions])
@@ -226,7 +227,7 @@ class DriftPlusPenalty:
         kept.watched_s += observation.elapsed_s
         wanted = minimise(later, low, high, fewest, most)
         if (wanted < serving).any():
-            now = self._objective(observation, kept, speeds, present_pods, surge_pods, serving)
+            now = self._objective(observation, kept, speeds, present_pods, kept_surge_pods, serving)
             now = replace(now, retire_cost=np.zeros_like(rented))
             spot, on_demand = np.hsplit(serving, 2)
             fewest = np.maximum(
@@ -336,8 +337,9 @@ class DriftPlusPenalty:
         present_pods = max([later_pods, *(f.later_pods for f in kept.forecasts if f.age_s < timeout_s)])
         ready_per_s = present_pods / max(demand_forecast.pod_s_per_request, 1e-9)
         kept.forecasts = [*kept.forecasts[len(due) :], _Forecast(0.0, later_pods, ready_per_s)]
-        surge_share = kept.risks.surge_share(self._fleet.sizing, kept.watched_s)
-        return _Demand(later_pods, present_pods, now_pods * (1 + surge_share))
+        rise = 1 + kept.risks.surge_share(self._fleet.sizing, kept.watched_s)
+        dip_pods = present_pods - later_pods
+        return _Demand(later_pods, present_pods, now_pods * rise, (now_pods + dip_pods) * rise)
 
     def _objective(
         self,

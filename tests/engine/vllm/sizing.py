@@ -78,7 +78,9 @@ _seeds = count()
 
 
 @contextmanager
-def sized_site(folder: Path, profile: Profile, boot_s: float, env: Mapping[str, str]) -> Iterator[Site]:
+def sized_site(
+    folder: Path, profile: Profile, boot_s: float, env: Mapping[str, str], **sizing: float
+) -> Iterator[Site]:
     """One region of one or two engines, sized by `dpp`. `env` has the `ENGINE_COMMAND`."""
     fleet = one_region(0, 1, profile)
     fleet = replace(
@@ -87,10 +89,12 @@ def sized_site(folder: Path, profile: Profile, boot_s: float, env: Mapping[str, 
         rents_engines=True,
         controllers=1,
         boot_s=boot_s,
-        sizing=Sizing(slot_s=2, preemptions_per_pod_hour=0),
+        sizing=Sizing(slot_s=2, preemptions_per_pod_hour=0, **sizing),
     )
     with closing(BareCluster(folder)) as cluster:
         site = Site(cluster, folder / "engines", free_port_pair(1))
+        for slot in range(2):  # Held, since another test could pick one long before its engine starts.
+            cluster.ports.take(site.first_port + slot)
         settings = {"RUN_DIR": str(site.run_dir), "SLOTS": "2", "FIRST_PORT": str(site.first_port), **env}
         settings["LANTERNFALL"] = f"{sys.executable} -m lanternfall"
         lines = [f'start = "{SCRIPTS}/start.sh"', f'stop = "{SCRIPTS}/stop.sh"', "[env]"]

@@ -22,9 +22,12 @@ PROFILE = Profile(
 
 @pytest.mark.live
 def test_a_surge_starts_an_engine_and_a_lull_drains_it_and_every_reply_is_the_engines_own(tmp_path):
-    with sized_site(
-        tmp_path, PROFILE, 2, {"ENGINE_COMMAND": f"{sys.executable} {fake_vllm.__file__}"}
-    ) as site:
+    """Clients that wait for their replies keep one such engine 45 to 95% busy, as its pod measures it.
+
+    The default room asks for a second from about 70%, so either answer would be right. This asks from 35%.
+    """
+    env = {"ENGINE_COMMAND": f"{sys.executable} {fake_vllm.__file__}"}
+    with sized_site(tmp_path, PROFILE, 2, env, surge_share=2) as site:
         print(surge_and_lull(site, clients=6, prompt_tokens=1030, within_s=90))
         seen = site.cluster.status()
     for prompt, reply in site.replies:
