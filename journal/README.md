@@ -518,3 +518,4 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A reply was `completed` though its ending was never sent](bug-new-completed-without-an-ending.md) (**open**)
 - [A node that lent its vote stalled on a backup with no seal, or deleted it](bug-new-a-lender-kept-unsealed-data.md)
 - [A resume from the last event lost its count of reasoning tokens](bug-new-a-resume-lost-its-reasoning-tokens.md)
+- [A backup that was copied over a store disk made look-ups fail](bug-new-a-backup-copied-over-a-disk.md)

@@ -71,6 +71,18 @@ def test_a_new_store_that_up_has_vouched_for_does_not_wait(tmp_path, monkeypatch
     assert not waits_at_its_start(tmp_path, monkeypatch)
 
 
+@pytest.mark.parametrize("overlaid", [(), ("mine",), ("theirs",), ("mine", "theirs")], ids=str)
+def test_a_disk_with_messages_in_two_files_makes_way_for_a_peer_that_has_each_once(tmp_path, overlaid):
+    for name in ("mine", "theirs"):
+        files = write(tmp_path / name, span(1, 5), ROOMY)
+        if name in overlaid:
+            shutil.copy(files / "0.blk", files / "1.blk")
+    node = Admission(site_at(tmp_path / "mine"))
+    node.replicas = node.reader.read()
+    node.compare_with(Reader(tmp_path / "theirs").read())
+    assert node._has_lost == (overlaid == ("mine",))
+
+
 # Why it goes on, whether the store was made anew since, and whether its data is set aside before a server runs.
 CANNOT_TELL = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="Nothing tells it from the next case."

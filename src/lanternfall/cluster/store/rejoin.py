@@ -67,7 +67,7 @@ from lanternfall.cluster.store.peers import (
     terms_of_learners,
 )
 from lanternfall.cluster.store.queries import commit_to_all, list_streams, others_have_any, until_level
-from lanternfall.cluster.store.replicas import Reader, Replicas, sole_copies, streams_lacking
+from lanternfall.cluster.store.replicas import Reader, Replicas, sole_copies, streams_doubled, streams_lacking
 from lanternfall.cluster.store.roster import Roster, objection, read_roster, voter_id
 from lanternfall.cluster.store.server import (
     RestrictedServer,
@@ -550,6 +550,7 @@ class Admission:
     def compare_with(self, theirs: Replicas) -> None:
         """Lowers the rank of each replica that lacks something of theirs."""
         self._has_lost |= bool(streams_lacking(self._up_to_snapshots(), theirs))
+        self._has_lost |= bool(streams_doubled(self.replicas or {}, theirs))
         # This disk is from before the stream was given more copies. Its server would confirm writes by itself.
         self._has_lost |= any(theirs[name].runs for name in sole_copies(self.replicas or {}) & theirs.keys())
         if not self.me.has_compared:  # Afterwards, peers rely on its rank.

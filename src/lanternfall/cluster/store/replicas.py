@@ -15,6 +15,7 @@ import zlib
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -87,6 +88,11 @@ class Replica(Struct):
         """Sequence numbers that were deleted or lost."""
         return list(_gaps(self.runs, self.last_seq))
 
+    @property
+    def has_doubles(self) -> bool:
+        """As after a backup was copied over its files. NATS then counts more messages than it sends a reader."""
+        return not self.limits.is_table and any(b.first_seq <= a.last_seq for a, b in pairwise(self.runs))
+
     def up_to_snapshot(self) -> "Replica":
         """The part that NATS cannot mend from its Raft log. None, if it has yet to catch up with the snapshot."""
         last_seq = self.snapshot_seq if self.last_seq >= self.snapshot_seq else 0
@@ -141,6 +147,10 @@ Replicas = dict[str, Replica]  # By stream.
 
 def streams_lacking(mine: Replicas, theirs: Replicas) -> set[str]:
     return {name for name in mine.keys() & theirs.keys() if mine[name].lacks_any(theirs[name])}
+
+
+def streams_doubled(mine: Replicas, theirs: Replicas) -> set[str]:
+    return {name for name in mine.keys() & theirs.keys() if mine[name].has_doubles > theirs[name].has_doubles}
 
 
 def sole_copies(replicas: Replicas) -> set[str]:
