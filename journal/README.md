@@ -519,3 +519,4 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A node that lent its vote stalled on a backup with no seal, or deleted it](bug-new-a-lender-kept-unsealed-data.md)
 - [A resume from the last event lost its count of reasoning tokens](bug-new-a-resume-lost-its-reasoning-tokens.md)
 - [A backup that was copied over a store disk made look-ups fail](bug-new-a-backup-copied-over-a-disk.md)
+- [A scheduler that was added to `up` kept a key that the fleet file had dropped](bug-new-an-added-node-kept-a-dropped-key.md) (**partly fixed**)

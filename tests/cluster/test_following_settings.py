@@ -65,9 +65,18 @@ class Follower:
     """A node that hears only its `peers`, over links that carry no large message."""
 
     def __init__(
-        self, state, table, name="node", role="scheduler", layout=ALONE, serial=1, peers=(), secret=SECRET
+        self,
+        state,
+        table,
+        name="node",
+        role="scheduler",
+        layout=ALONE,
+        serial=1,
+        peers=(),
+        secret=SECRET,
+        **more,
     ) -> None:
-        setup = Setup(layout, secret, STAND_IN_ALPHABET, Cores(), state, 0, settings_serial=serial)
+        setup = Setup(layout, secret, STAND_IN_ALPHABET, Cores(), state, 0, settings_serial=serial, **more)
         self.name, self.is_outdated, self.peers = name, False, {peer.name: peer for peer in peers}
         for peer in peers:
             peer.peers[name] = self
@@ -394,6 +403,101 @@ async def test_a_machine_that_missed_a_revocation_does_not_outrank_it_with_its_f
     await node.settings.load_copy()
     await node.settings.catch_up()
     assert not node.takes("leaked")
+
+
+class TableOfUp(FakeTable):
+    """It holds a bootstrap config too."""
+
+    def __init__(self, value: bytes = b"", revision: int = 0) -> None:
+        super().__init__(value, revision)
+        self.bootstrap = FakeTable()
+
+    async def get_newer(self, key, revision):
+        table = self.bootstrap if key == manifest.BOOTSTRAP_KEY else super()
+        return await table.get_newer(key, revision)
+
+    def start_up(self, content: bytes, revision: int = 1) -> None:
+        self.bootstrap.entry = StoreEntry(content, revision)
+        self.connection.count += 1
+
+
+def bootstrap_of(serial: int, layout=UNDER_UP, text_digest="text", **changes) -> bytes:
+    layout = replace(layout, fleet=replace(FLEET, **changes))
+    return msgspec.msgpack.encode(BootstrapConfig(layout, STAND_IN_ALPHABET.tobytes(), serial, text_digest))
+
+
+async def added_node(state, table, layout=UNDER_UP, stores=("host:1",)) -> Follower:
+    """As `lanternfall node` starts it, from a fleet file that was written at 50."""
+    layout = replace(layout, hosts=(*layout.hosts, "its own"))
+    table.start_up(bootstrap_of(50, layout), 9)
+    node = Follower(state, table, layout=layout, serial=50, outside_stores=stores, text_digest="text")
+    await node.settings.catch_up()
+    return node
+
+
+async def test_an_added_node_takes_up_the_keys_of_a_later_fleet_file_and_follows_its_publications(tmp_path):
+    node = await added_node(tmp_path, table := TableOfUp())
+    table.start_up(edited := bootstrap_of(150, tenants=(tenant("first"), tenant("new"))))
+    await node.settings.catch_up()
+    assert [node.takes(key) for key in ("first", "new", "leaked")] == [True, True, False]
+    table.start_up(bootstrap_of(50))  # The store is restored.
+    await node.settings.catch_up()
+    assert not node.takes("leaked")
+    basis = manifest.decode_bootstrap(edited).layout.settings_basis
+    table.restore(settings(200, "first", "guest", basis=basis), 7)
+    await node.settings.catch_up()
+    assert node.takes("guest") and node.settings.status().serial == 200 and not node.is_outdated
+    assert manifest.read_copy(tmp_path / "node.invitation", SECRET) == edited  # For a start with no store.
+
+
+@pytest.mark.parametrize(("written_at_ms", "has_guest"), [(50, True), (150, False)])
+async def test_an_added_node_drops_a_publication_only_if_the_same_file_is_written_again(
+    written_at_ms, has_guest, tmp_path
+):
+    table = TableOfUp(settings(100, "first", "guest", basis=UNDER_UP.settings_basis), 5)
+    node = await added_node(tmp_path, table)
+    table.start_up(bootstrap_of(written_at_ms))
+    await node.settings.catch_up()
+    assert [node.takes(key) for key in ("first", "guest", "leaked")] == [True, has_guest, False]
+    assert not node.is_outdated
+
+
+FOUND_IN_THE_STORE = {  # By a node that was added to `up`, and whether it stops.
+    "a later model": (bootstrap_of(150, model="another"), True),
+    "a later file and tokenizer": (bootstrap_of(150, text_digest="another"), True),
+    "a later change that needs a restart": (bootstrap_of(150, boot_s=7.0), True),
+    "a later first tenant": (bootstrap_of(150, tenants=(tenant("another"),)), True),
+    "the same file": (bootstrap_of(50), False),
+    "the same file, written again": (bootstrap_of(150), False),
+    "an earlier model, from a backup or a stale replica": (bootstrap_of(40, model="another"), False),
+    "a fleet that is not of up": (bootstrap_of(150, ALONE, model="another"), False),
+    "nothing": (b"", False),
+    "what it cannot read": (b"of another release", False),
+}
+
+
+@pytest.mark.parametrize(("content", "stops"), FOUND_IN_THE_STORE.values(), ids=FOUND_IN_THE_STORE)
+async def test_an_added_node_stops_only_for_a_later_fleet_that_it_cannot_take_up(content, stops, tmp_path):
+    node = await added_node(tmp_path, table := TableOfUp())
+    table.start_up(content, 1 if content else 0)
+    assert await node.settings.catch_up()
+    assert node.is_outdated == stops and node.takes("first")
+
+
+@pytest.mark.parametrize(("layout", "stores"), [(UNDER_UP, ()), (ALONE, ("host:1",))], ids=["up's", "no up"])
+async def test_no_other_node_follows_the_bootstrap_config(layout, stores, tmp_path):
+    node = await added_node(tmp_path, table := TableOfUp(), layout, stores)
+    table.start_up(bootstrap_of(150, model="another"))
+    table.bootstrap.is_away = True
+    assert await node.settings.catch_up() and not node.is_outdated
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the fleet file dates a start of `up`.")
+async def test_an_added_node_stops_for_another_tokenizer_under_an_untouched_fleet_file(tmp_path):
+    node = await added_node(tmp_path, table := TableOfUp())
+    table.start_up(bootstrap_of(50, text_digest="another"), 10)
+    await node.settings.catch_up()
+    assert node.is_outdated
 
 
 async def test_the_clusters_own_key_can_be_revoked(tmp_path):

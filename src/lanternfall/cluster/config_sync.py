@@ -6,6 +6,7 @@ Where a node cannot tell which settings are the newest, it errs towards refusing
 """
 
 import asyncio
+import dataclasses
 import glob
 import hmac
 import logging
@@ -139,7 +140,7 @@ class SettingsFollower:
         self._checksum = zlib.crc32(self._content)
         self._pieces: dict[int, bytearray] = {}  # What peers have begun to tell it, by checksum.
         self._saved = b""
-        self._seen_revision = self._read_on = 0
+        self._seen_revision = self._bootstrap_revision = self._read_on = 0
         self._reread_at_s = self._asked_at_s = 0.0
         self._taking, self._has_changed = asyncio.Lock(), asyncio.Event()
         self._told = asyncio.Queue[bytes](_MAX_TOLD)
@@ -181,21 +182,51 @@ class SettingsFollower:
         connection = self._table.connection.count
         if connection != self._read_on or time.monotonic() > self._reread_at_s:
             # A store that is restored from a backup has lower revisions.
-            self._read_on, self._seen_revision = connection, 0
+            self._read_on, self._seen_revision, self._bootstrap_revision = connection, 0, 0
             self._reread_at_s = time.monotonic() + _REREAD_S * (1 + random())
         try:
-            entry = await self._table.get_newer(SETTINGS_KEY, self._seen_revision)
-            if entry is None and self._seen_revision:
-                return True
-            entry = entry or StoreEntry(b"", 0)
-            serial = await self._take(entry.value, is_stored=True) if entry.value else 0
-            if serial is not None and serial < self._newest.serial and self._core.io.me.role == "scheduler":
-                # Otherwise a node that starts on an empty disk would be given the revoked keys.
-                await self._table.put(SETTINGS_KEY, self._content, revision=entry.revision)
-            self._seen_revision = entry.revision
+            await self._read_settings()
+            if self._setup.layout.nodes and self._setup.outside_stores:
+                await self._read_fleet_file()
         except StoreAway:
             return False
         return True
+
+    async def _read_settings(self) -> None:
+        entry = await self._table.get_newer(SETTINGS_KEY, self._seen_revision)
+        if entry is None and self._seen_revision:
+            return
+        entry = entry or StoreEntry(b"", 0)
+        serial = await self._take(entry.value, is_stored=True) if entry.value else 0
+        if serial is not None and serial < self._newest.serial and self._core.io.me.role == "scheduler":
+            # Otherwise a node that starts on an empty disk would be given the revoked keys.
+            await self._table.put(SETTINGS_KEY, self._content, revision=entry.revision)
+        self._seen_revision = entry.revision
+
+    async def _read_fleet_file(self) -> None:
+        """A node that was added to `up` outlives it, so `up` may come back with a later file than the node's."""
+        entry = await self._table.get_newer(BOOTSTRAP_KEY, self._bootstrap_revision)
+        if entry is None:
+            return
+        self._bootstrap_revision = entry.revision
+        try:
+            bootstrap = decode_bootstrap(entry.value)
+        except InputError:
+            return
+        async with self._taking:
+            if not bootstrap.layout.nodes or bootstrap.serial <= self._setup.settings_serial:
+                return  # The serial never falls, so that is its own, or from a backup or a stale replica.
+            try:
+                self._setup = _with_fleet_file(self._setup, bootstrap)
+                await self._apply(self._newest)
+            except InputError:
+                self._on_other_model()
+        copy = self._setup.state / f"{self._core.io.me.name}.invitation"  # What `fetch` falls back on.
+        content = with_checksum(entry.value, self._setup.secret)
+        try:
+            await asyncio.to_thread(write_atomically, copy, content, durably=True)
+        except OSError as error:
+            log.warning("could not save the fleet: %s", error.strerror)
 
     def ask_peers(self) -> None:
         """A few that it hears, and a few of its region that it might."""
@@ -330,6 +361,16 @@ class SettingsFollower:
         if is_whole:
             log.info("new settings are in force", extra={"serial": settings.serial})
             self._status = SettingsStatus(settings.serial)
+
+
+def _with_fleet_file(setup: Setup, bootstrap: BootstrapConfig) -> Setup:
+    """Raises `InputError` if it changes more than `publish` could."""
+    old, new = setup.layout.fleet, bootstrap.layout.fleet
+    _require_same_first_tenant(old, new)
+    is_same_model = models_agree(bootstrap.model_digest, setup.config.model_digest)
+    _require_only_live_changes(changed_keys(old, new) if is_same_model else [_MODEL_FILES])
+    layout = replace(setup.layout, fleet=new)
+    return dataclasses.replace(setup, layout=layout, settings_serial=bootstrap.serial)
 
 
 def _is_rival(stored: Settings, newest: Settings) -> bool:

@@ -176,7 +176,10 @@ def _follow_settings(
     def stop_as_outdated() -> None:
         """Until then it would serve its own clients from the old model, or hold a lease that nobody hears of."""
         if not stopping.done():
-            why = "another model, tokenizer or chat template was published; it takes that up if it is started again"
+            what = "another model, tokenizer or chat template was published"
+            if setup.layout.nodes:
+                what = "`up` was started with another fleet"
+            why = f"{what}; it takes that up if it is started again"
             log.error("stopping, since %s", why)
             stopping.set_exception(InputError(why))
 
