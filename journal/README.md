@@ -520,3 +520,4 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A resume from the last event lost its count of reasoning tokens](bug-new-a-resume-lost-its-reasoning-tokens.md)
 - [A backup that was copied over a store disk made look-ups fail](bug-new-a-backup-copied-over-a-disk.md)
 - [A scheduler that was added to `up` kept a key that the fleet file had dropped](bug-new-an-added-node-kept-a-dropped-key.md) (**partly fixed**)
+- [A final answer had the old transport of a stream that was made again on the same pod](bug-new-a-move-to-the-same-pod-was-hidden.md) (**partly fixed**)

@@ -323,6 +323,28 @@ async def test_a_resume_supplies_the_transport_whose_record_was_cut_off_but_neve
     assert (answer["final"], answer["decode_pod"], answer["transport"]) == (True, "successor", transport)
 
 
+SAME_OUTLINE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing in its ids has changed")
+
+
+@pytest.mark.parametrize("transport", [None, "recompute", pytest.param("ship", marks=SAME_OUTLINE)])
+async def test_a_resume_shows_a_move_to_the_same_pod_whose_record_was_cut_off(rig, transport):
+    first, second = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await begun(first, 5)
+    await shipped(first)
+    first.api_server._background_tasks[1].cancel()
+    if transport:
+        first.api_server.streams.placed(first.core.last, replace(PLACEMENT, transport=transport))
+    first.core.emit(5)
+    await heard.until(lambda heard: len(heard.tokens) == 10)
+    rig.kill(first)
+    second.api_server.streams.placed = lambda *_: None
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    await shipped(second)
+    answer = (await second.look_up(heard.id)).json()
+    assert (answer["final"], answer["transport"]) == (True, transport or PLACEMENT.transport)
+    assert (answer["plan"] is None) == bool(answer["earlier_plans"]) == bool(transport)
+
+
 async def test_what_the_store_has_is_soon_forgotten_but_nothing_else(rig, store, monkeypatch):
     monkeypatch.setattr(writer, "RECENT_S", 0)
     monkeypatch.setattr(writer, "KEPT_REQUESTS", 0)

@@ -635,8 +635,17 @@ def _unrecorded_plan(in_order: list[Record], plans: list[Placement]) -> Outline 
         if outline := record.inherited:
             pods = outline.prefill_pod, outline.decode_pod
             if pods not in recorded or furthest[record.scheduler, record.connection] > began_tokens:
-                return None if [pods] == recorded[-1:] else outline
+                is_last = [pods] == recorded[-1:] and not _has_moved_in_place(record, plans[-1], in_order)
+                return None if is_last else outline
     return None
+
+
+def _has_moved_in_place(record: Record, last: Placement, in_order: list[Record]) -> bool:
+    """A stream can be made again on the pods that it has. Only a transport that no plan explains shows that."""
+    if record.is_old or last.awaits_prefix or record.cached_tokens is None or not record.inherited:
+        return False
+    plans = [last.with_cache_hit(record.cached_tokens), *(r.placement for r in in_order if r.placement)]
+    return record.inherited.transport not in {"unknown", *(plan.transport for plan in plans)}
 
 
 def _plan_behind(outline: Outline, in_order: list[Record], hit_tokens: int | None) -> Placement | None:
