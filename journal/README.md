@@ -516,8 +516,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A node could go on dialling a dead store node](bug-new-a-dead-store-was-dialled-too-long.md)
 - [On Python 3.11.2, a node that could not run gave a traceback](bug-new-a-traceback-on-python-3-11-2.md)
 - [A reply was `completed` though its ending was never sent](bug-new-completed-without-an-ending.md) (**open**)
-- [A node that lent its vote stalled on a backup with no seal, or deleted it](bug-new-a-lender-kept-unsealed-data.md)
+- [A node that lent its vote stalled on a backup with no seal, or deleted it](bug-new-a-lender-kept-unsealed-data.md) (**partly fixed**)
 - [A resume from the last event lost its count of reasoning tokens](bug-new-a-resume-lost-its-reasoning-tokens.md)
-- [A backup that was copied over a store disk made look-ups fail](bug-new-a-backup-copied-over-a-disk.md)
+- [A backup that was copied over a store disk made look-ups fail](bug-new-a-backup-copied-over-a-disk.md) (**partly fixed**)
 - [A scheduler that was added to `up` kept a key that the fleet file had dropped](bug-new-an-added-node-kept-a-dropped-key.md) (**partly fixed**)
 - [A final answer had the old transport of a stream that was made again on the same pod](bug-new-a-move-to-the-same-pod-was-hidden.md) (**partly fixed**)
+- [A resume that hung up hid the plan of the one that completed](bug-new-a-hang-up-hid-the-plan-that-completed.md)

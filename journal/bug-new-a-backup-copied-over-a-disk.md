@@ -1,6 +1,6 @@
 # New: A backup that was copied over a store disk made look-ups fail
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** an independent tester of the documented operations
 
@@ -9,8 +9,11 @@
 **Cause.** NATS had since written some streams to files of other names, so the disk had their messages twice. Replicas were compared only for what they lack. NATS counts both copies but sends one, which a reader takes for a message that was skipped.
 
 **Fix.** A node that starts with a message twice in a log, where a peer has none twice, counts as damaged and is copied again. On the tester's disks, 128 of 128 look-ups now succeed, twice.
-If every disk has such files, none is accused, since the store would then have no whole node. That case has not been run.
+At first disks were compared stream by stream, and another tester had three accuse each other and stay shut. A disk now makes way only for one that has no doubles but some of its own.
 
-**Test.** `tests/cluster/store/test_moved_data.py::test_a_disk_with_messages_in_two_files_makes_way_for_a_peer_that_has_each_once`.
+**Test.** `tests/cluster/store/test_moved_data.py::test_a_disk_with_messages_in_two_files_makes_way_for_a_better_one`, whose last case is expected to fail.
 
 **Cost.** Such a node opens only once it has been copied.
+
+**Known issue.** If backups are copied over all of the store's disks without emptying them first, look-ups can get `503`, or the store may not open, so restore into empty disks.
+With doubles in one stream on all three there is no whole disk to copy, and 48 of 96 look-ups failed. One such store never opened, with or without this fix, and that was not traced.

@@ -17,5 +17,7 @@ completion, and otherwise reports `null`. The campaign's stand-in for the API do
 
 **Test.** `tests/api/test_cache_hits.py`: `test_a_resume_that_was_planned_and_left_gives_its_hit_to_no_later_one` and the two after it. The seed is in `tests/lab/fuzz/test_campaign.py`.
 
+The campaign's stand-in was changed with the API, and that alone makes the seed pass, so only the tests of the API show this fix.
+
 **Cost.** A resume from before the first token, whose pod took the reply over from another, reports `null` where the id's figure was usually right. If it then fails over, it may report the hit that
 the next attempt measures, as any stream with an unknown hit does. A resumable reply signs its id once more, and one that is not streamed gets one more empty event.

@@ -200,3 +200,18 @@ Every line of a test that was changed or removed up to de92af8 was read by someo
 | `test_long_histories.py`: the resume that must be charged for asking now has a long history | **Looser, by design.** The old case, a first resume, must now be free, since [charging it slowed a mass failover](bug-new-charges-slowed-a-mass-failover.md). The same assertions | Planted: with no charge it fails. No test covers a flood of resumes that is spread over many short histories |
 | `test_long_histories.py`: the store and the copies are silent while a scheduler's brief answer is checked | As strict. Either could end the question before the answer that the test reads had come | Planted: with whole histories asked for, both cases fail |
 | `test_unreadable_messages.py`: an archive has a connection, where it had none (9de2c6c) | As strict. The same assertions | By reading. A read now looks at its count of connections |
+
+## Since 60145b9
+
+The lines of tests and rigs that were changed or removed up to 5707b19 were read by people who wrote none of them. Three changes are looser.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `bare.py` and `test_machines.py` hold their ports. `test_true_outcomes.py` drops packets without root | As strict | Run, on busy cores |
+| `test_moved_data.py`: a commit with a loan only, and new checks of what is set aside | As strict. One expected failure had been removed though its stall remains, and is back | Run |
+| Two expected failures must now pass. `Rig.kill` closes one more log | Stricter, and as strict | Run |
+| The campaign's client forgets its cache hit when it resumes with no token | **A little looser.** The real API keeps the hit in some such ids, and the checker accepts none | Run: seed 15011394 then passes on the old code too. Three tests of the API fail there |
+| `test_one_model.py`: a reply's two right endings after a load are tested apart, and RoPE's fault must be the model's | The old one was wrong. Stricter on tokens | By reading |
+| `test_vanished_engines.py` waits for a failed health check | Stricter | By reading |
+| The test of one death waits up to 60 s for news of a pod, and not 3 | **Looser: a limit changed.** On a busy machine the old one made an outage that is rightly refused. A much slower recovery would now pass | By reading. Its author planted a double count, which it caught |
+| `test_sized_engines.py` asks for more room for a surge | **Looser: a setting changed.** The old surge lay on the threshold, which a test with no clock now pins. A pod that reported half its load could pass | By reading |

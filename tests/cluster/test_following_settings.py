@@ -7,12 +7,13 @@ from hashlib import sha256
 from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster import config_sync, manifest
+from lanternfall.cluster import config_sync, manifest, roles
 from lanternfall.cluster.config_sync import SettingsFollower
 from lanternfall.cluster.layout import Layout, Setup, lay_out
 from lanternfall.cluster.manifest import BootstrapConfig
@@ -519,3 +520,12 @@ def test_a_key_that_0_2_0_revoked_stays_so_though_the_fleet_file_has_been_edited
     published = Settings(90, "of the file before its edit", (tenant("first"),), FLEET.objectives)
     served = config_sync._served_fleet(published, UNDER_UP, 100, b"secret")
     assert not any(digest_of("leaked") in each.key_sha256 for each in served.tenants)
+
+
+async def test_an_added_node_that_must_stop_does_so_in_good_order(monkeypatch, capsys):
+    """After an exception it would not sign off, and `up`'s schedulers could make no hang-up final."""
+    monkeypatch.setattr(roles, "SettingsFollower", follower := Mock())
+    roles._follow_settings(Mock(), Mock(), Mock(), None, stopping := asyncio.Future())
+    *_, stop_as_outdated = follower.call_args.args
+    stop_as_outdated()
+    assert stopping.result() == 0 and "another fleet" in capsys.readouterr().err

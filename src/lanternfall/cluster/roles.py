@@ -8,6 +8,7 @@ comes from the lab through `Emulation`.
 import asyncio
 import logging
 import signal
+import sys
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from functools import cache, partial
@@ -181,7 +182,11 @@ def _follow_settings(
                 what = "`up` was started with another fleet"
             why = f"{what}; it takes that up if it is started again"
             log.error("stopping, since %s", why)
-            stopping.set_exception(InputError(why))
+            if setup.layout.nodes:  # The cluster goes on, and would wait for a node that had not signed off.
+                print(f"lanternfall: {why}", file=sys.stderr, flush=True)
+                stopping.set_result(0.0)
+            else:
+                stopping.set_exception(InputError(why))
 
     return SettingsFollower(
         setup, core, runtime.control, reconfigure_api, runtime.io.heard_lately, stop_as_outdated

@@ -71,16 +71,30 @@ def test_a_new_store_that_up_has_vouched_for_does_not_wait(tmp_path, monkeypatch
     assert not waits_at_its_start(tmp_path, monkeypatch)
 
 
-@pytest.mark.parametrize("overlaid", [(), ("mine",), ("theirs",), ("mine", "theirs")], ids=str)
-def test_a_disk_with_messages_in_two_files_makes_way_for_a_peer_that_has_each_once(tmp_path, overlaid):
-    for name in ("mine", "theirs"):
-        files = write(tmp_path / name, span(1, 5), ROOMY)
-        if name in overlaid:
-            shutil.copy(files / "0.blk", files / "1.blk")
+# The streams that this disk and its peer have doubles in, and whether this one must be copied again.
+DOUBLES = [
+    ("", "", False),
+    ("a", "", True),
+    ("", "a", False),
+    ("ab", "a", True),
+    ("a", "b", False),  # Or each would wait for the other.
+    pytest.param(
+        "a", "a", True, marks=pytest.mark.xfail(strict=True, reason="There is no whole disk to copy.")
+    ),
+]
+
+
+@pytest.mark.parametrize(("mine", "theirs", "makes_way"), DOUBLES)
+def test_a_disk_with_messages_in_two_files_makes_way_for_a_better_one(tmp_path, mine, theirs, makes_way):
+    for name, doubled in (("mine", mine), ("theirs", theirs)):
+        for stream in "ab":
+            files = write(tmp_path / name, span(1, 5), ROOMY, stream)
+            if stream in doubled:
+                shutil.copy(files / "0.blk", files / "1.blk")
     node = Admission(site_at(tmp_path / "mine"))
     node.replicas = node.reader.read()
     node.compare_with(Reader(tmp_path / "theirs").read())
-    assert node._has_lost == (overlaid == ("mine",))
+    assert node._has_lost == makes_way
 
 
 # Why it goes on, whether the store was made anew since, and whether its data is set aside before a server runs.
@@ -94,6 +108,7 @@ UNSEALED = {
     "they need it, and began an era while it was ahead": ("needed", True, False),
     "it lends": ("lends", False, False),
     "it lends to one that began an era while it was ahead": ("lends", True, False),
+    "it lends to another store": pytest.param("lends", True, True, marks=CANNOT_TELL),
     "they may have committed with its loan": ("lent", False, False),
     "they have committed again since its loan": ("repaid", False, True),
 }

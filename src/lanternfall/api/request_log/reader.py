@@ -624,14 +624,19 @@ def _unrecorded_plan(in_order: list[Record], plans: list[Placement]) -> Outline 
     """The latest plan, if only a resume or an ending shows it, because its own record is not in the store.
 
     Pods that an earlier plan had may come from an old event id, or the stream may have moved back to them. It has,
-    if that connection got beyond the place where the last plan on record began.
+    if that connection got beyond the place where the last plan on record began. But if the connection with that
+    plan completed, its ending outlines its latest plan, and one that did not complete has nothing to add.
     """
     recorded = [(plan.prefill_pod, plan.decode_pod) for plan in plans]
     began_tokens = next((record.completion_tokens for record in reversed(in_order) if record.placement), 0)
     furthest = {(record.scheduler, record.connection): record.completion_tokens for record in in_order}
+    planner = next(((r.scheduler, r.connection) for r in reversed(in_order) if r.placement), None)
+    completed = {(r.scheduler, r.connection) for r in in_order if r.event == "completed" and not r.is_old}
     for record in reversed(in_order):
         if record.placement:
             break
+        if planner in completed and (record.scheduler, record.connection) not in completed:
+            continue
         if outline := record.inherited:
             pods = outline.prefill_pod, outline.decode_pod
             if pods not in recorded or furthest[record.scheduler, record.connection] > began_tokens:

@@ -150,7 +150,10 @@ def streams_lacking(mine: Replicas, theirs: Replicas) -> set[str]:
 
 
 def streams_doubled(mine: Replicas, theirs: Replicas) -> set[str]:
-    return {name for name in mine.keys() & theirs.keys() if mine[name].has_doubles > theirs[name].has_doubles}
+    """None if the peer has doubles in a stream where this disk has not, or each could make way for the other."""
+    shared = mine.keys() & theirs.keys()
+    here, there = ({name for name in shared if each[name].has_doubles} for each in (mine, theirs))
+    return here - there if there <= here else set()
 
 
 def sole_copies(replicas: Replicas) -> set[str]:

@@ -1,0 +1,15 @@
+# New: A resume that hung up hid the plan of the one that completed
+
+**Status:** fixed
+
+**Found by:** the audit in `make test`, once
+
+**How it showed.** A client resumed twice, hung up, and went back to an event of its first connection. That resume was placed afresh and completed. The final answer named the pods of the resume that had hung up. Tokens and usage were right.
+
+**Cause.** Records are ordered by their connection's number, which comes from the event id, so the hang-up came last. Its outline was taken for a later plan whose record was cut off.
+
+**Fix.** If the connection with the last recorded plan completed, only connections that completed can show a later one.
+
+**Test.** `tests/api/test_request_log.py::test_a_resume_that_hung_up_does_not_hide_the_plan_of_one_that_went_back_and_completed`, which has that request's records.
+
+**Cost.** None.
