@@ -29,10 +29,17 @@ def overhear(rig, loses=lambda ask: False):
     return asked
 
 
+@pytest.fixture
+def no_second_asks(monkeypatch):
+    """For tests that count asks. On a busy machine a pod is slow, and then another is rightly asked as well."""
+    monkeypatch.setattr("lanternfall.api.task_pool._FIRST_TIMEOUT_S", 20.0)
+
+
 def saying(content):
     return CHAT | {"max_tokens": 2, "messages": [{"role": "user", "content": content}]}
 
 
+@pytest.mark.usefixtures("no_second_asks")
 async def test_keys_that_were_not_checked_never_reach_an_engine(rig):
     site = await rig.start()
     asked, picture = overhear(rig), {"uuid": "a", "image_url": {"url": URL}}
@@ -111,6 +118,7 @@ async def test_a_wish_for_no_watermark_reaches_the_engine(rig):
 
 
 @pytest.mark.parametrize(("key", "size_bytes", "status"), [("none", 100_000, 413), ("ada", 600_000, 400)])
+@pytest.mark.usefixtures("no_second_asks")
 async def test_a_text_that_would_hold_an_engine_for_seconds_is_refused_here(rig, key, size_bytes, status):
     site = await rig.start()
     asked, headers = overhear(rig), {"Authorization": f"Bearer {key}"}
@@ -122,6 +130,7 @@ async def test_a_text_that_would_hold_an_engine_for_seconds_is_refused_here(rig,
     assert len(asked) == 1
 
 
+@pytest.mark.usefixtures("no_second_asks")
 async def test_a_tenants_long_texts_leave_an_engine_free_for_the_others(rig):
     site = await rig.start()
     await warm_up(rig)
