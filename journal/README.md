@@ -513,6 +513,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md)
 - [Deferred work waited on an idle fleet, since it asked only one pod](bug-new-deferred-work-asked-one-pod.md)
 - [Tests could take each other's ports](bug-new-tests-took-each-others-ports.md)
+- [A test's flood was held up by its own socket](bug-new-a-tests-flood-was-held-up.md)
 - [Tests took a rightful second ask to render for a fault](bug-new-a-test-counted-second-asks.md)
 - [A node could go on dialling a dead store node](bug-new-a-dead-store-was-dialled-too-long.md)
 - [On Python 3.11.2, a node that could not run gave a traceback](bug-new-a-traceback-on-python-3-11-2.md)

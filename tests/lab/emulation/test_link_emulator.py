@@ -132,14 +132,19 @@ async def test_a_connection_that_never_says_where_it_leads_is_closed(monkeypatch
 
 @pytest.mark.parametrize(("times_the_share", "caught"), [(0.8, False), (2.0, True)])
 async def test_a_frozen_emulator_neither_invents_a_violation_nor_misses_one(times_the_share, caught):
-    saves = []
+    saves, sent = [], 0
     async with Path(40, save=saves.append) as path:
         piece = bytes(int(times_the_share * 20 * 125e6 / SHRINK / 20))
 
         def write_for(pieces):
-            for _ in range(pieces):
+            """A full socket holds a flood up. It makes up for that, or it would not be twice the share."""
+            nonlocal sent
+            started_s = time.monotonic()
+            while sent < pieces or (caught and started_s + sent * 0.05 < time.monotonic() - 0.05):
                 sender.sendall(piece)
-                time.sleep(0.05)
+                sent += 1
+                if not caught or started_s + sent * 0.05 > time.monotonic():
+                    time.sleep(0.05)
 
         with socket.create_connection((HOST, path.port)) as sender:
             sender.sendall(path.line(SHRINK))
@@ -147,8 +152,8 @@ async def test_a_frozen_emulator_neither_invents_a_violation_nor_misses_one(time
             writing = threading.Thread(target=write_for, args=(36,))
             writing.start()
             time.sleep(1.8)  # Freezes the emulator, which shares this loop.
-            await path.until_read(36 * len(piece))
-            writing.join()
+            await asyncio.to_thread(writing.join, 20)
+            await path.until_read(max(sent, 36) * len(piece))
         path.emulator.set_capacity("a", "b", 3)
     restarted = Emulator(two_regions(40), "a", "b", saved=saves[-1]).readings()[0]
     assert (restarted.gbps, bool(restarted.violations)) == (3, caught)
