@@ -203,7 +203,7 @@ Every line of a test that was changed or removed up to de92af8 was read by someo
 
 ## Since 60145b9
 
-The lines of tests and rigs that were changed or removed up to 5707b19 were read by people who wrote none of them. Three changes are looser.
+The lines of tests and rigs that were changed or removed up to 5707b19 were read by people who wrote none of them. Three changes were looser. New tests restore the last two, and the campaign's client is still a little looser.
 
 | Change | Verdict | Evidence |
 |---|---|---|
@@ -213,5 +213,5 @@ The lines of tests and rigs that were changed or removed up to 5707b19 were read
 | The campaign's client forgets its cache hit when it resumes with no token | **A little looser.** The real API keeps the hit in some such ids, and the checker accepts none | Run: seed 15011394 then passes on the old code too. Three tests of the API fail there |
 | `test_one_model.py`: a reply's two right endings after a load are tested apart, and RoPE's fault must be the model's | The old one was wrong. Stricter on tokens | By reading |
 | `test_vanished_engines.py` waits for a failed health check | Stricter | By reading |
-| The test of one death waits up to 60 s for news of a pod, and not 3 | **Looser: a limit changed.** On a busy machine the old one made an outage that is rightly refused. A much slower recovery would now pass | By reading. Its author planted a double count, which it caught |
-| `test_sized_engines.py` asks for more room for a surge | **Looser: a setting changed.** The old surge lay on the threshold, which a test with no clock now pins. A pod that reported half its load could pass | By reading |
+| The test of one death waits up to 60 s for news of a pod, and not 3 | **Looser: a limit changed. Restored** by a twin in virtual time, which keeps the 3 s and requires the same reply. On a busy machine the old one made an outage that is rightly refused | Planted: with four times the wait after a failed health check, the live test passes and the twin's four cases fail. A double count fails the live test and three of the four |
+| `test_sized_engines.py` asks for more room for a surge | **Looser: a setting changed. Restored** by two tests with no real clock. One pins the threshold, on which the old surge lay. The other requires the load that the controller sees to be 1 to 1.4 times the engine's time on prompts, which are nearly all of that surge's load | Planted: half the load, in the pod's report or in the controller's sum, fails all three cases of the second |

@@ -1,16 +1,20 @@
 """One request neither kills the fleet's engines nor holds up other requests on them."""
 
 import asyncio
+import json
 
 import pytest
 
 from lanternfall.engine.vllm import health
 from lanternfall.scheduler import dispatcher
 from tests.api.rig import completion, eventually
+from tests.engine.vllm import fake_vllm
 from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, SERVER
 from tests.engine.vllm.test_real_engine_paths import rig as rig
+from tests.engine.vllm.test_rival_replies import Call
 from tests.engine.vllm.test_slow_engines import outcome
+from tests.engine.vllm.world import run_in_virtual_time
 
 
 @pytest.mark.parametrize(
@@ -98,3 +102,26 @@ async def test_one_death_is_not_counted_twice_by_trying_the_same_engine_again(ri
     await eventually(lambda: "not serving" in rig.pods[0].engine.fault)
     engine.dies_of, engine.is_dead = None, False
     assert outcome(await running) == reply_to(body)
+
+
+@pytest.mark.parametrize("after_s", [0.1, 0.35, 0.6, 0.85])  # Wherever it falls between two checks.
+def test_its_engine_is_back_in_service_within_the_usual_wait_for_news(tmp_path, monkeypatch, after_s):
+    """The same story with the scheduler's own limit, in virtual time, where no machine is busy."""
+    body = completion(prompt=[6, 6, 6], temperature=0)
+
+    async def story(world):
+        engine, *others = world.engines
+        for other in others:
+            other.is_dead = True
+        world._patch.setattr(fake_vllm, "reply_to", reply_to)
+        await asyncio.sleep(5 + after_s)
+        engine.dies_of = [6, 6, 6]
+        call = Call(world, world.schedulers[0], "POST /v1/completions", {}, body | {"stream": False})
+        await eventually(lambda: "not serving" in world.nodes[world.pods[0]].engine.fault)
+        engine.dies_of, engine.is_dead = None, False
+        return json.loads(await call.lines.get())
+
+    monkeypatch.setattr(health, "CHECK_INTERVAL_S", 1.0)
+    answer = run_in_virtual_time(0, tmp_path, story)
+    assert "error" not in answer
+    assert answer["choices"][0]["token_ids"] == reply_to(body)

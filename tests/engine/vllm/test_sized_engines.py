@@ -1,12 +1,19 @@
 """The controller sizes engines with an operator's commands. `tests/real` does the same with vLLM itself."""
 
+import asyncio
+import json
 import sys
+import time
 
 import pytest
 
 from lanternfall.config.cost_model import Profile
+from lanternfall.controller.observation import Telemetry
+from tests.api.rig import completion
 from tests.engine.vllm import fake_vllm
 from tests.engine.vllm.sizing import sized_site, surge_and_lull
+from tests.engine.vllm.test_rival_replies import Call
+from tests.engine.vllm.world import run_in_virtual_time
 
 # As `fake_vllm` takes when it is run as a program.
 PROFILE = Profile(
@@ -37,3 +44,33 @@ def test_a_surge_starts_an_engine_and_a_lull_drains_it_and_every_reply_is_the_en
     assert {len(reply.tokens) for _, reply in site.replies} == {8, 150}
     actions = [action.split()[0] for each in seen["controller"]["decisions"] for action in each["actions"]]
     assert actions == ["launch", "launch", "retire"] and not seen["provider_troubles"]
+
+
+@pytest.mark.parametrize("per_s", [1, 2, 3])
+def test_the_controller_sees_all_the_time_that_an_engine_spends_on_prompts(tmp_path, monkeypatch, per_s):
+    """In virtual time. The surge above could be one even if only half of its load were reported."""
+    prompt_tokens, prompt_token_s = 1000, PROFILE.prefill_b_ms / 1000
+
+    async def story(world):
+        engine, *others = world.engines
+        for other in others:
+            other.is_dead = True
+        engine.prompt_token_s, engine.token_s = prompt_token_s, PROFILE.decode_d_ms / 1000
+        await asyncio.sleep(5)
+        pod, calls = world.nodes[world.pods[0]], []
+        telemetry = Telemetry(pod.config.fleet)
+        pod.reporter.send_usage = lambda usage: telemetry.on_usage(time.monotonic(), pod.io.me, usage)
+        for _ in range(25):
+            for _ in range(per_s):
+                body = completion(1, prompt=[1000 + len(calls)] * prompt_tokens, stream=False)  # Not cached.
+                calls.append(Call(world, world.schedulers[0], "POST /v1/completions", {}, body))
+                await asyncio.sleep(1 / per_s)
+            telemetry.tick(time.monotonic())
+        traffic = telemetry.traffic(time.monotonic(), pod.io.me.region, [pod.io.me.name])
+        for call in calls:
+            assert "error" not in json.loads(await call.lines.get())
+        return traffic.load_pods
+
+    monkeypatch.setattr("tests.engine.vllm.world.Profile", lambda: PROFILE)
+    busy_share = per_s * prompt_tokens * prompt_token_s  # Each call's fixed costs come on top.
+    assert busy_share <= run_in_virtual_time(0, tmp_path, story) <= 1.4 * busy_share
