@@ -203,15 +203,18 @@ Every line of a test that was changed or removed up to de92af8 was read by someo
 
 ## Since 60145b9
 
-The lines of tests and rigs that were changed or removed up to 5707b19 were read by people who wrote none of them. Three changes were looser. New tests restore the last two, and the campaign's client is still a little looser.
+The lines of tests and rigs that were changed or removed up to 5707b19 were read by people who wrote none of them. Three changes were looser. All three have been made as strict again. The last three rows are later, and were read in the same way.
 
 | Change | Verdict | Evidence |
 |---|---|---|
 | `bare.py` and `test_machines.py` hold their ports. `test_true_outcomes.py` drops packets without root | As strict | Run, on busy cores |
 | `test_moved_data.py`: a commit with a loan only, and new checks of what is set aside | As strict. One expected failure had been removed though its stall remains, and is back | Run |
 | Two expected failures must now pass. `Rig.kill` closes one more log | Stricter, and as strict | Run |
-| The campaign's client forgets its cache hit when it resumes with no token | **A little looser.** The real API keeps the hit in some such ids, and the checker accepts none | Run: seed 15011394 then passes on the old code too. Three tests of the API fail there |
+| The campaign's client forgets its cache hit when it resumes with no token | **A little looser. Restored:** the real API keeps a measured hit in such an id, and so does that client again | Run: seed 15011394 then passes on the old code too. Three tests of the API fail there |
 | `test_one_model.py`: a reply's two right endings after a load are tested apart, and RoPE's fault must be the model's | The old one was wrong. Stricter on tokens | By reading |
 | `test_vanished_engines.py` waits for a failed health check | Stricter | By reading |
 | The test of one death waits up to 60 s for news of a pod, and not 3 | **Looser: a limit changed. Restored** by a twin in virtual time, which keeps the 3 s and requires the same reply. On a busy machine the old one made an outage that is rightly refused | Planted: with four times the wait after a failed health check, the live test passes and the twin's four cases fail. A double count fails the live test and three of the four |
 | `test_sized_engines.py` asks for more room for a surge | **Looser: a setting changed. Restored** by two tests with no real clock. One pins the threshold, on which the old surge lay. The other requires the load that the controller sees to be 1 to 1.4 times the engine's time on prompts, which are nearly all of that surge's load | Planted: half the load, in the pod's report or in the controller's sum, fails all three cases of the second |
+| `test_link_emulator.py`: a flood catches up after its socket has blocked | The old one was wrong, since it could send less than twice the share. The same assertions | By reading. Its author planted two broken meters, which it caught |
+| `test_what_engines_are_sent.py`: three tests that count asks give a pod 20 s to answer | As strict. None tested that timer, and a long text already had 9 s | By reading |
+| `test_unconfirmed_tails.py`: an expected failure is skipped if its fault could not be set up in time | As strict. It can no longer pass, or count as failing, without its fault | By reading |

@@ -54,6 +54,7 @@ class StrictClient:
     placements: list[Placement] = field(default_factory=list)
     cached_tokens: int | None = None  # As its usage would give it. See `ResponseStream.place`.
     is_first_prefill: bool = True
+    is_hit_planned: bool = False  # And not measured.
     outcome: str = ""  # An `Ending`'s or a `Refusal`'s value, `cancelled`, or `unheard`.
     ended_s: float = 0.0
     connection: "tuple[StrictApiServer, Request] | None" = None
@@ -175,7 +176,7 @@ class StrictClients:
         )
         client.connection, client.connected_s = (api_server, request), self.clock.now_s
         client.is_first_prefill = True
-        if not client.tokens:  # Its event id has no hit. See `ResponseStream.note_first_token`.
+        if client.is_hit_planned and not client.tokens:  # See `ResponseStream.note_first_token`.
             client.cached_tokens = None
         api_server.host.run(api_server.submit, (request,))
 
@@ -273,11 +274,12 @@ class StrictApiServer(request_model.ApiServerInterface):
             client.is_first_prefill = not client.tokens and placement.cached_tokens < len(client.ask.prompt)
             if client.is_first_prefill:
                 client.cached_tokens = placement.cached_tokens if placement.is_hit_known else None
+                client.is_hit_planned = placement.is_hit_known
 
     def measured(self, request: Request, cached_tokens: int) -> None:
         if (client := self._listener(request)) and (client.is_first_prefill or client.cached_tokens is None):
             self._clients.seen["hits corrected"] += cached_tokens != client.cached_tokens
-            client.cached_tokens = cached_tokens
+            client.cached_tokens, client.is_hit_planned = cached_tokens, False
 
     def let_go(self, request: Request, why: str = "") -> None:
         if client := self._listener(request):
