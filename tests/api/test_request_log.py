@@ -283,13 +283,15 @@ def test_the_last_releases_records_of_a_move_back_name_the_pod_that_finished():
     assert reader._unrecorded_plan(stored, reader._plans(stored)) == first
 
 
-def test_a_resume_that_hung_up_does_not_hide_the_plan_of_one_that_went_back_and_completed():
+@pytest.mark.parametrize("was_placed", [False, True])
+def test_a_resume_that_hung_up_does_not_hide_the_plan_of_one_that_went_back_and_completed(was_placed):
     left, last = (replace(PLACEMENT, decode_pod=pod) for pod in ("left", "last"))
     first_id, left_id, last_id = (Outline(*reader._OUTLINE(plan)) for plan in (PLACEMENT, left, last))
     stored = [
         Record("id", 0, "accepted", 1000, "a", placement=PLACEMENT),
         Record("id", 0, "moved", 1100, "b", 1, placement=left),
         Record("id", 0, "resumed", 1200, "c", 2, completion_tokens=6, inherited=left_id),
+        *[Record("id", 0, "moved", 1250, "c", 2, completion_tokens=6, placement=left)] * was_placed,
         Record("id", 0, "cancelled", 1300, "c", 2, completion_tokens=27, inherited=left_id),
         Record("id", 0, "resumed", 1400, "d", 1, completion_tokens=1, inherited=first_id),
         Record("id", 0, "moved", 1500, "d", 1, completion_tokens=4, placement=last),
@@ -297,11 +299,9 @@ def test_a_resume_that_hung_up_does_not_hide_the_plan_of_one_that_went_back_and_
     ]
     stored = [replace(record, connection=FIRST_CONNECTION) for record in stored]
     answer = reader._response(SimpleNamespace(id="id", page=0, arrived_ms=0, has_deadline=False), stored)
-    assert (answer["decode_pod"], answer["plan"], answer["earlier_plans"]) == (
-        "last",
-        last,
-        [PLACEMENT, left],
-    )
+    assert (answer["decode_pod"], answer["plan"]) == ("last", last)
+    assert answer["earlier_plans"] == [PLACEMENT, left, *[left] * was_placed]
+    assert [step["at"] for step in answer["timeline"][1:]] == [record.at_ms / 1000 for record in stored]
 
 
 async def test_an_outcome_names_the_latest_pods_though_the_store_has_only_an_earlier_plan(rig):

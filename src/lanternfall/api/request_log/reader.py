@@ -48,6 +48,7 @@ from lanternfall.api.request_log.records import (
     first_with,
     is_disputed,
     may_have_parted,
+    ordered,
     pack,
     summarize,
     timeline,
@@ -686,7 +687,7 @@ def _inherited_transport(in_order: list[Record], plan: Placement) -> str:
 
 def _response(signed_id: RequestId, records: list[Record], is_final: bool = False) -> dict[str, Any]:
     outcome = summarize(records) or Record(signed_id.id, signed_id.page, "accepted", signed_id.arrived_ms)
-    in_order = sorted(dict.fromkeys(records), key=lambda record: (record.connection_number, record.at_ms))
+    in_order = ordered(records)
     plans = _plans(in_order)
     inherited = _unrecorded_plan(in_order, plans)
     found = _plan_behind(inherited, in_order, outcome.cached_tokens) if inherited else None

@@ -395,6 +395,23 @@ def _with_first_token(records: list[Record]) -> Record | None:
     return next((record for record in firsts if 0 < record.first_token_ms < left_ms + _CLOCK_ERROR_MS), None)
 
 
+def ordered(records: list[Record]) -> list[Record]:
+    """By connection. A resume from an earlier event has a lower number than those that its client gave up first.
+
+    So it goes last if it alone completed, on a plan of its own, and all of those had begun before it.
+    """
+    in_order = sorted(dict.fromkeys(records), key=_ORDER)
+    completed = {(r.scheduler, r.connection) for r in in_order if r.event == "completed"}
+    own = [r for r in in_order if (r.scheduler, r.connection) in completed]
+    if len(completed) != 1 or not any(r.placement for r in own) or any(r.is_old for r in in_order):
+        return in_order
+    higher = [r for r in reversed(in_order) if r.connection_number > own[-1].connection_number]
+    began_ms = {(r.scheduler, r.connection): r.at_ms for r in higher}.values()
+    if not (own[0].connection_number and higher) or max(began_ms) >= own[0].at_ms:
+        return in_order
+    return sorted(in_order, key=lambda record: (record.scheduler, record.connection) in completed)
+
+
 def timeline(records: list[Record]) -> list[dict[str, Any]]:
     def step(event: str, at_ms: int, record: Record) -> dict[str, Any]:
         plan = record.placement
@@ -402,7 +419,7 @@ def timeline(records: list[Record]) -> list[dict[str, Any]]:
         why = {"reason": record.reason} if record.reason and event != "first_token" else {}
         return {"event": event, "at": at_ms / 1000, "scheduler": record.scheduler, **pod, **why}
 
-    in_order = sorted(dict.fromkeys(records), key=_ORDER)
+    in_order = ordered(records)
     shown = [r for r in in_order if r.event not in ("measured", "progress", "verdict")]
     steps = [step(record.event, record.at_ms, record) for record in shown]
     if first := _with_first_token(in_order):
