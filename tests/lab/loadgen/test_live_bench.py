@@ -39,12 +39,13 @@ def test_a_trace_with_faults_leaves_a_history_that_passes_the_check(tmp_path):
 
 
 def test_a_live_run_counts_what_was_shed_and_what_was_disaggregated(tmp_path):
+    """The overload lasts 12 s. For the first six, the floor under each prompt length may rightly spare them all."""
     (tmp_path / "fleet.toml").write_text(
         'name = "small"\nstores = 1\ncontrollers = 0\nprofiles.default.lanes = 1\n'
         'regions = [{ name = "us-east", cloud = "aws", prefill_pods = 1, decode_pods = 1, schedulers = 1 }]'
     )
     cold = [
-        {"input_length": 500 if n % 3 else 4000, "output_length": 2, "timestamp": 25 * n} for n in range(240)
+        {"input_length": 500 if n % 3 else 4000, "output_length": 2, "timestamp": 25 * n} for n in range(480)
     ]
     write_lines(
         tmp_path / "trace", [line | {"hash_ids": [*range(8 * n, 8 * n + 8)]} for n, line in enumerate(cold)]
@@ -54,7 +55,7 @@ def test_a_live_run_counts_what_was_shed_and_what_was_disaggregated(tmp_path):
     )
     assert start(command, tmp_path).wait() == 0
     result = json.loads((tmp_path / "out").read_text())
-    assert 0 < result["shed"] <= 60 < result["refused"]
+    assert 0 < result["shed"] <= 120 < result["refused"]
     assert result["disaggregated_share"] == 1
 
 
