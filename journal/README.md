@@ -525,3 +525,4 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A final answer had the old transport of a stream that was made again on the same pod](bug-new-a-move-to-the-same-pod-was-hidden.md) (**partly fixed**)
 - [A resume that hung up hid the plan of the one that completed](bug-new-a-hang-up-hid-the-plan-that-completed.md)
 - [A test's overload could end before anything had to be shed](bug-new-a-test-shed-nothing.md)
+- [An added scheduler that stopped for a later fleet file did not sign off](bug-new-an-added-scheduler-did-not-sign-off.md) (**partly fixed**)

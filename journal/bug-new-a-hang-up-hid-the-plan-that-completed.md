@@ -9,7 +9,7 @@
 **Cause.** Records are ordered by their connection's number, which comes from the event id, so the hang-up came last. Its outline was taken for a later plan whose record was cut off.
 
 **Fix.** If the connection with the last recorded plan completed, only connections that completed can show a later one.
-An independent tester then had a hang-up with a plan of its own do the same, 7 times of 7. So a resume that went back, and alone completed on its own plan, now comes last in the plans and the timeline, if the others began before it.
+An independent tester then had a hang-up with a plan of its own do the same, 7 times of 7. So a resume that went back, and completed on its own plan, now comes last in the plans and the timeline, if the others began before it. A third found that reading the end twice undid that, which it no longer does.
 
 **Test.** `tests/api/test_request_log.py::test_a_resume_that_hung_up_does_not_hide_the_plan_of_one_that_went_back_and_completed`, which has that request's records.
 

@@ -12,7 +12,7 @@ for good, whether it ran throughout or started together with `up`. No `publish` 
 **Fix.** It now follows the bootstrap config, and acts on one with a higher serial than its own. That serial never falls, so a backup, an emptied store or a stale
 replica changes nothing. If the later file changes no more than `publish` could, or was only written again, the node takes it up as it runs. Otherwise it stops,
 and says why. Either way it saves the new config, for a start while the store is away.
-At first it stopped as after a crash, and another tester found that hang-ups then stayed `unknown`. It now signs off, and exits with 0.
+At first it [did not sign off](bug-new-an-added-scheduler-did-not-sign-off.md).
 
 **Test.** `tests/cluster/test_following_settings.py`, the tests named `test_an_added_node_...`.
 

@@ -283,8 +283,11 @@ def test_the_last_releases_records_of_a_move_back_name_the_pod_that_finished():
     assert reader._unrecorded_plan(stored, reader._plans(stored)) == first
 
 
+@pytest.mark.parametrize("is_read_twice", [False, True])
 @pytest.mark.parametrize("was_placed", [False, True])
-def test_a_resume_that_hung_up_does_not_hide_the_plan_of_one_that_went_back_and_completed(was_placed):
+def test_a_resume_that_hung_up_does_not_hide_the_plan_of_one_that_went_back_and_completed(
+    was_placed, is_read_twice
+):
     left, last = (replace(PLACEMENT, decode_pod=pod) for pod in ("left", "last"))
     first_id, left_id, last_id = (Outline(*reader._OUTLINE(plan)) for plan in (PLACEMENT, left, last))
     stored = [
@@ -297,6 +300,8 @@ def test_a_resume_that_hung_up_does_not_hide_the_plan_of_one_that_went_back_and_
         Record("id", 0, "moved", 1500, "d", 1, completion_tokens=4, placement=last),
         Record("id", 0, "completed", 9000, "d", 1, completion_tokens=250, inherited=last_id),
     ]
+    if is_read_twice:
+        stored.append(Record("id", 0, "completed", 9500, "e", 1, completion_tokens=250, inherited=last_id))
     stored = [replace(record, connection=FIRST_CONNECTION) for record in stored]
     answer = reader._response(SimpleNamespace(id="id", page=0, arrived_ms=0, has_deadline=False), stored)
     assert (answer["decode_pod"], answer["plan"]) == ("last", last)

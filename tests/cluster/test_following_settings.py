@@ -2,12 +2,12 @@
 
 import asyncio
 import errno
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from hashlib import sha256
 from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -529,3 +529,14 @@ async def test_an_added_node_that_must_stop_does_so_in_good_order(monkeypatch, c
     *_, stop_as_outdated = follower.call_args.args
     stop_as_outdated()
     assert stopping.result() == 0 and "another fleet" in capsys.readouterr().err
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only one that has begun to serve is drained.")
+async def test_so_does_one_that_must_stop_before_it_has_begun_to_serve(monkeypatch):
+    stopping, server, settings = asyncio.Future(), AsyncMock(offer=Mock()), AsyncMock()
+    settings.ask_peers = lambda: stopping.set_result(0.0)
+    for name, stand_in in {"ApiServer": server, "_follow_settings": settings, "CoreMetrics": None}.items():
+        monkeypatch.setattr(roles, name, Mock(return_value=stand_in))
+    monkeypatch.setattr(roles, "REGISTRY", Mock())
+    await roles._run_scheduler(Mock(), Mock(running=nullcontext), Mock(), stopping)
+    assert server.drain.called

@@ -398,16 +398,16 @@ def _with_first_token(records: list[Record]) -> Record | None:
 def ordered(records: list[Record]) -> list[Record]:
     """By connection. A resume from an earlier event has a lower number than those that its client gave up first.
 
-    So it goes last if it alone completed, on a plan of its own, and all of those had begun before it.
+    So the connections that completed go last, if one had a plan of its own, and all of those began before them.
     """
     in_order = sorted(dict.fromkeys(records), key=_ORDER)
     completed = {(r.scheduler, r.connection) for r in in_order if r.event == "completed"}
     own = [r for r in in_order if (r.scheduler, r.connection) in completed]
-    if len(completed) != 1 or not any(r.placement for r in own) or any(r.is_old for r in in_order):
+    if not any(r.placement for r in own) or any(r.is_old for r in in_order):
         return in_order
     higher = [r for r in reversed(in_order) if r.connection_number > own[-1].connection_number]
     began_ms = {(r.scheduler, r.connection): r.at_ms for r in higher}.values()
-    if not (own[0].connection_number and higher) or max(began_ms) >= own[0].at_ms:
+    if not (own[0].connection_number and higher) or max(began_ms) >= min(r.at_ms for r in own):
         return in_order
     return sorted(in_order, key=lambda record: (record.scheduler, record.connection) in completed)
 

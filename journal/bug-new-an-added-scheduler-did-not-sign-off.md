@@ -1,0 +1,18 @@
+# New: An added scheduler that stopped for a later fleet file did not sign off
+
+**Status:** partly fixed
+
+**Found by:** two independent testers of [the fix that stops it](bug-new-an-added-node-kept-a-dropped-key.md)
+
+**How it showed.** After `up` came back with another `boot_s`, every later hang-up at its own schedulers was `unknown`, and not final. No answer was wrong.
+
+**Cause.** The added scheduler stopped as after a crash, so look-ups waited for it.
+
+**Fix.** It stops in good order. That is not enough if it has only just started: it may not yet be serving, or its clock may not yet have heard the other schedulers.
+To wait up to 5 s for those mended both in three live runs, but came too late to be tested further, and is not in this release.
+
+**Test.** `tests/cluster/test_following_settings.py::test_an_added_node_that_must_stop_does_so_in_good_order`. The one after it shows the first of those two ways, and is expected to fail.
+
+**Cost.** It exits with 0, and not 2.
+
+**Known issue.** If an added scheduler starts before an `up` whose file has changed in more than tenants and objectives, it stops without signing off, and hang-ups stay `unknown` until you start it again.
