@@ -523,6 +523,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A backup that was copied over a store disk made look-ups fail](bug-new-a-backup-copied-over-a-disk.md) (**partly fixed**)
 - [A scheduler that was added to `up` kept a key that the fleet file had dropped](bug-new-an-added-node-kept-a-dropped-key.md) (**partly fixed**)
 - [A final answer had the old transport of a stream that was made again on the same pod](bug-new-a-move-to-the-same-pod-was-hidden.md) (**partly fixed**)
-- [A resume that hung up hid the plan of the one that completed](bug-new-a-hang-up-hid-the-plan-that-completed.md)
+- [A resume that hung up hid the plan of the one that completed](bug-new-a-hang-up-hid-the-plan-that-completed.md) (**partly fixed**)
 - [A test's overload could end before anything had to be shed](bug-new-a-test-shed-nothing.md)
 - [An added scheduler that stopped for a later fleet file did not sign off](bug-new-an-added-scheduler-did-not-sign-off.md) (**partly fixed**)

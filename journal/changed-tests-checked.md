@@ -203,7 +203,7 @@ Every line of a test that was changed or removed up to de92af8 was read by someo
 
 ## Since 60145b9
 
-The lines of tests and rigs that were changed or removed up to 5707b19 were read by people who wrote none of them. Three changes were looser. All three have been made as strict again. The last three rows are later, and were read in the same way.
+The lines of tests and rigs that were changed or removed up to 5707b19 were read by people who wrote none of them. Three changes were looser. All three have been made as strict again. The last five rows are later, and were read in the same way.
 
 | Change | Verdict | Evidence |
 |---|---|---|
@@ -218,3 +218,5 @@ The lines of tests and rigs that were changed or removed up to 5707b19 were read
 | `test_link_emulator.py`: a flood catches up after its socket has blocked | The old one was wrong, since it could send less than twice the share. The same assertions | By reading. Its author planted two broken meters, which it caught |
 | `test_what_engines_are_sent.py`: three tests that count asks give a pod 20 s to answer | As strict. None tested that timer, and a long text already had 9 s | By reading |
 | `test_unconfirmed_tails.py`: an expected failure is skipped if its fault could not be set up in time | As strict. It can no longer pass, or count as failing, without its fault | By reading |
+| `test_moved_data.py`: disks with doubles, in two streams | As strict. The four old cases remain | Planted: it caught six faults of six |
+| `test_live_bench.py`: the overload lasts 12 s, and not 6 | The old one was wrong. The same shares, but **shedding may start later** | Planted: with half the gain, `test_an_overload_sheds_the_costliest_and_so_serves_more` fails |

@@ -309,6 +309,22 @@ def test_a_resume_that_hung_up_does_not_hide_the_plan_of_one_that_went_back_and_
     assert [step["at"] for step in answer["timeline"][1:]] == [record.at_ms / 1000 for record in stored]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the higher number, and began later")
+def test_nor_does_one_that_was_placed_while_the_other_ran():
+    left, last = (replace(PLACEMENT, decode_pod=pod) for pod in ("left", "last"))
+    last_id = Outline(*reader._OUTLINE(last))
+    stored = [
+        Record("id", 0, "accepted", 1000, "a", placement=PLACEMENT),
+        Record("id", 0, "moved", 1500, "d", 1, placement=last),
+        Record("id", 0, "moved", 2000, "c", 2, placement=left),
+        Record("id", 0, "cancelled", 2100, "c", 2),
+        Record("id", 0, "completed", 9000, "d", 1, completion_tokens=250, inherited=last_id),
+    ]
+    stored = [replace(record, connection=FIRST_CONNECTION) for record in stored]
+    answer = reader._response(SimpleNamespace(id="id", page=0, arrived_ms=0, has_deadline=False), stored)
+    assert answer["decode_pod"] == "last"
+
+
 async def test_an_outcome_names_the_latest_pods_though_the_store_has_only_an_earlier_plan(rig):
     first, second = await rig.start("a", stepping=True), await rig.start("b")
     heard = await begun(first)
