@@ -152,377 +152,377 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ### Wrong answers
 
-- [W1: A greedy reply that failed over lost the model's default penalty](bug-w1-greedy-failover-forgot-the-penalty.md)
-- [W2: In bfloat16, a greedy reply that failed over ended with other tokens](bug-w2-greedy-failover-in-bfloat16.md)
-- [W3: An engine that came back with another model went on serving](bug-w3-another-model-was-spliced-in.md) (**partly fixed**)
-- [W4: A late hand-off read KV cache whose lease had ended](bug-w4-late-hand-off-read-reused-blocks.md)
-- [W5: Pods with two vocabularies served side by side](bug-w5-an-old-model-rejoins.md)
-- [W6: A gateway that dropped `Last-Event-ID` got two replies spliced together](bug-w6-resume-spliced-behind-a-gateway.md)
-- [W7: One bad byte in the write-ahead log cancelled completed replies](bug-w7-a-bad-byte-cancels-completions.md)
-- [W8: Setting one clock of two moved every deadline](bug-w8-a-clock-step-moves-deadlines.md)
-- [W9: A scheduler of a newer fleet file was taken for gone](bug-w9-a-new-scheduler-is-taken-for-gone.md)
-- [W10: A connection that died in silence was billed, and called running](bug-w10-a-dead-connection-is-billed.md)
-- [W11: The end of a completed reply could not be fetched in the last 1.45 s](bug-w11-end-of-reply-cannot-be-fetched.md) (**partly fixed**)
-- [W12: A slow reader lost the end of its reply](bug-w12-a-slow-reader-is-cut-off.md)
-- [W13: One unstreamed call was completed and billed twice](bug-w13-unstreamed-call-billed-twice.md)
-- [W14: A stream that the application had closed was resumed](bug-w14-closed-stream-is-resumed.md)
-- [W15: Behind a proxy that compresses, one call became over 100 requests](bug-w15-compressing-proxy-repeats-request.md)
-- [W16: The usage gave the cache hit of an attempt that never ran](bug-w16-hit-of-an-attempt-that-never-ran.md)
-- [W17: A handoff by layer lost the corrected cache hit](bug-w17-layered-handoff-loses-the-hit.md)
-- [W18: A scheduler that was cut off contradicted a final answer](bug-w18-a-final-answer-goes-back.md)
-- [W19: A final answer named pods that the stream had left](bug-w19-earlier-pods-are-named.md)
-- [W20: A resume's first token was taken for the request's](bug-w20-the-first-token-is-misdated.md)
-- [W21: A resume from the last event lost `stop_reason`](bug-w21-resume-loses-stop-reason.md)
-- [W22: After a cut just past the headers, the response named a cancelled request](bug-w22-response-names-cancelled-request.md)
+- [W1: A greedy reply that failed over lost the model's default penalty](bugs/bug-w1-greedy-failover-forgot-the-penalty.md)
+- [W2: In bfloat16, a greedy reply that failed over ended with other tokens](bugs/bug-w2-greedy-failover-in-bfloat16.md)
+- [W3: An engine that came back with another model went on serving](bugs/bug-w3-another-model-was-spliced-in.md) (**partly fixed**)
+- [W4: A late hand-off read KV cache whose lease had ended](bugs/bug-w4-late-hand-off-read-reused-blocks.md)
+- [W5: Pods with two vocabularies served side by side](bugs/bug-w5-an-old-model-rejoins.md)
+- [W6: A gateway that dropped `Last-Event-ID` got two replies spliced together](bugs/bug-w6-resume-spliced-behind-a-gateway.md)
+- [W7: One bad byte in the write-ahead log cancelled completed replies](bugs/bug-w7-a-bad-byte-cancels-completions.md)
+- [W8: Setting one clock of two moved every deadline](bugs/bug-w8-a-clock-step-moves-deadlines.md)
+- [W9: A scheduler of a newer fleet file was taken for gone](bugs/bug-w9-a-new-scheduler-is-taken-for-gone.md)
+- [W10: A connection that died in silence was billed, and called running](bugs/bug-w10-a-dead-connection-is-billed.md)
+- [W11: The end of a completed reply could not be fetched in the last 1.45 s](bugs/bug-w11-end-of-reply-cannot-be-fetched.md) (**partly fixed**)
+- [W12: A slow reader lost the end of its reply](bugs/bug-w12-a-slow-reader-is-cut-off.md)
+- [W13: One unstreamed call was completed and billed twice](bugs/bug-w13-unstreamed-call-billed-twice.md)
+- [W14: A stream that the application had closed was resumed](bugs/bug-w14-closed-stream-is-resumed.md)
+- [W15: Behind a proxy that compresses, one call became over 100 requests](bugs/bug-w15-compressing-proxy-repeats-request.md)
+- [W16: The usage gave the cache hit of an attempt that never ran](bugs/bug-w16-hit-of-an-attempt-that-never-ran.md)
+- [W17: A handoff by layer lost the corrected cache hit](bugs/bug-w17-layered-handoff-loses-the-hit.md)
+- [W18: A scheduler that was cut off contradicted a final answer](bugs/bug-w18-a-final-answer-goes-back.md)
+- [W19: A final answer named pods that the stream had left](bugs/bug-w19-earlier-pods-are-named.md)
+- [W20: A resume's first token was taken for the request's](bugs/bug-w20-the-first-token-is-misdated.md)
+- [W21: A resume from the last event lost `stop_reason`](bugs/bug-w21-resume-loses-stop-reason.md)
+- [W22: After a cut just past the headers, the response named a cancelled request](bugs/bug-w22-response-names-cancelled-request.md)
 
 ### Lost data
 
-- [L1: A vanished file of the store passed for expired](bug-l1-vanished-file.md)
-- [L2: A running store node served a damaged file](bug-l2-damage-under-a-running-node.md)
-- [L3: `up` with another number of store nodes dropped final outcomes](bug-l3-another-number-of-stores.md)
-- [L4: A store of five nodes lost writes, and could stop for good](bug-l4-five-store-nodes.md)
-- [L5: A fleet with `stores = 1` was kept on one disk of three](bug-l5-one-copy-on-three-nodes.md)
-- [L6: Completions were lost with one disk](bug-l6-completions-rest-on-one-disk.md)
-- [L7: A power cut lost the last completions](bug-l7-a-power-cut-loses-completions.md)
-- [L8: A disk that stalled stopped every stream](bug-l8-a-stalled-disk-stops-streams.md)
-- [L9: The last copy of confirmed writes was set aside](bug-l9-last-copy-set-aside.md)
-- [L10: An expired departure made a whole disk look damaged](bug-l10-expired-departure.md)
-- [L11: One store node's wrong clock erased outcomes](bug-l11-a-store-clock-erases-outcomes.md)
-- [L12: A restart left every recent hang-up unknown](bug-l12-a-restart-leaves-outcomes-unknown.md) (**partly fixed**)
-- [L13: One unreadable file stopped shipping, and then the start](bug-l13-an-unreadable-file-stops-shipping.md)
-- [L14: The request log did not grow with the fleet](bug-l14-the-log-does-not-grow.md)
-- [L15: A second store process opened a live disk](bug-l15-second-store-process.md)
-- [L16: A store node's port was closed while it read its disk](bug-l16-port-closed-while-reading.md)
-- [L17: One vanished snapshot stopped the store](bug-l17-lost-snapshot.md)
-- [L18: Two nodes waited for ever on a teacher that was rolled back](bug-l18-teacher-rolled-back.md)
-- [L19: An old store node opened its port before it had caught up](bug-l19-answers-before-catching-up.md)
-- [L20: A stream that one node had never seen needed an operator](bug-l20-stream-that-a-node-never-saw.md)
+- [L1: A vanished file of the store passed for expired](bugs/bug-l1-vanished-file.md)
+- [L2: A running store node served a damaged file](bugs/bug-l2-damage-under-a-running-node.md)
+- [L3: `up` with another number of store nodes dropped final outcomes](bugs/bug-l3-another-number-of-stores.md)
+- [L4: A store of five nodes lost writes, and could stop for good](bugs/bug-l4-five-store-nodes.md)
+- [L5: A fleet with `stores = 1` was kept on one disk of three](bugs/bug-l5-one-copy-on-three-nodes.md)
+- [L6: Completions were lost with one disk](bugs/bug-l6-completions-rest-on-one-disk.md)
+- [L7: A power cut lost the last completions](bugs/bug-l7-a-power-cut-loses-completions.md)
+- [L8: A disk that stalled stopped every stream](bugs/bug-l8-a-stalled-disk-stops-streams.md)
+- [L9: The last copy of confirmed writes was set aside](bugs/bug-l9-last-copy-set-aside.md)
+- [L10: An expired departure made a whole disk look damaged](bugs/bug-l10-expired-departure.md)
+- [L11: One store node's wrong clock erased outcomes](bugs/bug-l11-a-store-clock-erases-outcomes.md)
+- [L12: A restart left every recent hang-up unknown](bugs/bug-l12-a-restart-leaves-outcomes-unknown.md) (**partly fixed**)
+- [L13: One unreadable file stopped shipping, and then the start](bugs/bug-l13-an-unreadable-file-stops-shipping.md)
+- [L14: The request log did not grow with the fleet](bugs/bug-l14-the-log-does-not-grow.md)
+- [L15: A second store process opened a live disk](bugs/bug-l15-second-store-process.md)
+- [L16: A store node's port was closed while it read its disk](bugs/bug-l16-port-closed-while-reading.md)
+- [L17: One vanished snapshot stopped the store](bugs/bug-l17-lost-snapshot.md)
+- [L18: Two nodes waited for ever on a teacher that was rolled back](bugs/bug-l18-teacher-rolled-back.md)
+- [L19: An old store node opened its port before it had caught up](bugs/bug-l19-answers-before-catching-up.md)
+- [L20: A stream that one node had never seen needed an operator](bugs/bug-l20-stream-that-a-node-never-saw.md)
 
 ### Security
 
-- [X1: A text part made an engine fetch any URL](bug-x1-a-text-part-makes-an-engine-fetch.md)
-- [X2: Padding from a stranger froze a node](bug-x2-padding-freezes-nodes.md)
-- [X3: One long text stalled every engine](bug-x3-one-tokenize-stalls-every-engine.md) (**partly fixed**)
-- [X4: Unfinished TLS handshakes filled a node's memory](bug-x4-unfinished-handshakes-fill-memory.md)
-- [X5: Unfinished headers filled any node's memory](bug-x5-unfinished-headers-fill-memory.md)
-- [X6: Requests with several choices killed every CPU engine](bug-x6-several-choices-killed-every-engine.md)
-- [X7: One tenant's unread answers shut the others out](bug-x7-unread-answers-shut-out-tenants.md)
-- [X8: One slow schema held up every pod](bug-x8-slow-schema-blocked-every-pod.md)
-- [X9: A scheduler stayed with a store node that was cut off](bug-x9-an-isolated-store-node-holds-its-clients.md)
-- [X10: A scheduler that lost only the store took a revoked key](bug-x10-cut-from-the-store-keeps-a-key.md)
-- [X11: After the store was restored, a revoked key worked, and no other could be revoked](bug-x11-a-restored-store-revives-keys.md)
-- [X12: Settings that a full disk refused were never saved](bug-x12-a-failed-save-revives-a-key.md)
-- [X13: `--state` was ignored if `LANTERNFALL_STORE` was exported](bug-x13-the-environment-overrides-state.md)
-- [X14: `up` let in a key that its fleet file no longer listed](bug-x14-up-revives-a-key.md)
-- [X15: The cluster's first API key could not be revoked](bug-x15-the-first-key-cannot-be-revoked.md)
-- [X16: One long word kept a tokenizer large](bug-x16-a-long-word-stays-in-its-tokenizer.md)
-- [X17: One tenant's costly text got another refused](bug-x17-costly-text-gets-others-refused.md) (**partly fixed**)
-- [X18: Deferred work made nginx refuse everybody](bug-x18-deferred-work-makes-nginx-refuse-all.md)
-- [X19: Forged block hashes crashed a pod's prefix cache](bug-x19-forged-hashes-spoil-the-prefix-cache.md)
-- [X20: A small tenant's refusals, open routes, salts and memory limits](bug-x20-small-tenants-rates-salts-and-memory.md) (**partly fixed**)
+- [X1: A text part made an engine fetch any URL](bugs/bug-x1-a-text-part-makes-an-engine-fetch.md)
+- [X2: Padding from a stranger froze a node](bugs/bug-x2-padding-freezes-nodes.md)
+- [X3: One long text stalled every engine](bugs/bug-x3-one-tokenize-stalls-every-engine.md) (**partly fixed**)
+- [X4: Unfinished TLS handshakes filled a node's memory](bugs/bug-x4-unfinished-handshakes-fill-memory.md)
+- [X5: Unfinished headers filled any node's memory](bugs/bug-x5-unfinished-headers-fill-memory.md)
+- [X6: Requests with several choices killed every CPU engine](bugs/bug-x6-several-choices-killed-every-engine.md)
+- [X7: One tenant's unread answers shut the others out](bugs/bug-x7-unread-answers-shut-out-tenants.md)
+- [X8: One slow schema held up every pod](bugs/bug-x8-slow-schema-blocked-every-pod.md)
+- [X9: A scheduler stayed with a store node that was cut off](bugs/bug-x9-an-isolated-store-node-holds-its-clients.md)
+- [X10: A scheduler that lost only the store took a revoked key](bugs/bug-x10-cut-from-the-store-keeps-a-key.md)
+- [X11: After the store was restored, a revoked key worked, and no other could be revoked](bugs/bug-x11-a-restored-store-revives-keys.md)
+- [X12: Settings that a full disk refused were never saved](bugs/bug-x12-a-failed-save-revives-a-key.md)
+- [X13: `--state` was ignored if `LANTERNFALL_STORE` was exported](bugs/bug-x13-the-environment-overrides-state.md)
+- [X14: `up` let in a key that its fleet file no longer listed](bugs/bug-x14-up-revives-a-key.md)
+- [X15: The cluster's first API key could not be revoked](bugs/bug-x15-the-first-key-cannot-be-revoked.md)
+- [X16: One long word kept a tokenizer large](bugs/bug-x16-a-long-word-stays-in-its-tokenizer.md)
+- [X17: One tenant's costly text got another refused](bugs/bug-x17-costly-text-gets-others-refused.md) (**partly fixed**)
+- [X18: Deferred work made nginx refuse everybody](bugs/bug-x18-deferred-work-makes-nginx-refuse-all.md)
+- [X19: Forged block hashes crashed a pod's prefix cache](bugs/bug-x19-forged-hashes-spoil-the-prefix-cache.md)
+- [X20: A small tenant's refusals, open routes, salts and memory limits](bugs/bug-x20-small-tenants-rates-salts-and-memory.md) (**partly fixed**)
 
 ### Accepted requests, and limits
 
-- [A1: Failover destroyed the streams of pods that were only starved](bug-a1-starved-pods-lose-their-streams.md)
-- [A2: A scheduler that was cut off from the other nodes held its streams until their deadlines](bug-a2-cut-off-scheduler-strands-streams.md)
-- [A3: The client resumed at a scheduler that had said that it had no pod](bug-a3-resume-at-scheduler-without-pods.md)
-- [A4: Two gates owned one link after the store was wiped](bug-a4-two-gates-after-a-wipe.md)
-- [A5: A store node's copying put a link over its share](bug-a5-store-catch-up-exceeds-a-share.md) (**partly fixed**)
-- [A6: The last working decode pod stayed ejected](bug-a6-last-decode-pod-stays-ejected.md)
-- [A7: Requests hung on connections that their engine had forgotten](bug-a7-vanished-engine-hung-its-streams.md)
-- [A8: A resume ended a sampled stream, with every engine well](bug-a8-sampled-stream-died-on-resume.md)
-- [A9: A sampled stream with no seed died with its engine](bug-a9-sampled-stream-died-with-its-engine.md) (**partly fixed**)
-- [A10: Replies outgrew the memory, and ended with an error](bug-a10-full-memory-ended-streams.md)
-- [A11: Admission accepted more long replies than could finish](bug-a11-admission-overbooks-long-replies.md) (**partly fixed**)
-- [A12: Resumes starved behind their own tenant's new requests](bug-a12-resumes-starve-behind-new-requests.md)
-- [A13: Stalled prefill servers looked idle, and went on granting](bug-a13-stalled-servers-look-idle.md)
-- [A14: A request that waited at a frozen scheduler got a fresh deadline](bug-a14-frozen-scheduler-restarts-deadline.md)
-- [A15: A reply that could not be resumed was failed well inside its deadline](bug-a15-reply-fails-inside-deadline.md)
-- [A16: A queued resume outlived its deadline](bug-a16-a-queued-resume-outlives-its-deadline.md)
-- [A17: A resume got `503` at every scheduler until its deadline](bug-a17-resume-refused-everywhere.md)
-- [A18: Hundreds of streams that broke together ended after their deadline](bug-a18-many-streams-end-late.md)
-- [A19: A long reply that lost its scheduler and its pod was decoded again](bug-a19-long-reply-decoded-again.md)
-- [A20: A long reply could not be resumed across a link](bug-a20-a-long-reply-cannot-resume-across-a-link.md)
-- [A21: A recovery crawled on a full server, beside an idle one](bug-a21-recovery-crawls-beside-an-idle-server.md)
-- [A22: New requests took the memory that a recovery waited for](bug-a22-new-requests-starve-a-recovery.md)
-- [A23: An idle pod declined a recovery for ever](bug-a23-idle-pod-declines-a-recovery.md)
-- [A24: Accepted streams ran out of time when most overloaded servers were lost](bug-a24-overloaded-servers-miss-deadlines.md) (**partly fixed**)
-- [A25: A request was accepted with no time for a token](bug-a25-accepted-with-no-time-for-a-token.md)
-- [A26: A request that no pod could hold was accepted, or told to try again](bug-a26-reply-larger-than-any-pod.md)
-- [A27: Resumes got `400` after a change of cache domain, or in another time zone](bug-a27-new-cache-domain-breaks-resumes.md) (**partly fixed**)
-- [A28: Behind our Envoy, a request began again with its whole deadline](bug-a28-envoy-restarts-deadline.md)
-- [A29: A token beyond the tokenizer ended its reply](bug-a29-token-beyond-the-tokenizer.md)
-- [A30: A first token waited out a slowdown that had ended](bug-a30-first-token-waits-out-a-slowdown.md)
-- [A31: One exception stopped a timer for good](bug-a31-an-exception-stops-a-timer.md)
-- [A32: A link's share could be exceeded while counts change, or by two nodes of one name](bug-a32-shares-while-counts-change.md) (**partly fixed**)
-- [A33: Waiting at a frozen scheduler shrank the margin before the deadline](bug-a33-waiting-shrinks-the-margin.md)
+- [A1: Failover destroyed the streams of pods that were only starved](bugs/bug-a1-starved-pods-lose-their-streams.md)
+- [A2: A scheduler that was cut off from the other nodes held its streams until their deadlines](bugs/bug-a2-cut-off-scheduler-strands-streams.md)
+- [A3: The client resumed at a scheduler that had said that it had no pod](bugs/bug-a3-resume-at-scheduler-without-pods.md)
+- [A4: Two gates owned one link after the store was wiped](bugs/bug-a4-two-gates-after-a-wipe.md)
+- [A5: A store node's copying put a link over its share](bugs/bug-a5-store-catch-up-exceeds-a-share.md) (**partly fixed**)
+- [A6: The last working decode pod stayed ejected](bugs/bug-a6-last-decode-pod-stays-ejected.md)
+- [A7: Requests hung on connections that their engine had forgotten](bugs/bug-a7-vanished-engine-hung-its-streams.md)
+- [A8: A resume ended a sampled stream, with every engine well](bugs/bug-a8-sampled-stream-died-on-resume.md)
+- [A9: A sampled stream with no seed died with its engine](bugs/bug-a9-sampled-stream-died-with-its-engine.md) (**partly fixed**)
+- [A10: Replies outgrew the memory, and ended with an error](bugs/bug-a10-full-memory-ended-streams.md)
+- [A11: Admission accepted more long replies than could finish](bugs/bug-a11-admission-overbooks-long-replies.md) (**partly fixed**)
+- [A12: Resumes starved behind their own tenant's new requests](bugs/bug-a12-resumes-starve-behind-new-requests.md)
+- [A13: Stalled prefill servers looked idle, and went on granting](bugs/bug-a13-stalled-servers-look-idle.md)
+- [A14: A request that waited at a frozen scheduler got a fresh deadline](bugs/bug-a14-frozen-scheduler-restarts-deadline.md)
+- [A15: A reply that could not be resumed was failed well inside its deadline](bugs/bug-a15-reply-fails-inside-deadline.md)
+- [A16: A queued resume outlived its deadline](bugs/bug-a16-a-queued-resume-outlives-its-deadline.md)
+- [A17: A resume got `503` at every scheduler until its deadline](bugs/bug-a17-resume-refused-everywhere.md)
+- [A18: Hundreds of streams that broke together ended after their deadline](bugs/bug-a18-many-streams-end-late.md)
+- [A19: A long reply that lost its scheduler and its pod was decoded again](bugs/bug-a19-long-reply-decoded-again.md)
+- [A20: A long reply could not be resumed across a link](bugs/bug-a20-a-long-reply-cannot-resume-across-a-link.md)
+- [A21: A recovery crawled on a full server, beside an idle one](bugs/bug-a21-recovery-crawls-beside-an-idle-server.md)
+- [A22: New requests took the memory that a recovery waited for](bugs/bug-a22-new-requests-starve-a-recovery.md)
+- [A23: An idle pod declined a recovery for ever](bugs/bug-a23-idle-pod-declines-a-recovery.md)
+- [A24: Accepted streams ran out of time when most overloaded servers were lost](bugs/bug-a24-overloaded-servers-miss-deadlines.md) (**partly fixed**)
+- [A25: A request was accepted with no time for a token](bugs/bug-a25-accepted-with-no-time-for-a-token.md)
+- [A26: A request that no pod could hold was accepted, or told to try again](bugs/bug-a26-reply-larger-than-any-pod.md)
+- [A27: Resumes got `400` after a change of cache domain, or in another time zone](bugs/bug-a27-new-cache-domain-breaks-resumes.md) (**partly fixed**)
+- [A28: Behind our Envoy, a request began again with its whole deadline](bugs/bug-a28-envoy-restarts-deadline.md)
+- [A29: A token beyond the tokenizer ended its reply](bugs/bug-a29-token-beyond-the-tokenizer.md)
+- [A30: A first token waited out a slowdown that had ended](bugs/bug-a30-first-token-waits-out-a-slowdown.md)
+- [A31: One exception stopped a timer for good](bugs/bug-a31-an-exception-stops-a-timer.md)
+- [A32: A link's share could be exceeded while counts change, or by two nodes of one name](bugs/bug-a32-shares-while-counts-change.md) (**partly fixed**)
+- [A33: Waiting at a frozen scheduler shrank the margin before the deadline](bugs/bug-a33-waiting-shrinks-the-margin.md)
 
 ### Outages
 
-- [O1: A short network fault made the controller stop every engine](bug-o1-a-network-blip-stops-every-engine.md)
-- [O2: The sizer retired pods that were full of streams](bug-o2-the-sizer-retires-busy-pods.md)
-- [O3: The last decode pod was never replaced](bug-o3-the-last-decode-pod-is-not-replaced.md)
-- [O4: A region whose pods could not reach the controller was emptied](bug-o4-an-unheard-region-is-emptied.md)
-- [O5: Removing a region wedged the controller, and leaked a machine](bug-o5-a-removed-region-wedges-the-controller.md)
-- [O6: A pod that lost only the store got half of a light load refused](bug-o6-a-pod-without-the-store.md)
-- [O7: A pod that could not be reached, or one cut pair, blocked a region](bug-o7-unreachable-pod-blocks-a-region.md)
-- [O8: `drain` took the last decode pod while a scheduler was frozen](bug-o8-drain-takes-the-last-pod.md)
-- [O9: A step of the controller's clock stopped all renting](bug-o9-a-clock-step-stops-renting.md)
-- [O10: The shipped client stayed with a proxy that answered `502`](bug-o10-bad-gateway-never-fails-over.md)
-- [O11: Our Envoy sent a request that waited at admission four times](bug-o11-envoy-multiplies-waiting-requests.md)
-- [O12: In a stock-out, `fixed` cancelled the pods that it had rented on demand](bug-o12-fixed-cancels-its-fallback.md)
-- [O13: A new leader rented a region twice while its API server was away](bug-o13-an-api-outage-rents-a-region-twice.md)
-- [O14: A lowered `max_pods` was ignored](bug-o14-a-lowered-quota-is-ignored.md)
-- [O15: Dead nodes of a removed region were never expired](bug-o15-a-dead-region-is-listed-for-ever.md)
-- [O16: The load shedder divided by zero](bug-o16-shedder-divides-by-zero.md)
-- [O17: A scheduler hung at the 16,384th pod](bug-o17-scheduler-hangs-at-the-16384th-pod.md)
-- [O18: Values passed the fleet file's checks, and then broke the cluster](bug-o18-fleet-values-pass-and-then-break.md)
-- [O19: While a region's schedulers were all down, its pods got no work](bug-o19-pods-idle-without-their-schedulers.md)
+- [O1: A short network fault made the controller stop every engine](bugs/bug-o1-a-network-blip-stops-every-engine.md)
+- [O2: The sizer retired pods that were full of streams](bugs/bug-o2-the-sizer-retires-busy-pods.md)
+- [O3: The last decode pod was never replaced](bugs/bug-o3-the-last-decode-pod-is-not-replaced.md)
+- [O4: A region whose pods could not reach the controller was emptied](bugs/bug-o4-an-unheard-region-is-emptied.md)
+- [O5: Removing a region wedged the controller, and leaked a machine](bugs/bug-o5-a-removed-region-wedges-the-controller.md)
+- [O6: A pod that lost only the store got half of a light load refused](bugs/bug-o6-a-pod-without-the-store.md)
+- [O7: A pod that could not be reached, or one cut pair, blocked a region](bugs/bug-o7-unreachable-pod-blocks-a-region.md)
+- [O8: `drain` took the last decode pod while a scheduler was frozen](bugs/bug-o8-drain-takes-the-last-pod.md)
+- [O9: A step of the controller's clock stopped all renting](bugs/bug-o9-a-clock-step-stops-renting.md)
+- [O10: The shipped client stayed with a proxy that answered `502`](bugs/bug-o10-bad-gateway-never-fails-over.md)
+- [O11: Our Envoy sent a request that waited at admission four times](bugs/bug-o11-envoy-multiplies-waiting-requests.md)
+- [O12: In a stock-out, `fixed` cancelled the pods that it had rented on demand](bugs/bug-o12-fixed-cancels-its-fallback.md)
+- [O13: A new leader rented a region twice while its API server was away](bugs/bug-o13-an-api-outage-rents-a-region-twice.md)
+- [O14: A lowered `max_pods` was ignored](bugs/bug-o14-a-lowered-quota-is-ignored.md)
+- [O15: Dead nodes of a removed region were never expired](bugs/bug-o15-a-dead-region-is-listed-for-ever.md)
+- [O16: The load shedder divided by zero](bugs/bug-o16-shedder-divides-by-zero.md)
+- [O17: A scheduler hung at the 16,384th pod](bugs/bug-o17-scheduler-hangs-at-the-16384th-pod.md)
+- [O18: Values passed the fleet file's checks, and then broke the cluster](bugs/bug-o18-fleet-values-pass-and-then-break.md)
+- [O19: While a region's schedulers were all down, its pods got no work](bugs/bug-o19-pods-idle-without-their-schedulers.md)
 
 ### Untrue reports
 
-- [U1: A scheduler's own refusals were not counted](bug-u1-refusals-for-cpu-are-not-counted.md)
-- [U2: A reply that was resumed after it had been written was counted twice](bug-u2-resumed-reply-counted-twice.md) (**partly fixed**)
-- [U3: Two alerts were silent in the outage that they name](bug-u3-alerts-silent-in-their-outage.md)
-- [U4: Some options were accepted and ignored](bug-u4-openai-options-are-ignored.md)
-- [U5: The shipped client ignored the SDK's `timeout`](bug-u5-client-ignores-sdk-timeout.md)
-- [U6: Extreme seeds with several choices, and min_tokens past the window](bug-u6-options-at-their-edges.md)
-- [U7: A long delivery interval broke the objective for time per token](bug-u7-eleven-tokens-a-frame.md)
-- [U8: `bench` recorded options that it ignored, and figures that it never measured](bug-u8-bench-records-what-it-did-not-do.md)
-- [U9: An expired outcome looked like a request that never was](bug-u9-an-expired-outcome-is-denied.md)
+- [U1: A scheduler's own refusals were not counted](bugs/bug-u1-refusals-for-cpu-are-not-counted.md)
+- [U2: A reply that was resumed after it had been written was counted twice](bugs/bug-u2-resumed-reply-counted-twice.md) (**partly fixed**)
+- [U3: Two alerts were silent in the outage that they name](bugs/bug-u3-alerts-silent-in-their-outage.md)
+- [U4: Some options were accepted and ignored](bugs/bug-u4-openai-options-are-ignored.md)
+- [U5: The shipped client ignored the SDK's `timeout`](bugs/bug-u5-client-ignores-sdk-timeout.md)
+- [U6: Extreme seeds with several choices, and min_tokens past the window](bugs/bug-u6-options-at-their-edges.md)
+- [U7: A long delivery interval broke the objective for time per token](bugs/bug-u7-eleven-tokens-a-frame.md)
+- [U8: `bench` recorded options that it ignored, and figures that it never measured](bugs/bug-u8-bench-records-what-it-did-not-do.md)
+- [U9: An expired outcome looked like a request that never was](bugs/bug-u9-an-expired-outcome-is-denied.md)
 
 ### Beyond a fix
 
-- [H1: Behind two nginx a broken stream ends cleanly](bug-h1-two-proxies-end-a-stream-cleanly.md) (**partly fixed**)
-- [H2: With one store node dead, restarting another stops all writes](bug-h2-dead-node-and-a-restart.md) (**open**)
+- [H1: Behind two nginx a broken stream ends cleanly](bugs/bug-h1-two-proxies-end-a-stream-cleanly.md) (**partly fixed**)
+- [H2: With one store node dead, restarting another stops all writes](bugs/bug-h2-dead-node-and-a-restart.md) (**open**)
 
 ### Found while fixing the others
 
-- [A scheduler that was cut off from its pods hid them from other regions](bug-new-a-blind-scheduler-hides-its-region.md)
-- [A store node did not notice a checksum that was spoiled as it was written](bug-new-a-checksum-spoiled-as-it-is-written.md)
-- [A flipped length in a store node's file changed a value, or made up a key](bug-new-a-flipped-length-passes-the-checksum.md) (**partly fixed**)
-- [A completed reply of a real engine could not be fetched once its pod had forgotten it](bug-new-a-completed-sample-could-not-be-fetched.md)
-- [One damaged disk wrote its garbage into the healthy store](bug-new-a-damaged-disk-gives-back-garbage.md)
-- [A completed request's final outcome named no pods](bug-new-a-completion-without-its-pods.md)
-- [A cut-off region kept its streams for a pod that had all but stopped](bug-new-a-crawling-pod-keeps-a-cut-off-regions-streams.md)
-- [A cut-off region keeps streams that its slow pods cannot finish in time](bug-new-a-slow-pod-keeps-a-cut-off-regions-streams.md)
-- [A cut-off region kept a resume that could not catch up in time](bug-new-a-cut-off-region-keeps-a-resume.md) (**partly fixed**)
-- [A pod kept a dead socket for KV events, and the cache of an engine that was gone](bug-new-a-dead-kv-event-socket-is-kept.md)
-- [A deposed leader kept a waiting store node out, and stopped writes](bug-new-a-deposed-leader-keeps-a-store-node-out.md)
-- [A disk that was swapped out and back could hide a resume](bug-new-a-disk-swapped-twice-hides-a-resume.md)
-- [A node reported that the store had refused its secret, which was right](bug-new-a-false-report-of-a-refused-secret.md)
-- [A crash of the peer that holds a copy can take a completion whose own disk is lost](bug-new-a-holder-crashes-as-a-disk-is-lost.md)
-- [The first large surge after a long calm is not held](bug-new-a-large-surge-after-a-calm.md) (**open**)
-- [A try that arrived late ended the one that its client was waiting for](bug-new-a-late-try-ends-the-live-one.md)
-- [After the store lost its data, pods and schedulers ignored the controller](bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
-- [A lost correction left a false cache hit in the usage](bug-new-a-lost-correction-leaves-a-false-hit.md)
-- [One lost probe could keep a mended link closed to KV cache for 40 minutes](bug-new-a-lost-probe-keeps-a-link-closed.md)
-- [Behind nginx, one frozen scheduler of two failed streams of the shipped client](bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md) (**partly fixed**)
-- [Restarts in an outage of the store left completions on one disk](bug-new-a-killed-holder-loses-its-copies.md)
-- [A scheduler that restarted in an outage of the store could log its records twice](bug-new-a-refill-for-the-last-process.md)
-- [A resumed request became final without its plan, though nothing was lost](bug-new-a-resume-was-final-before-its-plan.md)
-- [A look-up on a damaged page could hang for ever](bug-new-a-read-that-never-stops.md)
-- [Losing a region's disks took both copies of a completion](bug-new-a-regions-disks-take-both-copies.md) (**partly fixed**)
-- [A reply that was fetched again claimed a hit on its own prefill](bug-new-a-reply-made-again-hits-its-own-cache.md)
-- [A resume after a failover reported the later attempt's cache hit](bug-new-a-resume-reports-a-later-hit.md)
-- [A resume waited up to 10 s for the store or a peer](bug-new-a-resume-waited-for-its-trace.md) (**partly fixed**)
-- [A passthrough stream that was resumed from its last event had no `finish_reason`](bug-new-a-resumed-passthrough-has-no-finish-reason.md)
-- [A pod took a role with less memory while it held more](bug-new-a-role-with-less-memory.md)
-- [A restart with a slow clock and no store reopened a final request](bug-new-a-slow-clock-reopens-a-final-request.md) (**partly fixed**)
-- [A rolling restart forgot every kept reply](bug-new-a-rolling-restart-forgets-kept-replies.md)
-- [A stream that moved before its first token kept another attempt's cache hit](bug-new-a-stream-that-moves-before-its-first-token.md)
-- [A try that still waited was accepted as well as the next](bug-new-a-waiting-try-is-accepted-too.md)
-- [A scheduler that was added to a fleet of one set the fleet's time](bug-new-an-added-scheduler-sets-the-fleets-time.md)
-- [A resume that its client had left took the stream from the next one](bug-new-an-older-resume-takes-a-stream.md)
-- [Schedulers grew by over a megabyte a minute](bug-new-cancelled-reads-keep-pages.md)
-- [A connection accepted at a drain broke every stream's keep-alives](bug-new-connection-accepted-at-a-drain.md)
-- [Under `up`, dead keys worked again](bug-new-dead-keys-under-up.md)
-- [A small body became a huge prompt](bug-new-deep-json-grows-in-a-template.md)
-- [A store leader that was cut off denied confirmed writes](bug-new-deposed-store-leader.md)
-- [The shipped Envoy cut off a slow reader](bug-new-envoy-cuts-off-a-slow-reader.md)
-- [A reply's `top_logprobs` were false if another request asked for `logprob_token_ids`](bug-new-false-top-logprobs.md)
-- [A publication that the store had forgotten outranked a later one](bug-new-forgotten-publication-outranks-a-later-one.md)
-- [Slow or cut-off servers kept all work from one that was well](bug-new-hindered-servers-hide-one-that-is-well.md)
-- [KV chunks that overlapped were counted twice](bug-new-kv-chunks-that-overlap-are-counted-twice.md)
-- [Numbers such as 1e308 froze a scheduler](bug-new-large-exponents-freeze-a-scheduler.md)
-- [The reported latency left out the wait of an ending](bug-new-latency-leaves-out-a-held-ending.md)
-- [A region whose pods stalled for seconds at a time accepted requests that it could not finish](bug-new-long-stalls-are-noticed-late.md)
-- [A store disk that had lost its `floors` passed for one of 0.2.0](bug-new-lost-floors-hide-a-vanished-file.md)
-- [A call whose `200` was lost became two requests](bug-new-lost-status-line.md) (**partly fixed**)
-- [A machine whose fleet file was copied afresh ignored the published tenants](bug-new-machines-disagree-on-tenants.md)
-- [The shipped nginx started a deadline again](bug-new-nginx-restarts-a-deadline.md)
-- [One table's long election kept a cut-off region listed](bug-new-one-election-delays-every-expiry.md)
-- [After an engine paused, a chat showed its reasoning as its content](bug-new-reasoning-shown-as-content.md)
-- [A revoked key worked for a moment after `up` renamed its regions](bug-new-renamed-regions-revive-a-key.md)
-- [Under `up`, a restarted node kept its old certificates](bug-new-restarted-nodes-keep-old-certificates.md)
-- [Two nodes that restarted while the store was away never found each other](bug-new-restarted-nodes-lose-each-other.md) (**partly fixed**)
-- [A resume could be sent other tokens than an earlier connection was](bug-new-resume-from-an-earlier-event.md)
-- [A revocation waited for the tenants that were added with it](bug-new-revocation-waits-for-new-tenants.md)
-- [A compare-and-swap that had lost was given back over the one that had won](bug-new-a-lost-swap-was-given-back.md)
-- [A deposed leader that had lost its list of streams stayed out for minutes](bug-new-a-deposed-leader-without-its-list-of-streams.md)
-- [Five store nodes stayed stuck after a wipe and a restart of all](bug-new-five-nodes-and-no-lender.md)
-- [Restored peers wrote over the last copy, on a half-learned disk](bug-new-a-half-learned-disk-was-written-over.md)
-- [A waiting store node logged an exception after a long answer](bug-new-an-exception-after-a-long-answer.md)
-- [Nothing restarted a store node's monitor](bug-new-a-dead-monitor-stayed-dead.md)
-- [A store node's monitor turned an orderly stop into a kill](bug-new-a-monitor-turned-a-stop-into-a-kill.md)
-- [After a restore of the store, a controller that led again forgot another's starts](bug-new-a-controller-forgot-another-leaders-starts.md)
-- [A running node whose clock was ahead evicts its replacement](bug-new-a-fast-clock-evicts-a-replacement.md) (**partly fixed**)
-- [A restored store listed nodes at their old addresses for good](bug-new-a-restored-store-lists-earlier-starts.md)
-- [After a restore of the store, a pod was started twice](bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)
-- [A store let in a node with another name, count or address](bug-new-a-store-let-in-a-stranger.md)
-- [`drain` took the last node that streams could use](bug-new-drain-took-the-last-usable-node.md)
-- [`drain` and `/health` counted a pod that a scheduler had only heard of](bug-new-drain-trusted-hearsay.md)
-- [A store let in a second node under a living node's name](bug-new-two-store-nodes-of-one-name.md)
-- [One start of `up` with its clock behind brought back a dropped key](bug-new-a-slow-clock-revived-a-key.md)
-- [`explain` denied a request whose record had expired](bug-new-explain-denied-an-expired-request.md)
-- [Streams on slow pods were broken again and again while one scheduler was silent](bug-new-slow-streams-were-let-go-for-nothing.md)
-- [Callers with no secret can make a store node grow](bug-new-strangers-at-the-stores-ports.md) (**partly fixed**)
-- [A store node with an empty log, or that had lent its vote, could elect a laggard](bug-new-empty-or-lent-votes.md)
-- [After a leader was cut off, replacing another disk stopped the store for minutes](bug-new-a-deposed-leader-left-no-node-to-spare.md) (**partly fixed**)
-- [A store node with a corrupt snapshot on a half-copied disk never came back](bug-new-a-half-copied-disk-that-cannot-be-read.md)
-- [A node that woke from a long pause logged an exception](bug-new-an-exception-after-a-long-pause.md)
-- [The Kubernetes job could undo a later publication](bug-new-the-publish-job-undoes-a-later-publication.md)
-- [After all of its nodes restarted under load, the store could take over 25 s to return](bug-new-the-store-can-be-slow-to-return.md)
-- [With two damaged disks, one was let in as it was](bug-new-two-damaged-store-disks.md)
-- [A mended store node led a stream, and answered no purge](bug-new-a-mended-store-node-answered-no-purge.md)
-- [A final record had the usage of a reply that no client received](bug-new-two-completions-of-one-reply.md) (**partly fixed**)
-- [A stream that moved back to its first pod had a final record with no plan](bug-new-a-move-back-left-no-plan.md)
-- [The upgrade changed answers that were already final](bug-new-the-upgrade-changed-final-answers.md)
-- [Two resumes at once reported different cache hits](bug-new-two-resumes-report-two-hits.md) (**partly fixed**)
-- [Between far regions, a look-up said that the store was unavailable](bug-new-a-far-store-was-taken-for-away.md)
-- [A final record lacked a move, and showed a plan that never existed](bug-new-a-completion-overtook-its-move.md)
-- [A final record lost its move, since a holder logged its copies out of order](bug-new-a-held-move-was-overtaken.md)
-- [A holder confirmed a batch of copies and never logged it](bug-new-a-history-sent-ahead-voided-a-batch.md)
-- [Without the store, a final request was shown with another plan](bug-new-another-plan-without-the-store.md) (**partly fixed**)
-- [A reply had the cache hit of an abandoned attempt](bug-new-the-hit-of-an-abandoned-attempt.md)
-- [After two resumes at once, a final record had no plan](bug-new-twin-resumes-left-no-plan.md)
-- [A final record lost its move when the holder of its copies changed](bug-new-a-change-of-holder-lost-a-move.md)
-- [A client could void its bill with one resume](bug-new-a-failed-resume-voided-a-bill.md)
-- [A client was held to a reply that its first connection had moved to](bug-new-a-first-connection-moves-in-a-partition.md)
-- [After hundreds of resumes, a client could void its bill or be sent other tokens](bug-new-merged-connections-hid-their-replies.md)
-- [Without the store, a failure that was already final named no pods](bug-new-a-failure-lost-its-pods.md)
-- [A late try completed a reply whose client had been told of an error](bug-new-a-late-try-completed-after-an-error.md) (**partly fixed**)
-- [Two late tries in a partition became the record of a reply that their client never had](bug-new-two-late-tries.md)
-- [One resume just before the deadline could void a bill](bug-new-a-hurried-resume-voided-a-bill.md)
-- [A restarted scheduler reused its connection ids](bug-new-connection-ids-were-reused.md)
-- [A restarted scheduler overlooked the resume that it had crashed with](bug-new-a-crashed-resume-was-overlooked.md)
-- [A long resume never learnt the hit of a completion that a short fault had hidden](bug-new-a-resume-asked-once-for-its-hit.md) (**partly fixed**)
-- [A client that went back to an event before a partition was sent the reply that it had left](bug-new-going-back-past-a-partition.md) (**partly fixed**)
-- [After a crash, a resume with a call key waited until its deadline](bug-new-a-call-key-made-resumes-wait.md) (**partly fixed**)
-- [A store node ran on without its keeper](bug-new-a-store-node-outlives-its-keeper.md)
-- [A misnamed replacement ended the rightful store node of that name](bug-new-a-misnamed-store-node-ended-the-rightful-one.md)
-- [After the fleet grew, a store node with a smaller disk never came back](bug-new-a-small-disk-never-came-back.md)
-- [After a restore of the store, one disk from a later backup outvoted the other two](bug-new-a-later-backup-outvoted-the-store.md) (**partly fixed**)
-- [A disk of the documented size could not hold a full request log](bug-new-the-documented-disk-was-too-small.md)
-- [A restart near the end of a give-back lost the newest records](bug-new-an-interrupted-give-back-lost-the-newest-records.md)
-- [Records that an old disk gave back pushed out all later ones](bug-new-old-records-pushed-out-new-ones.md)
-- [A restart during a give-back stopped the store for good](bug-new-a-restart-during-a-give-back-stopped-the-store.md)
-- [A replacement that began its copy again filled its disk](bug-new-a-second-copy-filled-the-disk.md)
-- [A disk of an earlier store stopped one that was made anew](bug-new-an-earlier-stores-disk-stopped-a-new-one.md)
-- [A disk from before a restore joined with its own messages](bug-new-a-later-backup-kept-its-own-messages.md)
-- [One fast clock at an earlier start put a backup ahead of a restored store](bug-new-a-fast-clock-put-a-backup-ahead.md)
-- [A damaged store node deleted its log before it had copied it](bug-new-a-log-was-deleted-before-it-was-copied.md)
-- [A store node that had waited for a give-back stopped its server while it led](bug-new-a-giver-left-without-handing-over.md)
-- [A store node that awaited a give-back kept the giver from lending its vote](bug-new-a-node-that-awaited-a-give-back-kept-out-a-lender.md)
-- [A store node that stayed closed to give back was lent no vote](bug-new-a-closed-giver-was-lent-no-vote.md)
-- [A half-learned store node lent its vote, and lost the only copy of its streams](bug-new-a-half-learned-lender-lost-its-streams.md)
-- [Only half of what would fit was given back](bug-new-only-half-of-what-fits-is-given-back.md) (**open**)
-- [Two stranded streams stopped the store](bug-new-two-stranded-streams-stop-the-store.md) (**partly fixed**)
-- [Store data that was moved into an existing folder was deleted unread](bug-new-nested-data-was-deleted-unread.md)
-- [A leftover `vouched` opened an empty store disk](bug-new-a-leftover-voucher-opened-an-empty-disk.md)
-- [A backup without its seal was deleted, or stopped a new store](bug-new-a-backup-without-its-seal-was-deleted.md) (**partly fixed**)
-- [Records that several disks gave back changed their order](bug-new-given-back-records-changed-their-order.md)
-- [`publish --force` over an unreadable fleet could change `stores`](bug-new-force-skipped-the-guard-on-stores.md)
-- [`publish` exited with 2 after it had written](bug-new-publish-said-that-it-wrote-nothing.md)
-- [Three nodes gave back the same records, and pushed the first copies out](bug-new-records-were-given-back-three-times.md)
-- [With a store of one, a flipped bit and a crash made completed replies final as `cancelled`](bug-new-a-hole-in-the-log-made-a-false-ending.md)
-- [Data that was set aside on every disk was not given back under `up`](bug-new-set-aside-data-was-not-given-back.md)
-- [A final record said `completed` though its client was told of an error](bug-new-a-completion-outranked-a-later-error.md) (**partly fixed**)
-- [A resume was held to a reply that its client had left](bug-new-a-resume-was-held-to-a-reply-it-had-left.md)
-- [A scheduler that had lost its disk vouched that it took no resume](bug-new-an-empty-disk-vouched-for-a-bill.md) (**partly fixed**)
-- [A reply's text could differ from the engine's own](bug-new-text-differed-from-the-engines.md)
-- [`up --engine` took a tokenizer whose added tokens were not the engine's](bug-new-a-copy-with-other-added-tokens.md)
-- [A scheduler that had stalled left an attempt running that nobody could resume](bug-new-a-stalled-scheduler-left-an-attempt-running.md)
-- [The shipped Envoy gave up any resume that took over 0.4 s](bug-new-envoy-gave-up-a-slow-resume.md)
-- [A request hung after a power cut that no health check saw](bug-new-a-power-cut-that-no-health-check-saw.md)
-- [With one engine, a stream whose connection was lost between health checks was never tried again](bug-new-a-lost-stream-was-never-tried-again.md) (**partly fixed**)
-- [After an adapter was replaced, a CPU engine applied it to the base model's replies](bug-new-an-unloaded-adapter-kept-its-slot.md)
-- [A hand-off that could not be fetched was tried seven times, and the request failed](bug-new-a-hand-off-that-cannot-be-fetched.md)
-- [A caller with no key stalled the shipped Envoy](bug-new-json-stalled-envoy.md)
-- [Asked in HTTP/1.0, the shipped nginx ended a broken stream cleanly](bug-new-our-nginx-answered-http-1-0.md)
-- [Over HTTP/2 behind nginx, too large a body timed out instead of being refused](bug-new-http-2-hides-a-413.md) (**open**)
-- [With the SDK's `timeout` set, a call raised seconds after its deadline](bug-new-the-sdk-slept-through-a-deadline.md)
-- [The blocking client failed once its program's main thread had returned](bug-new-the-blocking-client-needed-its-main-thread.md)
-- [The shipped client passed on a `finish_reason` twice](bug-new-the-client-finished-twice.md)
-- [Behind a proxy, the shipped client's own tries got its deferred calls refused](bug-new-the-clients-tries-got-flex-calls-refused.md)
-- [Behind a proxy, a very slow reader lost the end of its reply](bug-new-a-proxy-left-a-reply-to-the-kernel.md) (**partly fixed**)
-- [A restarted pod used KV cache that another adapter had left](bug-new-a-new-pod-used-a-cache-that-was-given-up.md)
-- [The shipped Envoy's hedge completed one short stream twice](bug-new-envoys-hedge-completed-twice.md)
-- [A second pause ended a waiting call, a model's name was not found, and a bad field got `502`](bug-new-three-small-faults-of-clients.md)
-- [An engine with other RoPE scaling passed for the fleet's model](bug-new-other-rope-scaling-passes.md) (**partly fixed**)
-- [A record said `ship` for a prompt that was computed again](bug-new-a-record-said-ship-for-a-recomputed-prompt.md)
-- [A rolling restart of engines was blamed on a long stream](bug-new-a-rolling-restart-was-blamed-on-a-stream.md)
-- [After one lost health check, a slow step ended a healthy stream](bug-new-a-slow-step-was-taken-for-silence.md)
-- [One quiet slot retired a pod in the middle of a surge](bug-new-one-quiet-slot-retired-a-pod.md)
-- [One event with over 2 MiB of logprobs broke a stream](bug-new-one-large-event-broke-a-stream.md)
-- [Over a slow uplink, the blocking client sent a long prompt again and again](bug-new-a-slow-upload-was-sent-again-and-again.md)
-- [Slow uploads used up the SDK's timeout](bug-new-slow-uploads-used-up-the-timeout.md)
-- [A slow or shared uplink passed for a scheduler's silence](bug-new-a-shared-uplink-passed-for-silence.md) (**partly fixed**)
-- [Under eventlet, every call with a body over 8 KiB failed](bug-new-eventlet-failed-long-calls.md)
-- [Over TLS 1.3, an upload stayed for 10 s with a dead machine](bug-new-tls-tickets-passed-for-an-answer.md)
-- [A busy event loop slowed uploads past their deadlines](bug-new-a-busy-loop-slowed-uploads.md) (**partly fixed**)
-- [The blocking client waited for DNS past its deadline](bug-new-a-look-up-outlasted-the-deadline.md) (**partly fixed**)
-- [With slow DNS, the asyncio client found no scheduler](bug-new-a-look-up-outlasted-every-probe.md) (**partly fixed**)
-- [A full downlink passed for a scheduler's silence](bug-new-a-full-downlink-passed-for-silence.md) (**partly fixed**)
-- [An unstreamed call raised after its deadline](bug-new-a-whole-reply-raised-after-its-deadline.md)
-- [Behind nginx, one dead machine failed a tenth of the shipped client's calls](bug-new-a-proxys-504-ended-a-call.md)
-- [After two partitions, a stream waited 34 s with every node well](bug-new-stalls-were-waited-out-after-they-ended.md)
-- [After a link fell, requests were accepted and then late](bug-new-late-behind-a-recovery.md) (**partly fixed**)
-- [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bug-new-an-edit-at-the-upgrade-revives-a-key.md) (**open**)
-- [After the store was made anew, `publish` took another `stores`, and completions became `cancelled`](bug-new-a-new-store-took-another-number-of-shards.md)
-- [The first `publish` after an upgrade, or to a new store, could stop every scheduler](bug-new-publish-stopped-every-scheduler.md) (**partly fixed**)
-- [After the store was made anew, `publish` took another first tenant](bug-new-a-new-store-took-another-first-tenant.md)
-- [Under `up`, a `publish` soon after the store lost its disks revoked nothing](bug-new-publish-before-up-had-restored-its-fleet.md)
-- [`status` blamed the secret when every store node that ran was waiting](bug-new-status-blamed-the-secret.md)
-- [`publish --check` named no change though it would revive a key](bug-new-publish-hid-a-revived-key.md)
-- [Requests for an adapter failed though a healthy engine had it](bug-new-an-adapter-went-to-engines-without-it.md)
-- [After an engine's pause, its healthy unstreamed replies were started again](bug-new-a-pause-restarted-whole-replies.md)
-- [The client dropped the path of a scheduler's URL](bug-new-client-dropped-a-urls-path.md)
-- [A repeated order to change role could leave a pod closed](bug-new-a-repeated-drain-closed-a-pod-again.md)
-- [On two servers, one tenant's flood got another's short prompts refused](bug-new-a-flood-on-two-servers-got-others-refused.md)
-- [Resumes of a request with a long history shut other tenants out](bug-new-resumes-of-a-long-history-shut-out-others.md)
-- [Charging resumes for their questions slowed a mass failover](bug-new-charges-slowed-a-mass-failover.md)
-- [A scheduler on an old disk overlooked a resume, and its client was sent other tokens](bug-new-an-old-disk-hid-a-resume.md)
-- [A scheduler on an old disk turned a final `completed` into `running`](bug-new-an-old-disk-took-back-a-final-answer.md)
-- [After a restore of the store, a quiet scheduler said `unknown` of a final completion](bug-new-pages-outlived-a-restore.md)
-- [After a vouch for a stale disk, an honest disk was taken for another history](bug-new-an-honest-disk-could-not-be-vouched-for.md) (**partly fixed**)
-- [A damaged disk that was behind filled up as it copied beside an empty one](bug-new-a-small-disk-fills-beside-an-empty-one.md)
-- [A short pause of an adapter's only engine failed its requests](bug-new-a-pause-failed-an-adapters-requests.md)
-- [One passing failure of its only engine ended a late request](bug-new-one-engine-failure-ended-a-late-request.md)
-- [A garbage collection during one scrape got the next refused](bug-new-a-pause-got-the-next-scrape-refused.md)
-- [A scheduler's first request paid for reading the tokenizer](bug-new-the-first-request-read-the-tokenizer.md)
-- [The shipped client began a deadline only after it had parsed the body](bug-new-the-clients-deadline-began-late.md)
-- [A full engine was taken for hung, and its finished replies were held](bug-new-a-full-engine-was-taken-for-hung.md) (**partly fixed**)
-- [Loading an adapter failed a base reply that was right](bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
-- [An adapter's stream stands still while its engine has no free slot](bug-new-an-adapters-stream-waits-for-a-free-slot.md) (**open**)
-- [A load of somebody else's adapter threw away unstreamed replies](bug-new-an-unrelated-load-threw-away-replies.md) (**partly fixed**)
-- [With no generation prompt, a reply's role was not vLLM's](bug-new-a-replys-role-was-not-vllms.md)
-- [A test on vLLM failed on a slower machine, since a request waits for only a minute](bug-new-a-test-needed-a-quick-engine.md)
-- [A pod kept a prefill's memory after all requests had ended](bug-new-a-prefill-was-never-released.md)
-- [A long prefill was given up while a resume waited for it](bug-new-a-long-prefill-was-given-up.md)
-- [An accepted request had no token by a deadline of minutes](bug-new-a-request-got-no-token-in-minutes.md)
-- [Deferred work waited on an idle fleet, since it asked only one pod](bug-new-deferred-work-asked-one-pod.md)
-- [Tests could take each other's ports](bug-new-tests-took-each-others-ports.md)
-- [A test's flood was held up by its own socket](bug-new-a-tests-flood-was-held-up.md)
-- [Tests took a rightful second ask to render for a fault](bug-new-a-test-counted-second-asks.md)
-- [A node could go on dialling a dead store node](bug-new-a-dead-store-was-dialled-too-long.md)
-- [On Python 3.11.2, a node that could not run gave a traceback](bug-new-a-traceback-on-python-3-11-2.md)
-- [A reply was `completed` though its ending was never sent](bug-new-completed-without-an-ending.md) (**open**)
-- [A node that lent its vote stalled on a backup with no seal, or deleted it](bug-new-a-lender-kept-unsealed-data.md) (**partly fixed**)
-- [A resume from the last event lost its count of reasoning tokens](bug-new-a-resume-lost-its-reasoning-tokens.md)
-- [A backup that was copied over a store disk made look-ups fail](bug-new-a-backup-copied-over-a-disk.md) (**partly fixed**)
-- [A scheduler that was added to `up` kept a key that the fleet file had dropped](bug-new-an-added-node-kept-a-dropped-key.md) (**partly fixed**)
-- [A final answer had the old transport of a stream that was made again on the same pod](bug-new-a-move-to-the-same-pod-was-hidden.md) (**partly fixed**)
-- [A resume that hung up hid the plan of the one that completed](bug-new-a-hang-up-hid-the-plan-that-completed.md) (**partly fixed**)
-- [A test's overload could end before anything had to be shed](bug-new-a-test-shed-nothing.md)
-- [An added scheduler that stopped for a later fleet file did not sign off](bug-new-an-added-scheduler-did-not-sign-off.md) (**partly fixed**)
+- [A scheduler that was cut off from its pods hid them from other regions](bugs/bug-new-a-blind-scheduler-hides-its-region.md)
+- [A store node did not notice a checksum that was spoiled as it was written](bugs/bug-new-a-checksum-spoiled-as-it-is-written.md)
+- [A flipped length in a store node's file changed a value, or made up a key](bugs/bug-new-a-flipped-length-passes-the-checksum.md) (**partly fixed**)
+- [A completed reply of a real engine could not be fetched once its pod had forgotten it](bugs/bug-new-a-completed-sample-could-not-be-fetched.md)
+- [One damaged disk wrote its garbage into the healthy store](bugs/bug-new-a-damaged-disk-gives-back-garbage.md)
+- [A completed request's final outcome named no pods](bugs/bug-new-a-completion-without-its-pods.md)
+- [A cut-off region kept its streams for a pod that had all but stopped](bugs/bug-new-a-crawling-pod-keeps-a-cut-off-regions-streams.md)
+- [A cut-off region keeps streams that its slow pods cannot finish in time](bugs/bug-new-a-slow-pod-keeps-a-cut-off-regions-streams.md)
+- [A cut-off region kept a resume that could not catch up in time](bugs/bug-new-a-cut-off-region-keeps-a-resume.md) (**partly fixed**)
+- [A pod kept a dead socket for KV events, and the cache of an engine that was gone](bugs/bug-new-a-dead-kv-event-socket-is-kept.md)
+- [A deposed leader kept a waiting store node out, and stopped writes](bugs/bug-new-a-deposed-leader-keeps-a-store-node-out.md)
+- [A disk that was swapped out and back could hide a resume](bugs/bug-new-a-disk-swapped-twice-hides-a-resume.md)
+- [A node reported that the store had refused its secret, which was right](bugs/bug-new-a-false-report-of-a-refused-secret.md)
+- [A crash of the peer that holds a copy can take a completion whose own disk is lost](bugs/bug-new-a-holder-crashes-as-a-disk-is-lost.md)
+- [The first large surge after a long calm is not held](bugs/bug-new-a-large-surge-after-a-calm.md) (**open**)
+- [A try that arrived late ended the one that its client was waiting for](bugs/bug-new-a-late-try-ends-the-live-one.md)
+- [After the store lost its data, pods and schedulers ignored the controller](bugs/bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
+- [A lost correction left a false cache hit in the usage](bugs/bug-new-a-lost-correction-leaves-a-false-hit.md)
+- [One lost probe could keep a mended link closed to KV cache for 40 minutes](bugs/bug-new-a-lost-probe-keeps-a-link-closed.md)
+- [Behind nginx, one frozen scheduler of two failed streams of the shipped client](bugs/bug-new-a-proxy-keeps-choosing-a-frozen-scheduler.md) (**partly fixed**)
+- [Restarts in an outage of the store left completions on one disk](bugs/bug-new-a-killed-holder-loses-its-copies.md)
+- [A scheduler that restarted in an outage of the store could log its records twice](bugs/bug-new-a-refill-for-the-last-process.md)
+- [A resumed request became final without its plan, though nothing was lost](bugs/bug-new-a-resume-was-final-before-its-plan.md)
+- [A look-up on a damaged page could hang for ever](bugs/bug-new-a-read-that-never-stops.md)
+- [Losing a region's disks took both copies of a completion](bugs/bug-new-a-regions-disks-take-both-copies.md) (**partly fixed**)
+- [A reply that was fetched again claimed a hit on its own prefill](bugs/bug-new-a-reply-made-again-hits-its-own-cache.md)
+- [A resume after a failover reported the later attempt's cache hit](bugs/bug-new-a-resume-reports-a-later-hit.md)
+- [A resume waited up to 10 s for the store or a peer](bugs/bug-new-a-resume-waited-for-its-trace.md) (**partly fixed**)
+- [A passthrough stream that was resumed from its last event had no `finish_reason`](bugs/bug-new-a-resumed-passthrough-has-no-finish-reason.md)
+- [A pod took a role with less memory while it held more](bugs/bug-new-a-role-with-less-memory.md)
+- [A restart with a slow clock and no store reopened a final request](bugs/bug-new-a-slow-clock-reopens-a-final-request.md) (**partly fixed**)
+- [A rolling restart forgot every kept reply](bugs/bug-new-a-rolling-restart-forgets-kept-replies.md)
+- [A stream that moved before its first token kept another attempt's cache hit](bugs/bug-new-a-stream-that-moves-before-its-first-token.md)
+- [A try that still waited was accepted as well as the next](bugs/bug-new-a-waiting-try-is-accepted-too.md)
+- [A scheduler that was added to a fleet of one set the fleet's time](bugs/bug-new-an-added-scheduler-sets-the-fleets-time.md)
+- [A resume that its client had left took the stream from the next one](bugs/bug-new-an-older-resume-takes-a-stream.md)
+- [Schedulers grew by over a megabyte a minute](bugs/bug-new-cancelled-reads-keep-pages.md)
+- [A connection accepted at a drain broke every stream's keep-alives](bugs/bug-new-connection-accepted-at-a-drain.md)
+- [Under `up`, dead keys worked again](bugs/bug-new-dead-keys-under-up.md)
+- [A small body became a huge prompt](bugs/bug-new-deep-json-grows-in-a-template.md)
+- [A store leader that was cut off denied confirmed writes](bugs/bug-new-deposed-store-leader.md)
+- [The shipped Envoy cut off a slow reader](bugs/bug-new-envoy-cuts-off-a-slow-reader.md)
+- [A reply's `top_logprobs` were false if another request asked for `logprob_token_ids`](bugs/bug-new-false-top-logprobs.md)
+- [A publication that the store had forgotten outranked a later one](bugs/bug-new-forgotten-publication-outranks-a-later-one.md)
+- [Slow or cut-off servers kept all work from one that was well](bugs/bug-new-hindered-servers-hide-one-that-is-well.md)
+- [KV chunks that overlapped were counted twice](bugs/bug-new-kv-chunks-that-overlap-are-counted-twice.md)
+- [Numbers such as 1e308 froze a scheduler](bugs/bug-new-large-exponents-freeze-a-scheduler.md)
+- [The reported latency left out the wait of an ending](bugs/bug-new-latency-leaves-out-a-held-ending.md)
+- [A region whose pods stalled for seconds at a time accepted requests that it could not finish](bugs/bug-new-long-stalls-are-noticed-late.md)
+- [A store disk that had lost its `floors` passed for one of 0.2.0](bugs/bug-new-lost-floors-hide-a-vanished-file.md)
+- [A call whose `200` was lost became two requests](bugs/bug-new-lost-status-line.md) (**partly fixed**)
+- [A machine whose fleet file was copied afresh ignored the published tenants](bugs/bug-new-machines-disagree-on-tenants.md)
+- [The shipped nginx started a deadline again](bugs/bug-new-nginx-restarts-a-deadline.md)
+- [One table's long election kept a cut-off region listed](bugs/bug-new-one-election-delays-every-expiry.md)
+- [After an engine paused, a chat showed its reasoning as its content](bugs/bug-new-reasoning-shown-as-content.md)
+- [A revoked key worked for a moment after `up` renamed its regions](bugs/bug-new-renamed-regions-revive-a-key.md)
+- [Under `up`, a restarted node kept its old certificates](bugs/bug-new-restarted-nodes-keep-old-certificates.md)
+- [Two nodes that restarted while the store was away never found each other](bugs/bug-new-restarted-nodes-lose-each-other.md) (**partly fixed**)
+- [A resume could be sent other tokens than an earlier connection was](bugs/bug-new-resume-from-an-earlier-event.md)
+- [A revocation waited for the tenants that were added with it](bugs/bug-new-revocation-waits-for-new-tenants.md)
+- [A compare-and-swap that had lost was given back over the one that had won](bugs/bug-new-a-lost-swap-was-given-back.md)
+- [A deposed leader that had lost its list of streams stayed out for minutes](bugs/bug-new-a-deposed-leader-without-its-list-of-streams.md)
+- [Five store nodes stayed stuck after a wipe and a restart of all](bugs/bug-new-five-nodes-and-no-lender.md)
+- [Restored peers wrote over the last copy, on a half-learned disk](bugs/bug-new-a-half-learned-disk-was-written-over.md)
+- [A waiting store node logged an exception after a long answer](bugs/bug-new-an-exception-after-a-long-answer.md)
+- [Nothing restarted a store node's monitor](bugs/bug-new-a-dead-monitor-stayed-dead.md)
+- [A store node's monitor turned an orderly stop into a kill](bugs/bug-new-a-monitor-turned-a-stop-into-a-kill.md)
+- [After a restore of the store, a controller that led again forgot another's starts](bugs/bug-new-a-controller-forgot-another-leaders-starts.md)
+- [A running node whose clock was ahead evicts its replacement](bugs/bug-new-a-fast-clock-evicts-a-replacement.md) (**partly fixed**)
+- [A restored store listed nodes at their old addresses for good](bugs/bug-new-a-restored-store-lists-earlier-starts.md)
+- [After a restore of the store, a pod was started twice](bugs/bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)
+- [A store let in a node with another name, count or address](bugs/bug-new-a-store-let-in-a-stranger.md)
+- [`drain` took the last node that streams could use](bugs/bug-new-drain-took-the-last-usable-node.md)
+- [`drain` and `/health` counted a pod that a scheduler had only heard of](bugs/bug-new-drain-trusted-hearsay.md)
+- [A store let in a second node under a living node's name](bugs/bug-new-two-store-nodes-of-one-name.md)
+- [One start of `up` with its clock behind brought back a dropped key](bugs/bug-new-a-slow-clock-revived-a-key.md)
+- [`explain` denied a request whose record had expired](bugs/bug-new-explain-denied-an-expired-request.md)
+- [Streams on slow pods were broken again and again while one scheduler was silent](bugs/bug-new-slow-streams-were-let-go-for-nothing.md)
+- [Callers with no secret can make a store node grow](bugs/bug-new-strangers-at-the-stores-ports.md) (**partly fixed**)
+- [A store node with an empty log, or that had lent its vote, could elect a laggard](bugs/bug-new-empty-or-lent-votes.md)
+- [After a leader was cut off, replacing another disk stopped the store for minutes](bugs/bug-new-a-deposed-leader-left-no-node-to-spare.md) (**partly fixed**)
+- [A store node with a corrupt snapshot on a half-copied disk never came back](bugs/bug-new-a-half-copied-disk-that-cannot-be-read.md)
+- [A node that woke from a long pause logged an exception](bugs/bug-new-an-exception-after-a-long-pause.md)
+- [The Kubernetes job could undo a later publication](bugs/bug-new-the-publish-job-undoes-a-later-publication.md)
+- [After all of its nodes restarted under load, the store could take over 25 s to return](bugs/bug-new-the-store-can-be-slow-to-return.md)
+- [With two damaged disks, one was let in as it was](bugs/bug-new-two-damaged-store-disks.md)
+- [A mended store node led a stream, and answered no purge](bugs/bug-new-a-mended-store-node-answered-no-purge.md)
+- [A final record had the usage of a reply that no client received](bugs/bug-new-two-completions-of-one-reply.md) (**partly fixed**)
+- [A stream that moved back to its first pod had a final record with no plan](bugs/bug-new-a-move-back-left-no-plan.md)
+- [The upgrade changed answers that were already final](bugs/bug-new-the-upgrade-changed-final-answers.md)
+- [Two resumes at once reported different cache hits](bugs/bug-new-two-resumes-report-two-hits.md) (**partly fixed**)
+- [Between far regions, a look-up said that the store was unavailable](bugs/bug-new-a-far-store-was-taken-for-away.md)
+- [A final record lacked a move, and showed a plan that never existed](bugs/bug-new-a-completion-overtook-its-move.md)
+- [A final record lost its move, since a holder logged its copies out of order](bugs/bug-new-a-held-move-was-overtaken.md)
+- [A holder confirmed a batch of copies and never logged it](bugs/bug-new-a-history-sent-ahead-voided-a-batch.md)
+- [Without the store, a final request was shown with another plan](bugs/bug-new-another-plan-without-the-store.md) (**partly fixed**)
+- [A reply had the cache hit of an abandoned attempt](bugs/bug-new-the-hit-of-an-abandoned-attempt.md)
+- [After two resumes at once, a final record had no plan](bugs/bug-new-twin-resumes-left-no-plan.md)
+- [A final record lost its move when the holder of its copies changed](bugs/bug-new-a-change-of-holder-lost-a-move.md)
+- [A client could void its bill with one resume](bugs/bug-new-a-failed-resume-voided-a-bill.md)
+- [A client was held to a reply that its first connection had moved to](bugs/bug-new-a-first-connection-moves-in-a-partition.md)
+- [After hundreds of resumes, a client could void its bill or be sent other tokens](bugs/bug-new-merged-connections-hid-their-replies.md)
+- [Without the store, a failure that was already final named no pods](bugs/bug-new-a-failure-lost-its-pods.md)
+- [A late try completed a reply whose client had been told of an error](bugs/bug-new-a-late-try-completed-after-an-error.md) (**partly fixed**)
+- [Two late tries in a partition became the record of a reply that their client never had](bugs/bug-new-two-late-tries.md)
+- [One resume just before the deadline could void a bill](bugs/bug-new-a-hurried-resume-voided-a-bill.md)
+- [A restarted scheduler reused its connection ids](bugs/bug-new-connection-ids-were-reused.md)
+- [A restarted scheduler overlooked the resume that it had crashed with](bugs/bug-new-a-crashed-resume-was-overlooked.md)
+- [A long resume never learnt the hit of a completion that a short fault had hidden](bugs/bug-new-a-resume-asked-once-for-its-hit.md) (**partly fixed**)
+- [A client that went back to an event before a partition was sent the reply that it had left](bugs/bug-new-going-back-past-a-partition.md) (**partly fixed**)
+- [After a crash, a resume with a call key waited until its deadline](bugs/bug-new-a-call-key-made-resumes-wait.md) (**partly fixed**)
+- [A store node ran on without its keeper](bugs/bug-new-a-store-node-outlives-its-keeper.md)
+- [A misnamed replacement ended the rightful store node of that name](bugs/bug-new-a-misnamed-store-node-ended-the-rightful-one.md)
+- [After the fleet grew, a store node with a smaller disk never came back](bugs/bug-new-a-small-disk-never-came-back.md)
+- [After a restore of the store, one disk from a later backup outvoted the other two](bugs/bug-new-a-later-backup-outvoted-the-store.md) (**partly fixed**)
+- [A disk of the documented size could not hold a full request log](bugs/bug-new-the-documented-disk-was-too-small.md)
+- [A restart near the end of a give-back lost the newest records](bugs/bug-new-an-interrupted-give-back-lost-the-newest-records.md)
+- [Records that an old disk gave back pushed out all later ones](bugs/bug-new-old-records-pushed-out-new-ones.md)
+- [A restart during a give-back stopped the store for good](bugs/bug-new-a-restart-during-a-give-back-stopped-the-store.md)
+- [A replacement that began its copy again filled its disk](bugs/bug-new-a-second-copy-filled-the-disk.md)
+- [A disk of an earlier store stopped one that was made anew](bugs/bug-new-an-earlier-stores-disk-stopped-a-new-one.md)
+- [A disk from before a restore joined with its own messages](bugs/bug-new-a-later-backup-kept-its-own-messages.md)
+- [One fast clock at an earlier start put a backup ahead of a restored store](bugs/bug-new-a-fast-clock-put-a-backup-ahead.md)
+- [A damaged store node deleted its log before it had copied it](bugs/bug-new-a-log-was-deleted-before-it-was-copied.md)
+- [A store node that had waited for a give-back stopped its server while it led](bugs/bug-new-a-giver-left-without-handing-over.md)
+- [A store node that awaited a give-back kept the giver from lending its vote](bugs/bug-new-a-node-that-awaited-a-give-back-kept-out-a-lender.md)
+- [A store node that stayed closed to give back was lent no vote](bugs/bug-new-a-closed-giver-was-lent-no-vote.md)
+- [A half-learned store node lent its vote, and lost the only copy of its streams](bugs/bug-new-a-half-learned-lender-lost-its-streams.md)
+- [Only half of what would fit was given back](bugs/bug-new-only-half-of-what-fits-is-given-back.md) (**open**)
+- [Two stranded streams stopped the store](bugs/bug-new-two-stranded-streams-stop-the-store.md) (**partly fixed**)
+- [Store data that was moved into an existing folder was deleted unread](bugs/bug-new-nested-data-was-deleted-unread.md)
+- [A leftover `vouched` opened an empty store disk](bugs/bug-new-a-leftover-voucher-opened-an-empty-disk.md)
+- [A backup without its seal was deleted, or stopped a new store](bugs/bug-new-a-backup-without-its-seal-was-deleted.md) (**partly fixed**)
+- [Records that several disks gave back changed their order](bugs/bug-new-given-back-records-changed-their-order.md)
+- [`publish --force` over an unreadable fleet could change `stores`](bugs/bug-new-force-skipped-the-guard-on-stores.md)
+- [`publish` exited with 2 after it had written](bugs/bug-new-publish-said-that-it-wrote-nothing.md)
+- [Three nodes gave back the same records, and pushed the first copies out](bugs/bug-new-records-were-given-back-three-times.md)
+- [With a store of one, a flipped bit and a crash made completed replies final as `cancelled`](bugs/bug-new-a-hole-in-the-log-made-a-false-ending.md)
+- [Data that was set aside on every disk was not given back under `up`](bugs/bug-new-set-aside-data-was-not-given-back.md)
+- [A final record said `completed` though its client was told of an error](bugs/bug-new-a-completion-outranked-a-later-error.md) (**partly fixed**)
+- [A resume was held to a reply that its client had left](bugs/bug-new-a-resume-was-held-to-a-reply-it-had-left.md)
+- [A scheduler that had lost its disk vouched that it took no resume](bugs/bug-new-an-empty-disk-vouched-for-a-bill.md) (**partly fixed**)
+- [A reply's text could differ from the engine's own](bugs/bug-new-text-differed-from-the-engines.md)
+- [`up --engine` took a tokenizer whose added tokens were not the engine's](bugs/bug-new-a-copy-with-other-added-tokens.md)
+- [A scheduler that had stalled left an attempt running that nobody could resume](bugs/bug-new-a-stalled-scheduler-left-an-attempt-running.md)
+- [The shipped Envoy gave up any resume that took over 0.4 s](bugs/bug-new-envoy-gave-up-a-slow-resume.md)
+- [A request hung after a power cut that no health check saw](bugs/bug-new-a-power-cut-that-no-health-check-saw.md)
+- [With one engine, a stream whose connection was lost between health checks was never tried again](bugs/bug-new-a-lost-stream-was-never-tried-again.md) (**partly fixed**)
+- [After an adapter was replaced, a CPU engine applied it to the base model's replies](bugs/bug-new-an-unloaded-adapter-kept-its-slot.md)
+- [A hand-off that could not be fetched was tried seven times, and the request failed](bugs/bug-new-a-hand-off-that-cannot-be-fetched.md)
+- [A caller with no key stalled the shipped Envoy](bugs/bug-new-json-stalled-envoy.md)
+- [Asked in HTTP/1.0, the shipped nginx ended a broken stream cleanly](bugs/bug-new-our-nginx-answered-http-1-0.md)
+- [Over HTTP/2 behind nginx, too large a body timed out instead of being refused](bugs/bug-new-http-2-hides-a-413.md) (**open**)
+- [With the SDK's `timeout` set, a call raised seconds after its deadline](bugs/bug-new-the-sdk-slept-through-a-deadline.md)
+- [The blocking client failed once its program's main thread had returned](bugs/bug-new-the-blocking-client-needed-its-main-thread.md)
+- [The shipped client passed on a `finish_reason` twice](bugs/bug-new-the-client-finished-twice.md)
+- [Behind a proxy, the shipped client's own tries got its deferred calls refused](bugs/bug-new-the-clients-tries-got-flex-calls-refused.md)
+- [Behind a proxy, a very slow reader lost the end of its reply](bugs/bug-new-a-proxy-left-a-reply-to-the-kernel.md) (**partly fixed**)
+- [A restarted pod used KV cache that another adapter had left](bugs/bug-new-a-new-pod-used-a-cache-that-was-given-up.md)
+- [The shipped Envoy's hedge completed one short stream twice](bugs/bug-new-envoys-hedge-completed-twice.md)
+- [A second pause ended a waiting call, a model's name was not found, and a bad field got `502`](bugs/bug-new-three-small-faults-of-clients.md)
+- [An engine with other RoPE scaling passed for the fleet's model](bugs/bug-new-other-rope-scaling-passes.md) (**partly fixed**)
+- [A record said `ship` for a prompt that was computed again](bugs/bug-new-a-record-said-ship-for-a-recomputed-prompt.md)
+- [A rolling restart of engines was blamed on a long stream](bugs/bug-new-a-rolling-restart-was-blamed-on-a-stream.md)
+- [After one lost health check, a slow step ended a healthy stream](bugs/bug-new-a-slow-step-was-taken-for-silence.md)
+- [One quiet slot retired a pod in the middle of a surge](bugs/bug-new-one-quiet-slot-retired-a-pod.md)
+- [One event with over 2 MiB of logprobs broke a stream](bugs/bug-new-one-large-event-broke-a-stream.md)
+- [Over a slow uplink, the blocking client sent a long prompt again and again](bugs/bug-new-a-slow-upload-was-sent-again-and-again.md)
+- [Slow uploads used up the SDK's timeout](bugs/bug-new-slow-uploads-used-up-the-timeout.md)
+- [A slow or shared uplink passed for a scheduler's silence](bugs/bug-new-a-shared-uplink-passed-for-silence.md) (**partly fixed**)
+- [Under eventlet, every call with a body over 8 KiB failed](bugs/bug-new-eventlet-failed-long-calls.md)
+- [Over TLS 1.3, an upload stayed for 10 s with a dead machine](bugs/bug-new-tls-tickets-passed-for-an-answer.md)
+- [A busy event loop slowed uploads past their deadlines](bugs/bug-new-a-busy-loop-slowed-uploads.md) (**partly fixed**)
+- [The blocking client waited for DNS past its deadline](bugs/bug-new-a-look-up-outlasted-the-deadline.md) (**partly fixed**)
+- [With slow DNS, the asyncio client found no scheduler](bugs/bug-new-a-look-up-outlasted-every-probe.md) (**partly fixed**)
+- [A full downlink passed for a scheduler's silence](bugs/bug-new-a-full-downlink-passed-for-silence.md) (**partly fixed**)
+- [An unstreamed call raised after its deadline](bugs/bug-new-a-whole-reply-raised-after-its-deadline.md)
+- [Behind nginx, one dead machine failed a tenth of the shipped client's calls](bugs/bug-new-a-proxys-504-ended-a-call.md)
+- [After two partitions, a stream waited 34 s with every node well](bugs/bug-new-stalls-were-waited-out-after-they-ended.md)
+- [After a link fell, requests were accepted and then late](bugs/bug-new-late-behind-a-recovery.md) (**partly fixed**)
+- [An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked](bugs/bug-new-an-edit-at-the-upgrade-revives-a-key.md) (**open**)
+- [After the store was made anew, `publish` took another `stores`, and completions became `cancelled`](bugs/bug-new-a-new-store-took-another-number-of-shards.md)
+- [The first `publish` after an upgrade, or to a new store, could stop every scheduler](bugs/bug-new-publish-stopped-every-scheduler.md) (**partly fixed**)
+- [After the store was made anew, `publish` took another first tenant](bugs/bug-new-a-new-store-took-another-first-tenant.md)
+- [Under `up`, a `publish` soon after the store lost its disks revoked nothing](bugs/bug-new-publish-before-up-had-restored-its-fleet.md)
+- [`status` blamed the secret when every store node that ran was waiting](bugs/bug-new-status-blamed-the-secret.md)
+- [`publish --check` named no change though it would revive a key](bugs/bug-new-publish-hid-a-revived-key.md)
+- [Requests for an adapter failed though a healthy engine had it](bugs/bug-new-an-adapter-went-to-engines-without-it.md)
+- [After an engine's pause, its healthy unstreamed replies were started again](bugs/bug-new-a-pause-restarted-whole-replies.md)
+- [The client dropped the path of a scheduler's URL](bugs/bug-new-client-dropped-a-urls-path.md)
+- [A repeated order to change role could leave a pod closed](bugs/bug-new-a-repeated-drain-closed-a-pod-again.md)
+- [On two servers, one tenant's flood got another's short prompts refused](bugs/bug-new-a-flood-on-two-servers-got-others-refused.md)
+- [Resumes of a request with a long history shut other tenants out](bugs/bug-new-resumes-of-a-long-history-shut-out-others.md)
+- [Charging resumes for their questions slowed a mass failover](bugs/bug-new-charges-slowed-a-mass-failover.md)
+- [A scheduler on an old disk overlooked a resume, and its client was sent other tokens](bugs/bug-new-an-old-disk-hid-a-resume.md)
+- [A scheduler on an old disk turned a final `completed` into `running`](bugs/bug-new-an-old-disk-took-back-a-final-answer.md)
+- [After a restore of the store, a quiet scheduler said `unknown` of a final completion](bugs/bug-new-pages-outlived-a-restore.md)
+- [After a vouch for a stale disk, an honest disk was taken for another history](bugs/bug-new-an-honest-disk-could-not-be-vouched-for.md) (**partly fixed**)
+- [A damaged disk that was behind filled up as it copied beside an empty one](bugs/bug-new-a-small-disk-fills-beside-an-empty-one.md)
+- [A short pause of an adapter's only engine failed its requests](bugs/bug-new-a-pause-failed-an-adapters-requests.md)
+- [One passing failure of its only engine ended a late request](bugs/bug-new-one-engine-failure-ended-a-late-request.md)
+- [A garbage collection during one scrape got the next refused](bugs/bug-new-a-pause-got-the-next-scrape-refused.md)
+- [A scheduler's first request paid for reading the tokenizer](bugs/bug-new-the-first-request-read-the-tokenizer.md)
+- [The shipped client began a deadline only after it had parsed the body](bugs/bug-new-the-clients-deadline-began-late.md)
+- [A full engine was taken for hung, and its finished replies were held](bugs/bug-new-a-full-engine-was-taken-for-hung.md) (**partly fixed**)
+- [Loading an adapter failed a base reply that was right](bugs/bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
+- [An adapter's stream stands still while its engine has no free slot](bugs/bug-new-an-adapters-stream-waits-for-a-free-slot.md) (**open**)
+- [A load of somebody else's adapter threw away unstreamed replies](bugs/bug-new-an-unrelated-load-threw-away-replies.md) (**partly fixed**)
+- [With no generation prompt, a reply's role was not vLLM's](bugs/bug-new-a-replys-role-was-not-vllms.md)
+- [A test on vLLM failed on a slower machine, since a request waits for only a minute](bugs/bug-new-a-test-needed-a-quick-engine.md)
+- [A pod kept a prefill's memory after all requests had ended](bugs/bug-new-a-prefill-was-never-released.md)
+- [A long prefill was given up while a resume waited for it](bugs/bug-new-a-long-prefill-was-given-up.md)
+- [An accepted request had no token by a deadline of minutes](bugs/bug-new-a-request-got-no-token-in-minutes.md)
+- [Deferred work waited on an idle fleet, since it asked only one pod](bugs/bug-new-deferred-work-asked-one-pod.md)
+- [Tests could take each other's ports](bugs/bug-new-tests-took-each-others-ports.md)
+- [A test's flood was held up by its own socket](bugs/bug-new-a-tests-flood-was-held-up.md)
+- [Tests took a rightful second ask to render for a fault](bugs/bug-new-a-test-counted-second-asks.md)
+- [A node could go on dialling a dead store node](bugs/bug-new-a-dead-store-was-dialled-too-long.md)
+- [On Python 3.11.2, a node that could not run gave a traceback](bugs/bug-new-a-traceback-on-python-3-11-2.md)
+- [A reply was `completed` though its ending was never sent](bugs/bug-new-completed-without-an-ending.md) (**open**)
+- [A node that lent its vote stalled on a backup with no seal, or deleted it](bugs/bug-new-a-lender-kept-unsealed-data.md) (**partly fixed**)
+- [A resume from the last event lost its count of reasoning tokens](bugs/bug-new-a-resume-lost-its-reasoning-tokens.md)
+- [A backup that was copied over a store disk made look-ups fail](bugs/bug-new-a-backup-copied-over-a-disk.md) (**partly fixed**)
+- [A scheduler that was added to `up` kept a key that the fleet file had dropped](bugs/bug-new-an-added-node-kept-a-dropped-key.md) (**partly fixed**)
+- [A final answer had the old transport of a stream that was made again on the same pod](bugs/bug-new-a-move-to-the-same-pod-was-hidden.md) (**partly fixed**)
+- [A resume that hung up hid the plan of the one that completed](bugs/bug-new-a-hang-up-hid-the-plan-that-completed.md) (**partly fixed**)
+- [A test's overload could end before anything had to be shed](bugs/bug-new-a-test-shed-nothing.md)
+- [An added scheduler that stopped for a later fleet file did not sign off](bugs/bug-new-an-added-scheduler-did-not-sign-off.md) (**partly fixed**)

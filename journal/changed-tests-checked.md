@@ -125,7 +125,7 @@ Every line that was changed or removed was read by someone who wrote none of the
 | `test_changing_counts.py`: real pacers in place of a formula | Stricter for nodes that have met. The old case is still expected to fail | Planted: ignoring others' counts fails |
 | `test_rpc.py`: the newer twin keeps sending | As strict | The old form passes too. Planted: an older twin that is told and goes on sending fails |
 | `test_corrected_hits.py`, `test_admission.py`: the hit is read at the client, or in `Replay` | As strict | Planted: dropping corrections fails 8 of 10, both old stories among them |
-| `test_resume.py`: a completed reply's pod has until 0.6 s before the deadline, and not 0.3 s | The behaviour changed, [on purpose](bug-w11-end-of-reply-cannot-be-fetched.md), and the bound is as exact | By reading. Only replies that no scheduler keeps have less time than in 0.2.0 |
+| `test_resume.py`: a completed reply's pod has until 0.6 s before the deadline, and not 0.3 s | The behaviour changed, [on purpose](bugs/bug-w11-end-of-reply-cannot-be-fetched.md), and the bound is as exact | By reading. Only replies that no scheduler keeps have less time than in 0.2.0 |
 | `test_true_outcomes.py`: a resume never dates the first token | The old expectation was wrong, since two histories leave the same records | By reading |
 | `test_costly_input.py` stubs the loop's use of CPU | As strict. The stub no longer tolerates a missing method | `test_saturation.py` tests the real one |
 | The store: `test_replicas.py` writes true checksums and no empty `floors`, and `test_last_copies.py` reads settings as JSON and grows a stream of one copy | As strict, or stricter | By reading: missing floors and empty ones are the same to the reader |
@@ -138,15 +138,15 @@ Every line of a test, rig or checker that was changed or removed was read by som
 | Change | Verdict | Evidence |
 |---|---|---|
 | `resume_without_its_pod` hid the schedulers' kept replies from every test | **Looser:** no such resume took the real path. Restored | Only the three tests of a completed reply hide them now, since a kept reply is the right answer there, and has its own test. The rest pass without |
-| `test_resumes.py`: losing a scheduler now gives the others a store, where they had none | **Looser:** the old cases were dropped, and **three of them no longer end as they did.** Restored as new tests, of what now happens | That is the [recorded cost](bug-new-resume-from-an-earlier-event.md) of a fix. With scheduler, pod and store all lost, a resume sends no token and gets `resume_timed_out` by its deadline. It had got `resume_mismatch` or, with `X-Is-Latest`, its reply, which now takes a call key too. The two old cases whose pod lives were not run again without a store; that wait has a test of its own |
+| `test_resumes.py`: losing a scheduler now gives the others a store, where they had none | **Looser:** the old cases were dropped, and **three of them no longer end as they did.** Restored as new tests, of what now happens | That is the [recorded cost](bugs/bug-new-resume-from-an-earlier-event.md) of a fix. With scheduler, pod and store all lost, a resume sends no token and gets `resume_timed_out` by its deadline. It had got `resume_mismatch` or, with `X-Is-Latest`, its reply, which now takes a call key too. The two old cases whose pod lives were not run again without a store; that wait has a test of its own |
 | `resume_without_its_pod` reports the pod gone each second, and not once | The same assertions | By reading: a dead pod fails every message, and the resume may not have sent one yet |
 | `test_a_long_crash_leaves_it_unknown` now expects `cancelled`, with its usage | The old one required the bug. Stricter | The client had hung up, so that is the truth. Three new tests require `unknown` after a long crash that could hide a resume, and the one with no supervisor is unchanged |
-| `test_a_restart_that_keeps_its_disk_...` is sent copies, and must log none twice | The old one required [a bug](bug-new-a-killed-holder-loses-its-copies.md). As strict on the log; the traffic is a recorded cost | Planted: with neither check for copies that it has, this test and the next fail |
+| `test_a_restart_that_keeps_its_disk_...` is sent copies, and must log none twice | The old one required [a bug](bugs/bug-new-a-killed-holder-loses-its-copies.md). As strict on the log; the traffic is a recorded cost | Planted: with neither check for copies that it has, this test and the next fail |
 | `test_unseeded_replies.py`: the resume that is not continued now loses its scheduler too | The old case was also an expected failure, with the opposite ending. That one now passes, unchanged | By reading. The refusal is still required where nobody knows what was sent |
 | `test_strangers.py` floods a whole store node, and not NATS alone | Stricter: the same 200 callers and 32 MiB, over all its processes | By reading. The expected failure at the port for clients is new, and is not strict, since a slow machine passes it |
 | `test_store_copying.py`, `test_last_copies.py`, the restarted pod in `test_resumes.py` | Expected failures must now pass, with the same assertions | By reading |
 | `test_model_template.py`: a lag of 1 s must pass, in a fleet that has engines | As strict. 9 s is new, and 30 s is expected to fail | By reading: only such a fleet has prompts that an engine rendered |
-| `test_vllm_relay.py` lost its two uses of `logprob_token_ids` | The field is now [refused](bug-new-false-top-logprobs.md), which `test_one_model.py` requires | By reading. No test of real engines was run |
+| `test_vllm_relay.py` lost its two uses of `logprob_token_ids` | The field is now [refused](bugs/bug-new-false-top-logprobs.md), which `test_one_model.py` requires | By reading. No test of real engines was run |
 | `fake_vllm.py` follows the new probes | As strict. It now also notes a call that would spoil others' logprobs | By reading. No older test forces a single token, which it answers apart |
 | `test_turns.py`, `test_replicas.py`, `test_kv_events.py`, `test_unreadable_messages.py`, the API's rig | A set for a name, true checksums, a renamed constant, a byte that always changes, and a kill that closes both logs. As strict | By reading |
 | `test_envoy.py` waits until Envoy knows of a scheduler that is not degraded | The old one could begin before Envoy had any other to choose. As strict | By reading: none of the same 20 requests may reach the degraded one |
@@ -158,7 +158,7 @@ Every line of a test or rig that was changed or removed was read by someone who 
 
 | Change | Verdict | Evidence |
 |---|---|---|
-| A power cut in `fake_vllm.py` no longer catches a health check or a look at the engine by chance. New tests say which it catches, but allow 25 s where the old one allows 12 s | **Looser, and it hid a miss.** The case is restored with 12 s, and is expected to fail | Run on busy cores: such a stream ended after 8.5 to 13.6 s, and most runs with 12 s missed. It is now a [known issue](bug-new-a-power-cut-that-no-health-check-saw.md). The old file passed once with the old way of catching |
+| A power cut in `fake_vllm.py` no longer catches a health check or a look at the engine by chance. New tests say which it catches, but allow 25 s where the old one allows 12 s | **Looser, and it hid a miss.** The case is restored with 12 s, and is expected to fail | Run on busy cores: such a stream ended after 8.5 to 13.6 s, and most runs with 12 s missed. It is now a [known issue](bugs/bug-new-a-power-cut-that-no-health-check-saw.md). The old file passed once with the old way of catching |
 | The rest of `fake_vllm.py`: new faults and metrics, and the pod's nonsense is not counted as a rendering | As strict | By reading. The new faults are off unless a test sets them |
 | `test_two_completions.py` expects `cancelled` or `failed`, with the usage, in three cases that were `unknown` | The old ones required a bug. As exact, and one more case now has its outcome checked | The client there sends `X-Is-Latest`, so that is the truth. The old file was run on the new code: only those three differ, and its four expected failures that were unmarked now pass |
 | Expected failures must now pass, in `test_flipped_lengths.py`, `test_keepers_life.py`, `test_lost_leaders.py`, `test_isolation.py` and `test_campaign.py` | Stricter. The same assertions, seeds and limits, and the later namesake must now end | By reading |
@@ -168,11 +168,11 @@ Every line of a test or rig that was changed or removed was read by someone who 
 | `test_replicas.py` flips a bit of a checksum, where it wrote `!` (2ce9a3d) | The old one sometimes did no harm. Stricter, since the harm is the least there can be | By reading |
 | The store's tests wait in their set-up for a leader, an answer that is no error, or a keeper, and hold their ports | As strict | By reading. The check after a hand-over in `test_restricted_servers.py` still does not wait for a leader |
 | `test_rejoin.py` damages every snapshot once the node is frozen, and not one that it had found before | Stricter, since that one could have been replaced | By reading |
-| `test_giving_back.py`: the test of a second copy sets how much room the disk has | The old cases keep their answers on a small disk. With room, everything must now be kept | By reading. The old ones required [a bug](bug-new-a-log-was-deleted-before-it-was-copied.md) on a large disk |
+| `test_giving_back.py`: the test of a second copy sets how much room the disk has | The old cases keep their answers on a small disk. With room, everything must now be kept | By reading. The old ones required [a bug](bugs/bug-new-a-log-was-deleted-before-it-was-copied.md) on a large disk |
 | `test_other_histories.py`: three expected failures must now pass | Stricter. The one with an empty disk must now set the backup aside, and neither of two honest disks | By reading |
-| `test_vllm_cache.py` runs its engines without vLLM's development mode (928c129) | As strict, on the engines that a restarted pod may still trust. The old first test required a cache that [a fix](bug-new-a-new-pod-used-a-cache-that-was-given-up.md) gives up in that mode. The file's other tests leave that mode too | By reading. No real engine was run for this check. No assertion, limit, prompt or seed changed. `test_one_model.py` requires new salts in that mode, of a fake engine. The other real tests keep the mode, but none requires a cold cache after a restart |
+| `test_vllm_cache.py` runs its engines without vLLM's development mode (928c129) | As strict, on the engines that a restarted pod may still trust. The old first test required a cache that [a fix](bugs/bug-new-a-new-pod-used-a-cache-that-was-given-up.md) gives up in that mode. The file's other tests leave that mode too | By reading. No real engine was run for this check. No assertion, limit, prompt or seed changed. `test_one_model.py` requires new salts in that mode, of a fake engine. The other real tests keep the mode, but none requires a cold cache after a restart |
 | `vllm_servers` in `lab` takes settings for its engines (928c129) | As strict | By reading. Only `test_vllm_cache.py` passes any, so the other callers' engines are as before |
-| `test_tracing.py`: a scrape waits out any number of `429`s (b648364) | **Looser, and it hid a bug.** The wait is removed. Its check of the status stays | Run. Polling does not get a scrape refused, as its comment said, but [a garbage collection did](bug-new-a-pause-got-the-next-scrape-refused.md) |
+| `test_tracing.py`: a scrape waits out any number of `429`s (b648364) | **Looser, and it hid a bug.** The wait is removed. Its check of the status stays | Run. Polling does not get a scrape refused, as its comment said, but [a garbage collection did](bugs/bug-new-a-pause-got-the-next-scrape-refused.md) |
 
 ## Since 925873f
 
@@ -181,13 +181,13 @@ Every line of a test or rig that was changed or removed up to e242293 was read b
 | Change | Verdict | Evidence |
 |---|---|---|
 | `test_what_engines_are_sent.py`: a short text may go to the busy engine too, after 0.5 s of silence from the other (3d36317) | **Looser, and it need not be.** All eight may now stall and go there. The old one was wrong only for the first, which waits for the word caches | Run, four at once on one core. The old test failed 4 of 4. With `warm_up` from `test_rendering.py` and its old assertion, it passed 4 of 4. That form has replaced this one |
-| `test_rendering.py`: two tests fill the word caches before they begin | As strict on what they test, with the same deadlines and assertions | By reading. That wait is meant. The other cause of their failure was [a bug](bug-new-the-first-request-read-the-tokenizer.md), which has its own test |
+| `test_rendering.py`: two tests fill the word caches before they begin | As strict on what they test, with the same deadlines and assertions | By reading. That wait is meant. The other cause of their failure was [a bug](bugs/bug-new-the-first-request-read-the-tokenizer.md), which has its own test |
 | `test_other_histories.py`: two expected failures now pass, once the current disk is given the note of its era, and in one a group of its own | Stricter on the result, but **the cases changed** | Run: the old forms, with no note, still fail. A real cold start writes that note, and a new test requires it. So a disk is not given away by a peer that has yet to get the note, if they share no number |
-| `test_giving_back.py` lost the test that a small disk drops what its peers have | The old one required [a bug](bug-new-a-log-was-deleted-before-it-was-copied.md). As strict | By reading. `test_making_room.py` has its four cases, with and without room, judged by the new copy on the same disk |
+| `test_giving_back.py` lost the test that a small disk drops what its peers have | The old one required [a bug](bugs/bug-new-a-log-was-deleted-before-it-was-copied.md). As strict | By reading. `test_making_room.py` has its four cases, with and without room, judged by the new copy on the same disk |
 | `test_record_safety.py` waits for a request's acceptance and completion in each log, and not for a size | The old wait could end too soon, or never, since repeated copies raise a size. The same assertions | By reading |
 | `test_server.py`: the slow reader's connection must become congested, and need not be so in one given turn | As strict. The bound on its buffer is checked once more | By reading. The kernel can make room in that turn |
 | `test_nginx.py`: the unstreamed call, which is expected to fail, has a deadline of 2.8 s | Stricter. It would otherwise pass through the test's own 3 s timeout, which the shipped nginx does not have | By reading. The streamed case is unchanged |
-| `test_vanished_engines.py`: the test with 12 s has a new reason for its expected failure | The same case and limit | By reading. It is still a [known issue](bug-new-a-power-cut-that-no-health-check-saw.md) |
+| `test_vanished_engines.py`: the test with 12 s has a new reason for its expected failure | The same case and limit | By reading. It is still a [known issue](bugs/bug-new-a-power-cut-that-no-health-check-saw.md) |
 | Expected failures must now pass, in `test_giving_back.py`, `test_one_model.py`, `test_passthrough.py` and `test_campaign.py` | Stricter. The same assertions, seeds and limits | By reading |
 | `test_tracing.py` checks a scrape's status, and `fake_vllm.py` has a new fault | Stricter, and as strict | By reading. The fault is off unless a test sets it |
 
@@ -197,7 +197,7 @@ Every line of a test that was changed or removed up to de92af8 was read by someo
 
 | Change | Verdict | Evidence |
 |---|---|---|
-| `test_long_histories.py`: the resume that must be charged for asking now has a long history | **Looser, by design.** The old case, a first resume, must now be free, since [charging it slowed a mass failover](bug-new-charges-slowed-a-mass-failover.md). The same assertions | Planted: with no charge it fails. No test covers a flood of resumes that is spread over many short histories |
+| `test_long_histories.py`: the resume that must be charged for asking now has a long history | **Looser, by design.** The old case, a first resume, must now be free, since [charging it slowed a mass failover](bugs/bug-new-charges-slowed-a-mass-failover.md). The same assertions | Planted: with no charge it fails. No test covers a flood of resumes that is spread over many short histories |
 | `test_long_histories.py`: the store and the copies are silent while a scheduler's brief answer is checked | As strict. Either could end the question before the answer that the test reads had come | Planted: with whole histories asked for, both cases fail |
 | `test_unreadable_messages.py`: an archive has a connection, where it had none (9de2c6c) | As strict. The same assertions | By reading. A read now looks at its count of connections |
 

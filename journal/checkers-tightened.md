@@ -24,7 +24,7 @@ The review's other rows are about the store's audit, the lab and single tests.
 
 ## Broken connections
 
-A scheduler with no pod [lets its resumable streams go](bug-a2-cut-off-scheduler-strands-streams.md), so the audit's plain
+A scheduler with no pod [lets its resumable streams go](bugs/bug-a2-cut-off-scheduler-strands-streams.md), so the audit's plain
 clients had been made to resume whenever their own region's decode pods had been struck. The case behind that was lawful,
 but the rule was looser than 0.2.0's and than the system's own, which is no pod *anywhere* in reach. An eviction counted
 as a strike too, and the break went unjudged. Now every client's broken connection is judged, and passes only if its
@@ -61,11 +61,11 @@ On 0.2.0, 20 s of the audit now fails, on a misdated first token and on an endin
 - **An orderly restart left hang-ups `unknown`.** The scheduler served before its first report was in, so the other five left
   gaps as its witnesses. A restart now waits longer for that report.
 - **So did a wipe while the store was away, for three requests that arrived just after the restart.** That is the same
-  witnessing, and part of [a known issue](bug-l12-a-restart-leaves-outcomes-unknown.md). The audit does not excuse it.
-- **Two schedulers still grew by 1.7 MB a minute after ten minutes.** It is [fixed](bug-new-cancelled-reads-keep-pages.md), and the audit does not excuse it.
+  witnessing, and part of [a known issue](bugs/bug-l12-a-restart-leaves-outcomes-unknown.md). The audit does not excuse it.
+- **Two schedulers still grew by 1.7 MB a minute after ten minutes.** It is [fixed](bugs/bug-new-cancelled-reads-keep-pages.md), and the audit does not excuse it.
 - **Seven of 1,240 clients that hop had a live connection broken off.** In the three that were read, the client had left a resume
   at once, and its claim reached the pod after that of the next resume, since claims have no order. All completed by resuming
-  again. It is [fixed](bug-new-an-older-resume-takes-a-stream.md), and the audit does not excuse it.
+  again. It is [fixed](bugs/bug-new-an-older-resume-takes-a-stream.md), and the audit does not excuse it.
 - Three streams were let go by a scheduler that was wiped while the store was away, and so knew of no pod. That is lawful.
 
 A later run of 230 s (2,832 requests, 34 faults) passed. Besides:
@@ -82,7 +82,7 @@ Three of the new checks had been relaxed after they fired. Each doubt has a spoi
 
 | What passed | Now |
 |---|---|
-| Any two figures for a cache hit, once a request had been replayed, resumed or moved | They must agree. Only a resume from before the first token may have its own, since it may compute that token again. The plan may be a replay's only if the first plan had not reached the store, which is what had fired. The 600 s record passes, and a new run found [a bug](bug-new-a-resume-reports-a-later-hit.md) |
+| Any two figures for a cache hit, once a request had been replayed, resumed or moved | They must agree. Only a resume from before the first token may have its own, since it may compute that token again. The plan may be a replay's only if the first plan had not reached the store, which is what had fired. The 600 s record passes, and a new run found [a bug](bugs/bug-new-a-resume-reports-a-later-hit.md) |
 | A live connection that was broken off by a resume that its client had left | It is a breach. It still befell 6 of 600 clients that hop after the first fix, and none after the second |
 | Letting a stream go after a wipe beside any fault of one store node, or beside a fault of any scheduler anywhere | Half of the store must have been away, or the schedulers of the pods' own region struck |
 | A stall in which a scheduler's own threads kept each other from a core | Its time on a core is taken out of what starvation can excuse |

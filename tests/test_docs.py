@@ -25,7 +25,7 @@ from lanternfall.cli.main import app
 
 ROOT = Path(__file__).parents[1]
 GUIDES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
-PAGES = [*GUIDES, ROOT / "CHANGELOG.md", *sorted(ROOT.glob("journal/*.md"))]
+PAGES = [*GUIDES, ROOT / "CHANGELOG.md", *sorted(ROOT.glob("journal/**/*.md"))]
 SOURCE_FOLDERS = ("src", "lab", "tests", "tools", "deploy", "docs")
 
 # Capitals mark a placeholder, as in `NAME.py`, and a leading dot marks something that a run makes.

@@ -7,8 +7,10 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from lanternfall.config.fleet import Fleet, InputError, Tenant
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import DERIVED, load_fleet, with_shed
+from lanternfall.config.tenants import Tenant
 from lanternfall_lab.emulation.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 from lanternfall_lab.workloads import WORKLOADS
 from lanternfall_lab.workloads.peak import REUSABLE_RANGE

@@ -9,7 +9,7 @@ import msgspec
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall_lab.score import Flex, Result
 
 ShowProgress = Callable[[float, Mapping[str, int]], None]  # Takes seconds into the run, and verdicts so far.

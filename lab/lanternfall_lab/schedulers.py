@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 
-from lanternfall.client.failover import Endpoint
+from lanternfall.client.endpoints import Endpoint
 from lanternfall.config.fleet import Fleet
 from lanternfall_lab.emulation.events import Event, Kill, Pause, Wipe
 

@@ -11,7 +11,7 @@ from typing import Any, Literal, get_args
 from msgspec import Struct, field
 from msgspec.structs import asdict
 
-from lanternfall.protocol.request import Transport
+from lanternfall.protocol.placement import Transport
 from lanternfall_lab.limits import (
     HELD_GAP_P99_MS,
     HELD_IN_EACH_PART,

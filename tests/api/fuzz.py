@@ -20,7 +20,7 @@ from typing import Any
 
 import uvloop
 
-from lanternfall.api.openai import _UNSUPPORTED, RequestOptions
+from lanternfall.api.dialects.openai import _UNSUPPORTED, RequestOptions
 from tests.api.rig import Rig, Site, completion, eventually
 
 CHAT = {

@@ -14,26 +14,16 @@ import httpx2
 import numpy as np
 from msgspec.structs import replace
 
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.server import ApiServer
-from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.config.fleet import Tenant
 from lanternfall.config.loader import load_fleet
+from lanternfall.config.tenants import Tenant
 from lanternfall.protocol import reference
 from lanternfall.protocol.node import ClusterConfig, Member, Node
-from lanternfall.protocol.request import (
-    AT_LENGTH,
-    COUNT,
-    END,
-    ROW_WORDS,
-    SLOT,
-    STOPPED,
-    TOKENS,
-    Alternative,
-    Ending,
-    Placement,
-    Refusal,
-    Request,
-)
+from lanternfall.protocol.placement import Alternative, Placement
+from lanternfall.protocol.reply import Ending, Refusal
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.tokens import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, STOPPED, TOKENS
 from lanternfall.runtime.process import CrashNote
 from lanternfall.runtime.store import StoreConnection
 

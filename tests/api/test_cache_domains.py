@@ -7,8 +7,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from lanternfall.api.tenants import UNAUTHENTICATED
-from lanternfall.api.tokenizer import Fastokens, HuggingFace
+from lanternfall.api.prompt.tokenizer import Fastokens, HuggingFace
+from lanternfall.api.tenants.quotas import UNAUTHENTICATED
 from tests.api.rig import FLEET, TOKENIZER
 
 TEXT = " zyzzyva qoph"

@@ -69,7 +69,9 @@ async def test_a_reply_that_is_made_again_from_its_start_has_the_hit_that_it_was
     rig, monkeypatch, streamed, is_quick
 ):
     """The second attempt finds the KV cache that the first computed."""
-    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 30)  # So that a busy machine has time.
+    monkeypatch.setattr(
+        "lanternfall.api.reply.delivery._WORLD_TRIP_S", 30
+    )  # So that a busy machine has time.
     first, other = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
     usage = {"stream_options": {"include_usage": True}} if streamed else {}
     body, headers = completion(5, stream=streamed, **usage), {"x_resumable_whole": "1"}
@@ -99,8 +101,10 @@ async def test_a_reply_that_is_made_again_from_its_start_has_the_hit_that_it_was
 
 async def test_so_has_one_that_is_made_again_just_before_it_would_be_given_up(rig, monkeypatch):
     monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
-    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 30)  # So that a busy machine has time.
-    monkeypatch.setattr("lanternfall.api.replies._MAX_KEPT_BYTES", 0)
+    monkeypatch.setattr(
+        "lanternfall.api.reply.delivery._WORLD_TRIP_S", 30
+    )  # So that a busy machine has time.
+    monkeypatch.setattr("lanternfall.api.resume.kept._MAX_KEPT_BYTES", 0)
     first, other = await rig.start("a"), await rig.start("b", stepping=True)
     body, streams = completion(5, stream_options={"include_usage": True}), other.api_server.streams
     whole = await first.run(body, x_deadline_ms="60000")
@@ -151,7 +155,7 @@ async def test_two_resumes_at_once_from_before_the_first_token_report_one_hit(ri
 
 
 async def test_a_third_scheduler_that_is_silent_does_not_keep_two_such_resumes_apart(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 2)  # So that a busy machine has time.
+    monkeypatch.setattr("lanternfall.api.reply.delivery._WORLD_TRIP_S", 2)  # So that a busy machine has time.
     *sites, third = [await rig.start(name, stepping=True) for name in "abc"]
     body = completion(5, stream_options={"include_usage": True})
     first = await (await sites[0].open(body)).until(lambda heard: heard.marks)
@@ -178,7 +182,9 @@ async def find_nothing(*_):
 async def test_a_resume_that_began_cut_off_from_a_completion_has_its_hit_once_it_can_hear(
     rig, monkeypatch, is_heard_at_end
 ):
-    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 30)  # So that a busy machine has time.
+    monkeypatch.setattr(
+        "lanternfall.api.reply.delivery._WORLD_TRIP_S", 30
+    )  # So that a busy machine has time.
     first, other = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
     body, headers, streams = completion(5, stream=False), {"x_resumable_whole": "1"}, other.api_server.streams
     heard = await first.open(body, **headers)

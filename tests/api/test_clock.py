@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanternfall.api import ids
-from lanternfall.protocol.messages import TellTime
+from lanternfall.api.resume import ids
 from lanternfall.protocol.node import Member, Node
+from lanternfall.protocol.peers import TellTime
 from tests.api.rig import completion, eventually
 
 

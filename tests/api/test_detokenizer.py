@@ -6,8 +6,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.api.tokenizer import IncrementalDetokenizer
-from lanternfall.protocol.request import AT_LENGTH, GOES_ON, Ending, Sampling
+from lanternfall.api.prompt.tokenizer import IncrementalDetokenizer
+from lanternfall.protocol.reply import Ending
+from lanternfall.protocol.sampling import Sampling
+from lanternfall.protocol.tokens import AT_LENGTH, GOES_ON
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.engine.vllm.agents import added_up
 

@@ -12,10 +12,10 @@ import openai
 import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
-from lanternfall.client.failover import Endpoints
-from lanternfall.client.journey import ClientState, Journey
+from lanternfall.client.call import ClientState, Journey
+from lanternfall.client.endpoints import Endpoints
 from lanternfall.client.transports import AsyncResumingTransport, ResumingTransport
-from lanternfall.protocol.request import Refusal
+from lanternfall.protocol.reply import Refusal
 from tests.api.rig import completion, eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
@@ -117,7 +117,7 @@ async def test_the_client_raises_by_itself_at_its_deadline(rig, frozen, read, st
 @pytest.mark.parametrize("read", [read_async, read_sync])
 async def test_behind_a_proxy_the_client_outwaits_a_queue_at_admission(site, read, monkeypatch):
     monkeypatch.setattr(
-        "lanternfall.client.journey._ASK_FOR_HEARTBEATS", "keep-alive"
+        "lanternfall.client.call._ASK_FOR_HEARTBEATS", "keep-alive"
     )  # As a proxy passes it on.
     submit, loop = site.core.submit, asyncio.get_running_loop()
     site.core.submit = lambda request: loop.call_later(0.7, lambda: request.client and submit(request))
@@ -127,7 +127,7 @@ async def test_behind_a_proxy_the_client_outwaits_a_queue_at_admission(site, rea
 
 def test_minutes_of_heartbeats_between_two_pauses_do_not_count_as_silence(monkeypatch):
     now_s = time.monotonic()
-    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
     endpoints = Endpoints.of(["http://a", "http://b"], Random(0))
     request = httpx2.Request("POST", "http://a/v1/completions", json={"stream": True})
     journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
@@ -149,7 +149,7 @@ def test_minutes_of_heartbeats_between_two_pauses_do_not_count_as_silence(monkey
 
 def test_tries_that_a_slow_upload_makes_long_still_get_twice_as_long_each_time(monkeypatch):
     now_s, limits_s = time.monotonic(), []
-    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
     endpoints = Endpoints.of(["http://a", "http://b"], Random(0))
     request = httpx2.Request("POST", "http://a/v1/completions", json={"stream": True})
     journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
@@ -165,7 +165,7 @@ def test_tries_that_a_slow_upload_makes_long_still_get_twice_as_long_each_time(m
 @pytest.mark.parametrize("upload_s", [9.9, 100])
 def test_a_slow_upload_ends_by_the_deadline(monkeypatch, upload_s):
     now_s = time.monotonic()
-    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
 
     class Uplink(httpx2.BaseTransport):
         def handle_request(self, request):
@@ -187,7 +187,7 @@ def test_the_time_that_a_long_body_takes_to_parse_comes_out_of_its_deadline(monk
         time.sleep(0.6)
         return {"stream": True}
 
-    monkeypatch.setattr("lanternfall.client.journey._options_of", parse_slowly)
+    monkeypatch.setattr("lanternfall.client.call._options_of", parse_slowly)
     request = httpx2.Request("POST", "http://a/v1/completions", json={}, headers={"X-Deadline-Ms": "500"})
     scheduler = httpx2.MockTransport(lambda _: httpx2.Response(400))
     assert ResumingTransport(["http://a"], inner=scheduler).handle_request(request).status_code == 504
@@ -196,7 +196,7 @@ def test_the_time_that_a_long_body_takes_to_parse_comes_out_of_its_deadline(monk
 @pytest.mark.parametrize("timeout_s", [5, 30, 600])
 def test_a_slow_upload_does_not_use_up_the_sdks_timeout_and_is_made_twice_at_most(monkeypatch, timeout_s):
     now_s, tries = time.monotonic(), 0
-    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
     monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
 
     class Uplink(httpx2.BaseTransport):
@@ -218,7 +218,7 @@ def test_a_slow_upload_does_not_use_up_the_sdks_timeout_and_is_made_twice_at_mos
 
 async def test_the_asyncio_client_does_not_cut_off_an_upload_that_makes_progress(monkeypatch):
     now_s, tries = time.monotonic(), 0
-    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
     monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
 
     class Uplink(httpx2.AsyncBaseTransport):
@@ -252,7 +252,7 @@ async def test_its_upload_ends_by_the_deadline_though_a_piece_is_still_on_its_wa
 
 def test_a_long_prompt_does_not_lengthen_the_sdks_timeout_at_a_frozen_scheduler(monkeypatch):
     began_s = now_s = time.monotonic()
-    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
     monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
 
     class Frozen(httpx2.BaseTransport):

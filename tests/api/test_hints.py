@@ -7,7 +7,8 @@ from time import monotonic
 import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
-from lanternfall.protocol.request import TOKEN_BYTES, Refusal
+from lanternfall.protocol.reply import Refusal
+from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall_lab.loadgen.clients import Clients
 from lanternfall_lab.loadgen.speech import Speech, template_frames
 from lanternfall_lab.workloads.scenario import Arrival

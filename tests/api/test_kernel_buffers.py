@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from lanternfall.api import orphans
+from lanternfall.api.http import orphans
 from lanternfall.cluster import admin
 from tests.api.rig import eventually
 from tests.api.test_quotas import head, status

@@ -7,10 +7,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from lanternfall.api.output import MAX_CONNECTIONS_PER_REQUEST
+from lanternfall.api.reply.delivery import MAX_CONNECTIONS_PER_REQUEST
 from lanternfall.api.request_log import reader, records
 from lanternfall.api.request_log.records import Record, pack
-from lanternfall.api.tenants import CpuBudget
+from lanternfall.api.tenants.quotas import CpuBudget
 from tests.api import test_request_log
 from tests.api.rig import completion, eventually
 from tests.api.test_request_log import begun, hang_up, outcome, registered

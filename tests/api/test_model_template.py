@@ -10,17 +10,17 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.chat_template import DEFAULT_TEMPLATE, ChatTemplate, ModelTemplate, template_for
+from lanternfall.api.dialects.openai import ChatMessage
 from lanternfall.api.errors import ApiError
-from lanternfall.api.http import HttpRequest
-from lanternfall.api.ids import IdSigner, event_stem
-from lanternfall.api.openai import ChatMessage
-from lanternfall.api.preprocessor import Preprocessor
+from lanternfall.api.http.connection import HttpRequest
+from lanternfall.api.intake import Preprocessor
+from lanternfall.api.prompt.template import DEFAULT_TEMPLATE, ChatTemplate, ModelTemplate, template_for
+from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.api.reply.writer import ResponseFormatter
 from lanternfall.api.request_log.records import Outline
-from lanternfall.api.stream import ResponseFormatter
-from lanternfall.api.tenants import Keyring, Quotas
-from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.config.fleet import InputError
+from lanternfall.api.resume.ids import IdSigner, event_stem
+from lanternfall.api.tenants.quotas import Keyring, Quotas
+from lanternfall.config.errors import InputError
 from lanternfall.native.events import SseEncoder
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import RenderedPrompt
@@ -147,7 +147,7 @@ def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(f
     assert prompt(messages=[hi]) == [4, 3, 1]
     assert prompt(headers={b"last-event-id": event_id}, messages=[hi], stream=True) == [4, 2, 1]
 
-    monkeypatch.setattr("lanternfall.api.chat_template.datetime", FurtherEast)
+    monkeypatch.setattr("lanternfall.api.prompt.template.datetime", FurtherEast)
     assert prompt(headers={b"last-event-id": event_id}, messages=[hi], stream=True) == [4, 2, 1]
 
 
@@ -159,7 +159,7 @@ def test_a_prompt_with_the_time_of_day_is_the_same_for_a_resume_in_another_zone(
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
     first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, chat=True)
     headers = {b"last-event-id": opening_id(id_signer, first)}
-    monkeypatch.setattr("lanternfall.api.chat_template.datetime", FurtherEast)
+    monkeypatch.setattr("lanternfall.api.prompt.template.datetime", FurtherEast)
     resume = preprocessor.parse(HttpRequest(time.monotonic(), headers=headers, body=body), account, chat=True)
     assert resume.request.tokens == first.request.tokens
 

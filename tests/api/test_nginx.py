@@ -16,7 +16,8 @@ import openai
 import pytest
 from openai._streaming import SSEDecoder
 
-from lanternfall.api import errors, output
+from lanternfall.api import errors
+from lanternfall.api.reply import delivery as output
 from lanternfall.client import AsyncPools, AsyncResumingTransport, connect_async
 from tests.api.rig import FLEET, completion, eventually, expected
 from tests.api.test_quotas import finish, head, is_served, status

@@ -15,8 +15,9 @@ import openai
 import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
-from lanternfall.protocol.messages import AskCall
-from lanternfall.protocol.request import TOKEN_BYTES, EngineFailure, Refusal
+from lanternfall.protocol.peers import AskCall
+from lanternfall.protocol.reply import EngineFailure, Refusal
+from lanternfall.protocol.tokens import TOKEN_BYTES
 from tests.api.rig import FLEET, TOKENIZER, completion, eventually, expected
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
@@ -369,7 +370,7 @@ async def test_a_call_whose_whole_answer_is_lost_is_still_one_request(
         proxy.answer = proxy.pass_on
         await swallow(head, far, near)
 
-    monkeypatch.setattr("lanternfall.api.calls._ASK_S", 30)  # So that a busy machine has time.
+    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_S", 30)  # So that a busy machine has time.
     proxy.answer = swallow_once
     urls = [proxy.url] + [(await rig.start("b")).url] * (again_at == "another")
     chunks = await call(urls, ASK | {"stream": stream})
@@ -425,7 +426,7 @@ async def test_the_key_of_a_long_call_is_kept_until_the_usual_deadline(site, mon
     """A gateway may hold a whole answer back, and lose it minutes later."""
     first = await site.run(completion(), x_call_key="long")
     monkeypatch.setattr(
-        "lanternfall.api.calls.time", SimpleNamespace(monotonic=lambda: time.monotonic() + 500)
+        "lanternfall.api.resume.calls.time", SimpleNamespace(monotonic=lambda: time.monotonic() + 500)
     )
     await site.run(completion(), x_call_key="other")
     assert (await site.run(completion(), x_call_key="long", x_sent_before="1")).id == first.id
@@ -435,14 +436,14 @@ async def test_a_key_is_known_until_its_calls_deadline_however_far_that_is(site,
     first = await site.run(completion(), x_call_key="long", x_deadline_ms="3600000")
     await site.run(completion(), x_call_key="usual")
     later = SimpleNamespace(monotonic=lambda: time.monotonic() + 3000)
-    monkeypatch.setattr("lanternfall.api.calls.time", later)
+    monkeypatch.setattr("lanternfall.api.resume.calls.time", later)
     await site.run(completion(), x_call_key="another")
     assert (await site.run(completion(), x_call_key="long", x_sent_before="1")).id == first.id
     assert len(site.api_server._writer.calls._accepted) == 2
 
 
 async def test_a_flood_of_keys_takes_bounded_memory(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.calls._MAX_KEPT", 3)
+    monkeypatch.setattr("lanternfall.api.resume.calls._MAX_KEPT", 3)
     sites = [await rig.start(name) for name in "ab"]
     for number in range(10):
         await sites[0].run(completion(), x_call_key=f"{number:09000}")
@@ -461,7 +462,7 @@ async def test_a_flood_of_keys_takes_bounded_memory(rig, monkeypatch):
 async def test_a_call_is_one_request_though_its_scheduler_is_lost_with_its_answer(
     rig, proxy, lost, monkeypatch
 ):
-    monkeypatch.setattr("lanternfall.api.calls._ASK_S", 30 if lost == "a" else 0.1)
+    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_S", 30 if lost == "a" else 0.1)
     monkeypatch.setattr("lanternfall.api.request_log.copies._ANSWER_S", 30)
     sites = {"a": proxy.site, "b": await rig.start("b"), "c": await rig.start("c")}
     copied = proxy.site.api_server.streams.request_log._copies.copied
@@ -478,7 +479,7 @@ async def test_a_call_is_one_request_though_its_scheduler_is_lost_with_its_answe
 
 
 async def test_so_it_is_though_that_whole_region_is_lost(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.calls._ASK_S", 30)
+    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_S", 30)
     for name in ("copies._ANSWER_S", "writer.HOLD_S", "wal.HOLD_S"):
         monkeypatch.setattr(f"lanternfall.api.request_log.{name}", 30)
     site, neighbour, far = await rig.start_in_two_regions()
@@ -493,7 +494,7 @@ async def test_so_it_is_though_that_whole_region_is_lost(rig, monkeypatch):
 async def test_a_try_that_a_proxy_keeps_waiting_is_not_accepted_after_the_next(
     rig, monkeypatch, waits, goes_to
 ):
-    monkeypatch.setattr("lanternfall.api.calls._ASK_S", 30)
+    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_S", 30)
     sites, held, go_on = {name: await rig.start(name) for name in "ab"}, [], asyncio.Event()
     core, pool = sites["a"].core, sites["a"].api_server._task_pool
 
@@ -520,7 +521,7 @@ async def test_a_try_that_a_proxy_keeps_waiting_is_not_accepted_after_the_next(
 
 
 async def test_a_try_with_little_time_left_still_waits_for_an_answer_from_far_away(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.calls._ASK_SHARE", 0)
+    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_SHARE", 0)
     monkeypatch.setattr(type(FLEET), "rtt_s", lambda *_: 30)  # So that a busy machine has time.
     near, far = await rig.start("a"), await rig.start("b", region=FLEET.regions[1].name)
     far.api_server._writer._others_copies._note_call = lambda *_: None
@@ -545,7 +546,7 @@ async def test_a_try_that_was_accepted_before_a_late_question_is_heard_does_not_
 @pytest.mark.parametrize("late", [{}, {"x_sent_before": "1"}], ids=["the first", "the second"])
 @pytest.mark.parametrize("goes_to", "ab")
 async def test_a_try_that_arrives_late_does_not_end_a_later_one_that_waits(rig, monkeypatch, late, goes_to):
-    monkeypatch.setattr("lanternfall.api.calls._ASK_S", 30)
+    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_S", 30)
     sites, held = {name: await rig.start(name) for name in "ab"}, []
     with monkeypatch.context() as slow:
         slow.setattr(sites["a"].core, "submit", held.append)

@@ -9,7 +9,7 @@ from openai.types.chat import (
 from openai.types.chat.completion_create_params import CompletionCreateParamsStreaming as Chat
 from openai.types.completion_create_params import CompletionCreateParamsStreaming as Completion
 
-from lanternfall.api.openai import KNOWN_FIELDS, ChatMessage, StreamOptions, TextPart
+from lanternfall.api.dialects.openai import KNOWN_FIELDS, ChatMessage, StreamOptions, TextPart
 
 
 def test_every_field_of_the_sdk_is_known_here():

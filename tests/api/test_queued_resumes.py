@@ -7,9 +7,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanternfall.api import task_pool
 from lanternfall.api.errors import ApiError
-from lanternfall.api.tenants import CpuBudget
+from lanternfall.api.prompt import workers as task_pool
+from lanternfall.api.tenants.quotas import CpuBudget
 from tests.api.rig import completion, eventually
 from tests.api.test_quotas import LARGE, exhaust, head
 from tests.api.test_quotas import send as send

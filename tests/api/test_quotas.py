@@ -11,11 +11,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanternfall.api import http, tenants
-from lanternfall.api import output as streams
-from lanternfall.api.task_pool import INLINE_BODY_BYTES
-from lanternfall.api.tenants import CpuBudget
-from lanternfall.cluster.launch import tls_from
+from lanternfall.api.http import connection as http
+from lanternfall.api.prompt.workers import INLINE_BODY_BYTES
+from lanternfall.api.reply import delivery as streams
+from lanternfall.api.tenants import quotas as tenants
+from lanternfall.api.tenants.quotas import CpuBudget
+from lanternfall.cluster.local.up import tls_from
 from lanternfall.runtime.tls import Acceptor
 from tests.api.rig import completion, eventually, expected
 

@@ -9,7 +9,7 @@ import weakref
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.task_pool import INLINE_BODY_BYTES
+from lanternfall.api.prompt.workers import INLINE_BODY_BYTES
 from tests.api.rig import FLEET, TENANTS, completion, eventually, expected, tenant
 
 

@@ -13,7 +13,7 @@ import pytest
 
 from lanternfall.api.request_log import copies, wal, writer
 from lanternfall.api.request_log.records import Record, pack, salvage, unpack
-from lanternfall.protocol.messages import AskForCopies, KeepRecords
+from lanternfall.protocol.peers import AskForCopies, KeepRecords
 from lanternfall.runtime.store import StoreConnection
 from tests.api import test_request_log
 from tests.api.rig import FLEET, PLACEMENT, completion, eventually

@@ -16,7 +16,6 @@ import pytest
 from msgspec.structs import replace
 from nats.aio.subscription import Subscription
 
-from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import archive, copies, reader, wal, writer
 from lanternfall.api.request_log import archive as pages
 from lanternfall.api.request_log.records import (
@@ -30,8 +29,9 @@ from lanternfall.api.request_log.records import (
     timeline,
     unpack,
 )
-from lanternfall.cluster.layout import FreePorts
-from lanternfall.protocol.request import Ending
+from lanternfall.api.resume.ids import FleetClock
+from lanternfall.cluster.local.layout import FreePorts
+from lanternfall.protocol.reply import Ending
 from lanternfall.runtime.store import StoreAway, StoreConnection
 from lanternfall.runtime.tls import key_for
 from tests.api.rig import FLEET, PLACEMENT, completion, eventually, tenant
@@ -721,7 +721,7 @@ async def test_a_scheduler_that_wakes_does_not_complete_a_reply_whose_client_has
 async def test_a_resume_that_fails_does_not_deny_a_completion_whose_end_was_lost(
     rig, monkeypatch, ending, code
 ):
-    monkeypatch.setattr("lanternfall.api.replies._MAX_KEPT_BYTES", 0)  # Or it would not fail.
+    monkeypatch.setattr("lanternfall.api.resume.kept._MAX_KEPT_BYTES", 0)  # Or it would not fail.
     first, second = await rig.start("a"), await rig.start("b", stepping=True)
     heard = await (await first.open(completion())).until(lambda heard: heard.tokens)
     await heard.response.aclose()

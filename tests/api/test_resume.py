@@ -12,12 +12,13 @@ import openai
 import pytest
 from msgspec.structs import replace as with_fields
 
+from lanternfall.api.reply.writer import ResponseStream
 from lanternfall.api.request_log.records import unpack
-from lanternfall.api.stream import ResponseStream
 from lanternfall.client import ClientTimeouts, connect, connect_async
-from lanternfall.client.failover import delivered_text_header
-from lanternfall.protocol.messages import KeepReply
-from lanternfall.protocol.request import Ending, Refusal, Resume
+from lanternfall.client.endpoints import delivered_text_header
+from lanternfall.protocol.peers import KeepReply
+from lanternfall.protocol.reply import Ending, Refusal
+from lanternfall.protocol.request import Resume
 from tests.api.rig import FLEET, PLACEMENT, TOKENIZER, completion, eventually, expected, tenant
 from tests.api.test_two_completions import partition
 
@@ -117,7 +118,9 @@ async def test_a_resume_adds_nothing_to_a_reply_that_was_given_up(rig, monkeypat
 
 async def test_the_end_of_a_reply_that_completed_can_be_fetched_until_its_deadline(rig, monkeypatch):
     monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
-    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 5.0)  # So that a busy machine has time.
+    monkeypatch.setattr(
+        "lanternfall.api.reply.delivery._WORLD_TRIP_S", 5.0
+    )  # So that a busy machine has time.
     first, other = await rig.start("a"), await rig.start("b")
     whole = await first.run(completion(), x_deadline_ms="60000")
     event_id, position = whole.marks[1]
@@ -139,7 +142,9 @@ async def test_the_end_of_a_reply_that_completed_can_be_fetched_until_its_deadli
 async def test_so_can_it_while_a_scheduler_is_silent(rig, monkeypatch, silent, asked):
     """`a` accepts it, `b` completes it, `c` has the copy of that, and the store is away."""
     monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
-    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 2.0)  # So that a busy machine has time.
+    monkeypatch.setattr(
+        "lanternfall.api.reply.delivery._WORLD_TRIP_S", 2.0
+    )  # So that a busy machine has time.
     for name in ("reader.ASK_S", "copies.ADOPT_S", "copies._ANSWER_S"):
         monkeypatch.setattr(f"lanternfall.api.request_log.{name}", 60)
     sites = {name: await rig.start(name, stepping=name == "a") for name in "abc"}
@@ -162,7 +167,7 @@ async def test_so_can_it_while_a_scheduler_is_silent(rig, monkeypatch, silent, a
 async def test_so_can_it_by_a_resume_that_comes_just_before_it_would_be_given_up(
     rig, monkeypatch, has_completed
 ):
-    monkeypatch.setattr("lanternfall.api.replies._MAX_KEPT_BYTES", 0)  # Only a pod has its tokens.
+    monkeypatch.setattr("lanternfall.api.resume.kept._MAX_KEPT_BYTES", 0)  # Only a pod has its tokens.
     monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
     first, other = await rig.start("a", stepping=not has_completed), await rig.start("b", stepping=True)
     heard = await first.open(completion(), x_deadline_ms="60000")
@@ -203,7 +208,7 @@ async def test_a_late_resume_of_a_completed_reply_needs_neither_a_pod_nor_its_sc
 async def test_a_reply_that_completes_just_in_time_can_be_fetched_where_nobody_else_answers(
     rig, monkeypatch, wide_margins
 ):
-    monkeypatch.setattr("lanternfall.api.replies._JUST_IN_TIME_S", 40)
+    monkeypatch.setattr("lanternfall.api.resume.kept._JUST_IN_TIME_S", 40)
     first, neighbour, far = await rig.start_in_two_regions()
     whole = await first.run(completion(), x_deadline_ms="60000")
     rig.kill(first)
@@ -273,7 +278,7 @@ async def test_a_resume_that_a_kept_reply_ends_is_recorded_with_the_pods_that_ma
 async def test_a_reply_is_kept_until_its_deadline_and_no_longer(site, monkeypatch):
     short, long = [await site.run(completion(), x_deadline_ms=ms) for ms in ("60000", "600000")]
     later = SimpleNamespace(monotonic=lambda: time.monotonic() + 590)
-    monkeypatch.setattr("lanternfall.api.replies.time", later)
+    monkeypatch.setattr("lanternfall.api.resume.kept.time", later)
     await site.run(completion())
     replies = site.api_server.streams.request_log.replies
     assert [bool(await replies.find(each.id)) for each in (short, long)] == [False, True]
@@ -315,7 +320,7 @@ async def test_a_regions_only_scheduler_hands_its_short_replies_over_when_it_dra
 
 
 async def test_kept_replies_take_bounded_memory(site, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.replies._MAX_KEPT_BYTES", 1000)
+    monkeypatch.setattr("lanternfall.api.resume.kept._MAX_KEPT_BYTES", 1000)
     for _ in range(5):
         await site.run(completion())
     assert len(site.api_server.streams.request_log.replies._kept) == 2

@@ -7,9 +7,9 @@ import zlib
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import archive
 from lanternfall.api.request_log.archive import Archive
+from lanternfall.api.resume.ids import FleetClock
 from lanternfall.runtime.store import StoreAway
 from tests.api.rig import FLEET, completion
 from tests.api.test_request_log import shipped, store  # noqa: F401

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from lanternfall.api import server
-from lanternfall.api.http import HttpRequest
+from lanternfall.api.http.connection import HttpRequest
 from lanternfall.api.server import LoopSaturation
 from tests.api.rig import completion, eventually, expected
 

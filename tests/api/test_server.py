@@ -11,10 +11,10 @@ import openai
 import pytest
 from msgspec import structs
 
-from lanternfall.api import http
-from lanternfall.cluster.launch import tls_from
+from lanternfall.api.http import connection as http
+from lanternfall.cluster.local.up import tls_from
 from lanternfall.dashboard.text import print_request
-from lanternfall.protocol.request import Ending, Refusal
+from lanternfall.protocol.reply import Ending, Refusal
 from tests.api.rig import FLEET, PLACEMENT, TOKENIZER, completion, eventually, expected
 from tests.engine.vllm.agents import CALL, HISTORY, TOOLS
 

@@ -6,10 +6,10 @@ import time
 
 import pytest
 
-from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import copies, writer
 from lanternfall.api.request_log.archive import Archive
-from lanternfall.protocol.messages import KeepRecords
+from lanternfall.api.resume.ids import FleetClock
+from lanternfall.protocol.peers import KeepRecords
 from lanternfall.runtime.process import CrashNote
 from lanternfall.runtime.store import StoreConnection
 from tests.api import test_request_log

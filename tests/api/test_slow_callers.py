@@ -11,8 +11,8 @@ from contextlib import suppress
 import httpx2
 import pytest
 
-from lanternfall.api import http
-from lanternfall.cluster.launch import tls_from
+from lanternfall.api.http import connection as http
+from lanternfall.cluster.local.up import tls_from
 from tests.api.rig import completion, eventually, expected
 from tests.api.test_quotas import head, is_served, status
 

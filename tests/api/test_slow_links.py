@@ -13,8 +13,8 @@ import httpx2
 import pytest
 
 from lanternfall.client import AsyncResumingTransport, ClientTimeouts, ResumingTransport
-from lanternfall.client.failover import Endpoints
-from lanternfall.client.journey import ClientState, Journey
+from lanternfall.client.call import ClientState, Journey
+from lanternfall.client.endpoints import Endpoints
 from lanternfall.client.wire import Sending, Wire
 
 EMPTY = b"HTTP/1.1 %d Said\r\nContent-Length: 0\r\n\r\n"
@@ -110,7 +110,7 @@ def test_an_upload_that_is_still_arriving_is_made_once_and_outlasts_the_sdks_tim
     assert len(uploads) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-new-a-shared-uplink-passed-for-silence.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/bug-new-a-shared-uplink-passed-for-silence.md")
 def test_it_is_made_once_where_the_kernel_does_not_say_what_has_arrived(serve, monkeypatch):
     monkeypatch.setattr(Wire, "sending", lambda self: None)
     url = serve(reading(uploads := [], 130_000))
@@ -166,7 +166,7 @@ class Link:
 
     def __init__(self, monkeypatch):
         self.now_s = self.began_s = 1000.0
-        monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: self.now_s)
+        monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: self.now_s)
         endpoints, client = Endpoints.of(["http://a", "http://b"], Random(0)), ClientState()
         self.endpoint = endpoints.all[0]
         self.endpoint.sends_early_heartbeats = True
@@ -238,7 +238,7 @@ def test_unread_tls_tickets_do_not_give_each_piece_of_a_stalled_upload_a_new_wai
     assert link.now_s - link.began_s == pytest.approx(0.6 * waits, abs=0.1)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="journal/bug-new-a-busy-loop-slowed-uploads.md")
+UNSEEN = pytest.mark.xfail(strict=True, reason="journal/bugs/bug-new-a-busy-loop-slowed-uploads.md")
 
 
 @needs_acks
@@ -258,7 +258,7 @@ def test_an_upload_takes_few_writes_if_its_socket_has_room(monkeypatch, is_seen)
 
 @pytest.fixture
 def no_pauses(monkeypatch):
-    monkeypatch.setattr("lanternfall.client.journey.random.uniform", lambda *_: 0.0)
+    monkeypatch.setattr("lanternfall.client.call.random.uniform", lambda *_: 0.0)
 
 
 @both_clients
@@ -282,7 +282,7 @@ def test_the_only_proxy_is_asked_again_for_the_same_call(
 @pytest.mark.parametrize("why", ["the scheduler's own", "after a long wait", "with no call key"])
 def test_some_504s_are_still_the_answer(monkeypatch, why):
     now_s, tries = time.monotonic(), 0
-    monkeypatch.setattr("lanternfall.client.journey.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
 
     def proxy(request):
         nonlocal now_s, tries

@@ -10,10 +10,10 @@ import httpx2
 import pytest
 import uvloop
 
-from lanternfall.api import tenants
-from lanternfall.api.tenants import TENANTS_CPU_SHARE, CpuBudget
+from lanternfall.api.tenants import quotas as tenants
+from lanternfall.api.tenants.quotas import TENANTS_CPU_SHARE, CpuBudget
 from lanternfall.client import AsyncPools, AsyncResumingTransport, ClientTimeouts
-from lanternfall.client.failover import MAX_RESUMES_IN_FLIGHT, Endpoints
+from lanternfall.client.endpoints import MAX_RESUMES_IN_FLIGHT, Endpoints
 from lanternfall.runtime.tls import listen
 from tests.api.rig import completion, eventually
 from tests.api.test_heartbeats import raw_request

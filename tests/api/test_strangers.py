@@ -11,7 +11,7 @@ import pytest
 
 from lanternfall.cluster import admin
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.launch import tls_from
+from lanternfall.cluster.local.up import tls_from
 from lanternfall.cluster.store import rejoin
 from lanternfall.cluster.store.replicas import Replica
 from lanternfall.cluster.store.server import StoreSite

@@ -8,10 +8,10 @@ import tokenizers
 from hypothesis import example, given
 from hypothesis import strategies as st
 
-from lanternfall.api.chat_template import ChatTemplate
-from lanternfall.api.stream import StopMatcher
-from lanternfall.api.tokenizer import IncrementalDetokenizer, Tokenizer
-from lanternfall.config.fleet import InputError
+from lanternfall.api.prompt.template import ChatTemplate
+from lanternfall.api.prompt.tokenizer import IncrementalDetokenizer, Tokenizer
+from lanternfall.api.reply.writer import StopMatcher
+from lanternfall.config.errors import InputError
 from tests.api.rig import TOKENIZER, expected
 
 SAMPLES = [

@@ -13,11 +13,11 @@ from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace
 from opentelemetry.proto.collector.trace.v1.trace_service_pb2 import ExportTraceServiceRequest
 
-from lanternfall.api import otlp
-from lanternfall.api.metrics import Durations
-from lanternfall.api.tracing import MAX_LINES, MAX_TRACES, collector_from, is_sampled
-from lanternfall.config.fleet import InputError
-from lanternfall.protocol.request import Ending, Refusal
+from lanternfall.api.observe import otlp
+from lanternfall.api.observe.metrics import Durations
+from lanternfall.api.observe.tracing import MAX_LINES, MAX_TRACES, collector_from, is_sampled
+from lanternfall.config.errors import InputError
+from lanternfall.protocol.reply import Ending, Refusal
 from tests.api.rig import PLACEMENT, completion, eventually, expected
 
 TRACE, PARENT = "4bf92f3577b34da6a3ce929d0e0e4736", "00f067aa0ba902b7"
@@ -121,10 +121,10 @@ def test_a_bad_setting_is_refused_by_name(name, value):
 
 def test_a_node_with_no_collector_does_not_load_opentelemetry():
     script = (
-        "import sys, lanternfall.cluster.launch as launch; launch.collector_from({}); print(*sys.modules)"
+        "import sys, lanternfall.cluster.local.up as launch; launch.collector_from({}); print(*sys.modules)"
     )
     modules = subprocess.run([sys.executable, "-c", script], capture_output=True, check=True).stdout.split()
-    assert b"lanternfall.api.tracing" in modules and b"opentelemetry" not in modules
+    assert b"lanternfall.api.observe.tracing" in modules and b"opentelemetry" not in modules
 
 
 @pytest.mark.parametrize("fault", ["dead", "hangs", "babbles"])

@@ -13,11 +13,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import archive as pages
 from lanternfall.api.request_log import reader, writer
 from lanternfall.api.request_log.archive import RETENTION_S
 from lanternfall.api.request_log.records import Record, pack, timeline
+from lanternfall.api.resume.ids import FleetClock
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.runtime.process import CrashNote
 from lanternfall.runtime.store import StoreConnection, Table

@@ -10,12 +10,13 @@ from contextlib import suppress
 
 import pytest
 
-from lanternfall.api.ids import FleetClock
-from lanternfall.api.output import OutputProcessor
-from lanternfall.api.replies import CompletedReplies
+from lanternfall.api.reply.delivery import OutputProcessor
 from lanternfall.api.request_log import copies, reader, wal, writer
 from lanternfall.api.request_log.records import Record, pack, unpack
-from lanternfall.protocol.request import Ending, Sampling
+from lanternfall.api.resume.ids import FleetClock
+from lanternfall.api.resume.kept import CompletedReplies
+from lanternfall.protocol.reply import Ending
+from lanternfall.protocol.sampling import Sampling
 from tests.api.rig import PLACEMENT, completion, eventually
 from tests.api.test_request_log import (
     UNKNOWN,

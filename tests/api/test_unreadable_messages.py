@@ -13,7 +13,7 @@ from lanternfall.api.request_log import archive
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.api.request_log.writer import Watermark, WatermarkReader
 from lanternfall.protocol.node import Member
-from lanternfall.runtime.membership import MemberRecord, read_members
+from lanternfall.runtime.members import MemberRecord, read_members
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from tests.api.rig import FLEET
 from tests.api.test_request_log import store  # noqa: F401

@@ -12,7 +12,7 @@ from typer.testing import CliRunner
 from lanternfall.calibration.fit import DecodePoint, Points, PrefillPoint, as_toml, fit_phases, read_points
 from lanternfall.cli.main import app
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.config.loader import BUILT_IN, load_fleet
 
 PUBLISHED = Path(__file__).parents[3] / "shared/data/calibration"

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from lanternfall.calibration import probe
 from lanternfall.calibration.fit import Points, describe
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
 from tests.api.rig import TOKENIZER
 from tests.calibration.test_calibrate import timings

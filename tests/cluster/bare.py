@@ -15,9 +15,9 @@ from random import Random
 import httpx2
 import msgspec
 
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.client import connect
-from lanternfall.cluster.layout import FreePorts
+from lanternfall.cluster.local.layout import FreePorts
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol import reference
 from lanternfall.runtime.node import last_port

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import load_fleet

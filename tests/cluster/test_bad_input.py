@@ -10,7 +10,7 @@ from random import Random
 import psutil
 import pytest
 
-from lanternfall.api.http import MAX_BODY_BYTES
+from lanternfall.api.http.connection import MAX_BODY_BYTES
 from lanternfall.cluster.manifest import MANIFEST_FILE, read_users_manifest
 from lanternfall.runtime.process import MIN_ALLOWANCE_BYTES, GrowthWatch
 from tests.cluster.live import eventually, serves_exactly, small_fleet

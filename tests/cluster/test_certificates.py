@@ -7,7 +7,7 @@ import signal
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.launch import tls_from
+from lanternfall.cluster.local.up import tls_from
 from tests.cluster.live import eventually, health, named, serves_exactly, small_fleet
 
 pytestmark = pytest.mark.live

@@ -13,12 +13,14 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster import config_sync, manifest, roles
-from lanternfall.cluster.config_sync import SettingsFollower
-from lanternfall.cluster.layout import Layout, Setup, lay_out
+from lanternfall.cluster import manifest, roles
+from lanternfall.cluster import settings as config_sync
+from lanternfall.cluster.local.layout import Layout, Setup, lay_out
 from lanternfall.cluster.manifest import BootstrapConfig
-from lanternfall.config.fleet import LinkQuotas
-from lanternfall.config.loader import Settings, SettingsStatus, load_fleet
+from lanternfall.cluster.settings import SettingsFollower
+from lanternfall.config.loader import load_fleet
+from lanternfall.config.quotas import LinkQuotas
+from lanternfall.config.settings import Settings, SettingsStatus
 from lanternfall.link.pacer import FRAMING_BYTES
 from lanternfall.protocol.node import Member, Node, StoreEntry
 from lanternfall.protocol.reference import STAND_IN_ALPHABET

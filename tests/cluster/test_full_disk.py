@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.store import disk
 from lanternfall.cluster.store.watchdog import is_write_failure
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.runtime import process
 from lanternfall_lab.emulation.accounts import NodeCounters
 from tests.cluster.live import eventually, fetch, health, named, serves_exactly, small_fleet

@@ -4,9 +4,9 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.launch import _is_dynamic
-from lanternfall.cluster.layout import Layout, lay_out
-from lanternfall.config.fleet import InputError
+from lanternfall.cluster.local.layout import Layout, lay_out
+from lanternfall.cluster.local.up import _is_dynamic
+from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
 
 FLEET = load_fleet("lanternfall")

@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cli import serve
-from lanternfall.cluster.launch import tls_from
+from lanternfall.cluster.local.up import tls_from
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall_lab.emulation.events import Kill
 from tests.api.rig import tenant

@@ -18,13 +18,12 @@ import pytest
 import typer
 from msgspec.structs import replace
 
+from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
 from lanternfall.api.request_log.archive import Archive
-from lanternfall.api.tokenizer import load_tokenizer, text_digest
 from lanternfall.cli import serve
 from lanternfall.cli.options import find_cluster
-from lanternfall.cluster import config_sync
-from lanternfall.cluster.config_sync import SETTINGS_KEY, BootstrapConfig, Settings
-from lanternfall.cluster.layout import lay_out
+from lanternfall.cluster import settings as config_sync
+from lanternfall.cluster.local.layout import lay_out
 from lanternfall.cluster.manifest import (
     BOOTSTRAP_KEY,
     StoreAccess,
@@ -32,10 +31,11 @@ from lanternfall.cluster.manifest import (
     read_manifest,
     retry_in_store,
 )
+from lanternfall.cluster.settings import SETTINGS_KEY, BootstrapConfig, Settings
 from lanternfall.cluster.store import server
 from lanternfall.cluster.store.server import StoreSite
-from lanternfall.config.fleet import InputError
-from lanternfall.config.loader import SettingsStatus, model_digest, models_agree
+from lanternfall.config.errors import InputError
+from lanternfall.config.settings import SettingsStatus, model_digest, models_agree
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.store import StoreConnection, Table
 from tests.api.rig import tenant

@@ -6,8 +6,8 @@ import sys
 KILLED_TWICE = """
 import asyncio, os, pathlib, signal, sys
 from unittest.mock import Mock
-from lanternfall.cluster.layout import Spec
-from lanternfall.cluster.supervisor import Supervisor
+from lanternfall.cluster.local.layout import Spec
+from lanternfall.cluster.local.supervisor import Supervisor
 
 def run_node(setup, spec, pipe):
     pipe.crash_note.traced_process += 1

@@ -12,7 +12,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.config.loader import BUILT_IN
 from lanternfall_lab.emulation.events import Evict, Kill, Pause, Preempt, SetLink, SetPrice, Slow
 from tests.cluster.live import eventually, fetch, health, named, serves_exactly, small_fleet

@@ -9,8 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cli import serve
-from lanternfall.cluster import config_sync, launch
-from lanternfall.config.fleet import InputError
+from lanternfall.cluster import settings as config_sync
+from lanternfall.cluster.local import up as launch
+from lanternfall.config.errors import InputError
 from lanternfall.config.loader import version_of
 from tests.api.rig import tenant
 from tests.cluster.live import fetch, small_fleet

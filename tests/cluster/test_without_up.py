@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster import manifest
-from lanternfall.config.fleet import Objectives
+from lanternfall.config.objectives import Objectives
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.node import last_port
 from lanternfall.runtime.tls import key_for

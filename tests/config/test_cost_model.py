@@ -1,7 +1,7 @@
 from pytest import approx
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Objectives
+from lanternfall.config.objectives import Objectives
 from lanternfall_lab.limits import ttft_limit_s
 
 POD = Profile()

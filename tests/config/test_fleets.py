@@ -3,7 +3,8 @@ import json
 import pytest
 from msgspec import inspect
 
-from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import BUILT_IN, load_fleet, with_shed
 
 LAPTOP = BUILT_IN["laptop"].read_text()

@@ -8,8 +8,11 @@ import numpy as np
 import pytest
 from msgspec.structs import asdict, replace
 
-from lanternfall.config.fleet import Fleet, Objectives, Tenant, TenantObjectives
-from lanternfall.config.loader import incompatibilities, load_fleet, problems, startup_digest
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.loader import load_fleet, problems
+from lanternfall.config.objectives import Objectives, TenantObjectives
+from lanternfall.config.settings import incompatibilities, startup_digest
+from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.node import ClusterConfig, Member
 from lanternfall.runtime.cores import Cores
 from tests.scheduler.rig import Rig, text

@@ -3,7 +3,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.protocol.control_messages import FlexLoad, Quote
+from lanternfall.protocol.sizing import FlexLoad, Quote
 from tests.controller.rig import Rig
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Region
-from lanternfall.protocol.control_messages import Instance, LaunchOrder, Prices
+from lanternfall.protocol.sizing import Instance, LaunchOrder, Prices
 from lanternfall.runtime.cores import Cores
 from lanternfall_lab.emulation.events import Reclaim
 from lanternfall_lab.fuzz.stage import Stage

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from lanternfall.protocol.control_messages import Launch, LaunchOrder, Terminate
+from lanternfall.protocol.sizing import Launch, LaunchOrder, Terminate
 from lanternfall_lab.sim.network import Mischief
 from tests.controller.rig import Rig
 

@@ -16,7 +16,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Link, Region, Sizing

@@ -2,12 +2,13 @@
 
 from msgspec.structs import replace
 
-from lanternfall.api.stats import PodStats, RegionStats, StatsSnapshot
+from lanternfall.api.observe.stats import PodStats, RegionStats, StatsSnapshot
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.fleet import Fleet
 from lanternfall.dashboard.snapshot import Answers
-from lanternfall.protocol.control_messages import Instance, LaunchOrder, LinkState, Listing, Quote
+from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.node import POD_ROLES, starting_nodes
+from lanternfall.protocol.sizing import Instance, LaunchOrder, Listing, Quote
 
 
 def stats(uptime_s: float, incarnation: int = 1, regions=None, **counts: float) -> StatsSnapshot:

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
-from lanternfall.config.fleet import InputError
-from lanternfall.config.loader import SettingsStatus
+from lanternfall.config.errors import InputError
+from lanternfall.config.settings import SettingsStatus
 from lanternfall.dashboard.poller import Poller, check_drain
 from lanternfall.protocol.node import starting_nodes
 from tests.cluster.live import small_fleet

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.admin import MAX_IDLE_CONNECTIONS
 from lanternfall.cluster.manifest import read_manifest
-from lanternfall.config.fleet import Tenant
+from lanternfall.config.tenants import Tenant
 from lanternfall.dashboard.server import PAGE
 from lanternfall.runtime.process import allow_many_files
 from tests.cluster.live import eventually, fetch, small_fleet

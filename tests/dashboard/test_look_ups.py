@@ -9,7 +9,7 @@ from aiohttp.test_utils import TestServer
 
 from lanternfall.api.request_log import reader
 from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.dashboard.poller import Poller
 from tests.cluster.live import small_fleet
 

@@ -1,11 +1,12 @@
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.stats import RequestStats
+from lanternfall.api.observe.stats import RequestStats
 from lanternfall.config.loader import load_fleet
 from lanternfall.dashboard.snapshot import Answers, RateWindow, SnapshotBuilder, figures, quantile_ms
 from lanternfall.dashboard.text import print_status
-from lanternfall.protocol.control_messages import Instance, LaunchOrder, Reading
+from lanternfall.protocol.links import Reading
+from lanternfall.protocol.sizing import Instance, LaunchOrder
 from tests.dashboard.rig import answers_of, stats, with_a_failing_pod
 
 LAPTOP = load_fleet("laptop")

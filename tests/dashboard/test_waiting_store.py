@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from lanternfall.cluster import manifest
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.dashboard import poller
 
 WAITING = SimpleNamespace(server_name="", explanation="waits for its peers")

@@ -13,7 +13,7 @@ from urllib.request import urlopen
 import pytest
 import yaml
 
-from lanternfall.cluster.layout import FreePorts
+from lanternfall.cluster.local.layout import FreePorts
 from tests.cluster.live import eventually, fetch, serves_exactly
 from tests.deploy.manifests import DEPLOY
 

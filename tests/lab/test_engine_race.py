@@ -3,8 +3,8 @@
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Objectives, pays_to_split
-from lanternfall.pod.prefill_scheduler import PrefillScheduler
+from lanternfall.config.objectives import Objectives, pays_to_split
+from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall_lab.score import Result
 from lanternfall_lab.studies.engine_race import replies
 from lanternfall_lab.studies.engine_race.traffic import Stairs, arrivals, contexts_in_use_tokens, predict

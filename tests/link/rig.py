@@ -6,7 +6,7 @@ import numpy as np
 
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
 from lanternfall.link.gate import Gate
-from lanternfall.protocol import control_messages
+from lanternfall.protocol import links
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
 from lanternfall_lab.sim.cluster import VirtualCluster
 
@@ -35,11 +35,11 @@ class Sender(Node):
         super().__init__(io, config)
         self.rig, self.gate = rig, ""
         self.handlers |= {
-            control_messages.LinkReport: self.on_report,
-            control_messages.LinkGrant: self.on_grant,
-            control_messages.LinkRefusal: self.on_refusal,
-            control_messages.SendCredit: self.on_credit,
-            control_messages.Probe: self.on_cache,
+            links.LinkReport: self.on_report,
+            links.LinkGrant: self.on_grant,
+            links.LinkRefusal: self.on_refusal,
+            links.SendCredit: self.on_credit,
+            links.Probe: self.on_cache,
         }
 
     def on_report(self, gate, report):
@@ -62,24 +62,19 @@ class Sender(Node):
             return
         load.number += 1
         if load.sent_bytes == load.size_bytes:
-            self.io.send(load.gate, control_messages.LinkDone(transfer))
+            self.io.send(load.gate, links.LinkDone(transfer))
             return
         made_bytes = int(min(load.size_bytes, (self.rig.now_s - load.asked_at_s) * load.ready_bytes_per_s))
         ready_bytes = made_bytes - load.sent_bytes
         load.credit_asked_at_s = self.io.now_s()
-        self.io.send(
-            load.gate, control_messages.CreditAsk(transfer, load.number, ready_bytes, load.sent_bytes)
-        )
-        self.io.call_at(self.io.now_s() + control_messages.CREDIT_VALID_S, self.ask, transfer, load.number)
+        self.io.send(load.gate, links.CreditAsk(transfer, load.number, ready_bytes, load.sent_bytes))
+        self.io.call_at(self.io.now_s() + links.CREDIT_VALID_S, self.ask, transfer, load.number)
 
     def on_credit(self, gate, granted):
         load = self.rig.loads[granted.transfer]
-        if (
-            granted.number == load.number
-            and self.io.now_s() <= load.credit_asked_at_s + control_messages.CREDIT_VALID_S
-        ):
+        if granted.number == load.number and self.io.now_s() <= load.credit_asked_at_s + links.CREDIT_VALID_S:
             load.sent_bytes += granted.size_bytes
-            cache = control_messages.Probe(granted.size_bytes, granted.transfer << 32 | granted.number)
+            cache = links.Probe(granted.size_bytes, granted.transfer << 32 | granted.number)
             self.io.send(self.rig.receiver, cache)
             self.ask(granted.transfer, load.number)
 
@@ -89,7 +84,7 @@ class Sender(Node):
         load.credits[number] = cache.charged_bytes
         if sum(load.credits.values()) == load.size_bytes:
             load.arrived_at_s = self.rig.now_s
-        ack = control_messages.Ack(sender, transfer, number, cache.charged_bytes, self.io.now_s())
+        ack = links.Ack(sender, transfer, number, cache.charged_bytes, self.io.now_s())
         self.io.send(load.gate, ack)
 
 
@@ -144,6 +139,6 @@ class Rig:
         load = Load(int(size_bytes), self.now_s, ready_bytes_per_s)
         self.loads.append(load)
         host = self.cluster.hosts[f"a-pod-{pod}"]
-        ask = control_messages.LinkAsk(len(self.loads) - 1, "b", load.size_bytes, 0.0, within_s)
+        ask = links.LinkAsk(len(self.loads) - 1, "b", load.size_bytes, 0.0, within_s)
         host.run(lambda: host.send(host.node.gate, ask))
         return load

@@ -3,9 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import senders_in
+from lanternfall.config.quotas import senders_in
 from lanternfall.link.pacer import Pacer
-from lanternfall.protocol.node import CLOCK_RATE_MARGIN, ClusterConfig, Member, Node
+from lanternfall.protocol.lease import CLOCK_RATE_MARGIN
+from lanternfall.protocol.node import ClusterConfig, Member, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.runtime.rpc import SocketIO
 from tests.link.rig import GB, Rig, two_regions

@@ -3,7 +3,7 @@ from random import Random
 import pytest
 
 from lanternfall.link.gate import TERM_S
-from lanternfall.protocol.control_messages import MAX_BACKLOG_S
+from lanternfall.protocol.links import MAX_BACKLOG_S
 from tests.link.rig import GB, Rig, two_regions
 
 

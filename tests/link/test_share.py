@@ -4,11 +4,12 @@ from random import Random
 
 import pytest
 
-from lanternfall.config.fleet import InputError, LinkQuotas
+from lanternfall.config.errors import InputError
 from lanternfall.config.loader import BUILT_IN, load_fleet
+from lanternfall.config.quotas import LinkQuotas
 from lanternfall.link.gate import Gate
 from lanternfall.link.pacer import CreditPacer, Pacer
-from lanternfall.protocol.control_messages import LinkAsk
+from lanternfall.protocol.links import LinkAsk
 from lanternfall.protocol.node import Node
 from lanternfall_lab.sim.network import Mischief
 from tests.link.rig import GB, Rig, two_regions

@@ -13,9 +13,9 @@ from lanternfall.api.request_log.archive import Archive
 from lanternfall.api.request_log.records import Record, pack
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.cli import serve
-from lanternfall.cluster.layout import Setup, lay_out
+from lanternfall.cluster.local.layout import Setup, lay_out
 from lanternfall.cluster.store import rejoin, server
-from lanternfall.config.fleet import LinkQuotas
+from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.runtime.cores import Cores

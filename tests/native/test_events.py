@@ -6,7 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfall.native.events import HOLE, KEY_BYTES, SseEncoder, digest_of, write_rows
-from lanternfall.protocol.request import ROW_TOKENS, ROW_WORDS, pack_row, unpack_rows
+from lanternfall.protocol.tokens import ROW_TOKENS, ROW_WORDS, pack_row, unpack_rows
 from tests.native.fallbacks import fallback_of
 
 WORD = st.integers(0, 2**32 - 1)

@@ -4,7 +4,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfall.native.narrowing import narrow
-from lanternfall.protocol.request import PackedPrompt
+from lanternfall.protocol.tokens import PackedPrompt
 from tests.native.fallbacks import fallback_of
 
 IDS = st.integers(0, 32).flatmap(lambda width: st.lists(st.integers(0, 2**width - 1), max_size=200))

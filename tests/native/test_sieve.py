@@ -3,7 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfall.native.sieve import accept_in_order
-from lanternfall.protocol.request import ROW_TOKENS, ROW_WORDS
+from lanternfall.protocol.tokens import ROW_TOKENS, ROW_WORDS
 from tests.native.fallbacks import fallback_of
 
 SMALL = st.sampled_from([0, 1, 1, 1, 2, 2**32 - 1])

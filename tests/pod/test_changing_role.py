@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanternfall.protocol.control_messages import Drain
+from lanternfall.protocol.sizing import Drain
 from tests.scheduler.rig import Rig, pod_of
 
 TURN = Drain(term=1, within_s=30, then_role="decode")

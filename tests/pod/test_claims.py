@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.protocol.messages import Attach, Claimed
+from lanternfall.protocol.serving import Attach, Claimed
 from tests.scheduler.rig import Rig, pod_of
 
 

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.protocol.messages import Attach, CacheHit, Granted, Hop, Migrate, Offer, Replay, TokenFrame
-from lanternfall.protocol.request import attempt_of
+from lanternfall.protocol.serving import Attach, CacheHit, Granted, Hop, Migrate, Offer, Replay, TokenFrame
+from lanternfall.protocol.tokens import attempt_of
 from tests.scheduler.rig import Rig, pod_of, text
 
 

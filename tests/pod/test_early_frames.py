@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from lanternfall.protocol.messages import Offer, TokenFrame
-from lanternfall.protocol.request import POSITION, SLOT, unpack_rows
+from lanternfall.protocol.serving import Offer, TokenFrame
+from lanternfall.protocol.tokens import POSITION, SLOT, unpack_rows
 from tests.scheduler.rig import Rig
 
 TOKENS, REGULAR_DELIVERIES = 200, 52

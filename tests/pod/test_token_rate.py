@@ -1,7 +1,8 @@
 import pytest
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Fleet, Objectives, Region
+from lanternfall.config.fleet import Fleet, Region
+from lanternfall.config.objectives import Objectives
 from lanternfall.runtime.cores import Cores
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.protocol.messages import Granted, Offer
+from lanternfall.protocol.serving import Granted, Offer
 from tests.scheduler.rig import Rig
 
 MISTAKES = {

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from lanternfall.protocol.request import PrefixHasher, reusable_blocks
+from lanternfall.protocol.tokens import PrefixHasher, reusable_blocks
 
 HASHER = PrefixHasher(b"secret")
 ROOT = HASHER.root("domain")

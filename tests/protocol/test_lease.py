@@ -3,7 +3,8 @@ from random import Random
 import pytest
 
 from lanternfall.config.loader import load_fleet
-from lanternfall.protocol.node import ClusterConfig, Lease, Node
+from lanternfall.protocol.lease import Lease
+from lanternfall.protocol.node import ClusterConfig, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall_lab.sim.cluster import VirtualCluster
 

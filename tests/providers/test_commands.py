@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet, problems
 from lanternfall.controller.observation import Silence
-from lanternfall.protocol.control_messages import LaunchOrder
 from lanternfall.protocol.node import Member, StoreEntry
+from lanternfall.protocol.sizing import LaunchOrder
 from lanternfall.providers import commands
 from lanternfall.providers.commands import CommandProvider, Commands
 

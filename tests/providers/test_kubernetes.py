@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanternfall.protocol.control_messages import LaunchOrder, Listing
+from lanternfall.protocol.sizing import LaunchOrder, Listing
 from lanternfall.providers import kubernetes
 from lanternfall.providers.kubernetes import AWAIT_FENCE_S, KubernetesProvider
 from tests.api.rig import eventually

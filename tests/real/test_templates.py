@@ -11,9 +11,9 @@ import pytest
 from jinja2 import TemplateError
 from msgspec.structs import replace
 
-from lanternfall.api.chat_template import template_for
-from lanternfall.api.openai import KNOWN_FIELDS, ChatMessage
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.dialects.openai import KNOWN_FIELDS, ChatMessage
+from lanternfall.api.prompt.template import template_for
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.loader import load_fleet
 from lanternfall_lab.studies.peers.processes import program
 

@@ -9,7 +9,7 @@ from statistics import median
 
 import pytest
 
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall_lab.studies.peers.processes import kill
 from tests.cluster.live import eventually
 from tests.engine.vllm.rig import Reply, ask, await_engines, counted, counted_in, pages_of, plan_of, wrapping

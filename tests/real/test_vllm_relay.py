@@ -19,7 +19,7 @@ import httpx2
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.studies.peers.processes import kill
 from lanternfall_lab.studies.peers.tiny_model import write_lora_adapter

@@ -7,10 +7,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import Member, StoreEntry
-from lanternfall.runtime import membership
-from lanternfall.runtime.membership import SUSPECT_S, MemberList, MemberRecord
+from lanternfall.runtime import members as membership
+from lanternfall.runtime.members import SUSPECT_S, MemberList, MemberRecord
 from lanternfall.runtime.store import StoreAway
 
 ME, POD = Member("me", "scheduler", "east", 1), Member("pod", "decode", "east", 5)

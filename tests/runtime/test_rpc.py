@@ -10,12 +10,14 @@ import msgspec
 import uvloop
 from msgspec.structs import replace
 
-from lanternfall.cluster.launch import tls_from
-from lanternfall.cluster.layout import FreePorts
+from lanternfall.cluster.local.layout import FreePorts
+from lanternfall.cluster.local.up import tls_from
 from lanternfall.config.loader import load_fleet
-from lanternfall.protocol.control_messages import Drain, Prices, Probe, all_kinds
+from lanternfall.protocol.links import Probe
 from lanternfall.protocol.node import ClusterConfig, Member, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
+from lanternfall.protocol.sizing import Drain, Prices
+from lanternfall.protocol.versions import all_kinds
 from lanternfall.runtime.connection import frame
 from lanternfall.runtime.rpc import MAX_QUEUED_BYTES, SocketIO
 from lanternfall_lab.emulation.link_emulator import Emulator

@@ -4,8 +4,9 @@ from itertools import pairwise, permutations
 from random import Random
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Fleet, Link, Region, Tenant
-from lanternfall.protocol.request import BLOCK_TOKENS
+from lanternfall.config.fleet import Fleet, Link, Region
+from lanternfall.config.tenants import Tenant
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
 from lanternfall_lab.fuzz.leftovers import leftovers
 from lanternfall_lab.fuzz.stage import Stage

@@ -5,8 +5,8 @@ from random import Random
 import numpy as np
 import pytest
 
-from lanternfall.protocol.messages import Offer, Urgency
-from lanternfall.scheduler.admission import QuotaStatus
+from lanternfall.protocol.serving import Offer, Urgency
+from lanternfall.scheduler.admission.policy import QuotaStatus
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 
 SERVER = {"engine": "server", "lanes": 1, "memory_bytes": 516 * 10**9}

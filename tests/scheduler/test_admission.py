@@ -2,10 +2,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import Objectives
+from lanternfall.config.objectives import Objectives
 from lanternfall.controller.observation import Telemetry
-from lanternfall.protocol.control_messages import Demand, Status
-from lanternfall.protocol.messages import Attach, Offer, Replay, Urgency
+from lanternfall.protocol.control import Status
+from lanternfall.protocol.serving import Attach, Offer, Replay, Urgency
+from lanternfall.protocol.sizing import Demand
 from lanternfall_lab.emulation.events import Evict, Kill, Preempt
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 

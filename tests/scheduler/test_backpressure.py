@@ -6,8 +6,8 @@ from math import inf
 
 import pytest
 
-from lanternfall.protocol.messages import Urgency
-from lanternfall.scheduler.backpressure import RegionBackpressure
+from lanternfall.protocol.serving import Urgency
+from lanternfall.scheduler.routing.backpressure import RegionBackpressure
 from lanternfall_lab.emulation.events import Kill, Partition, Preempt, SetLink
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.sim.run import Simulation

@@ -2,7 +2,7 @@
 
 from random import Random
 
-from lanternfall.protocol.messages import TokenFrame
+from lanternfall.protocol.serving import TokenFrame
 from lanternfall_lab.options import Options
 from lanternfall_lab.sim.run import READY_S, Simulation
 from tests.scheduler.rig import Rig, pod_of, stall_s

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanternfall.protocol.messages import Declined, DeclineReason, Offer
+from lanternfall.protocol.serving import Declined, DeclineReason, Offer
 from lanternfall_lab.policies import cores_for
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 from tests.scheduler.test_servers import HOST_LINK, SERVER, longer

@@ -3,8 +3,8 @@
 import pytest
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.protocol.control_messages import Load
-from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole
+from lanternfall.protocol.control import Load
+from lanternfall.scheduler.state.pods import ClusterState, CurrentRole
 from lanternfall_lab.studies.peers.stands import REGION, one_region
 
 CASES = {

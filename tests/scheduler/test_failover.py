@@ -1,6 +1,6 @@
 import pytest
 
-from lanternfall.protocol.messages import Attach, Blocks, Cancel, Granted, Offer, TokenFrame
+from lanternfall.protocol.serving import Attach, Blocks, Cancel, Granted, Offer, TokenFrame
 from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 

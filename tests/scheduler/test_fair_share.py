@@ -2,8 +2,8 @@
 
 import pytest
 
-from lanternfall.protocol.messages import Offer, Urgency
-from lanternfall.scheduler.admission import QuotaStatus
+from lanternfall.protocol.serving import Offer, Urgency
+from lanternfall.scheduler.admission.policy import QuotaStatus
 from lanternfall_lab.emulation.events import Kill
 from tests.scheduler.rig import Rig
 

@@ -7,9 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Fleet, Link, LinkQuotas, Objectives, Region
-from lanternfall.protocol.messages import passthrough_messages
-from lanternfall.protocol.request import AT_LENGTH, GOES_ON, Delta
+from lanternfall.config.fleet import Fleet, Link, Region
+from lanternfall.config.objectives import Objectives
+from lanternfall.config.quotas import LinkQuotas
+from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.serving import passthrough_messages
+from lanternfall.protocol.tokens import AT_LENGTH, GOES_ON
 from lanternfall.runtime.cores import Cores
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import Ask

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Region, Sizing
-from lanternfall.protocol.control_messages import Demand, Prices
-from lanternfall.protocol.messages import DeclineReason
-from lanternfall.scheduler import flex
+from lanternfall.protocol.serving import DeclineReason
+from lanternfall.protocol.sizing import Demand, Prices
+from lanternfall.scheduler.admission import flex
 from lanternfall_lab.options import Options
 from lanternfall_lab.sim.run import simulate
 from lanternfall_lab.workloads.herding import RECEIVER

@@ -1,5 +1,5 @@
-from lanternfall.protocol.request import GOES_ON, pack_row
-from lanternfall.scheduler.sequencer import FrameBatcher
+from lanternfall.protocol.tokens import GOES_ON, pack_row
+from lanternfall.scheduler.streams.sequencer import FrameBatcher
 
 
 class Stage:

@@ -1,6 +1,6 @@
 """A hit in host memory is reported as one, all the way to the placement that `explain` shows."""
 
-from lanternfall.protocol.request import BLOCK_TOKENS
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.runtime.telemetry import _of_pod
 from tests.scheduler.rig import Rig, memory_of, text
 

@@ -7,13 +7,13 @@ from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet
 from lanternfall.link.pacer import Pacer
-from lanternfall.protocol.control_messages import Load, Summary
-from lanternfall.protocol.messages import Urgency
+from lanternfall.protocol.control import Load, Summary
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.request import Request
-from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodState
-from lanternfall.scheduler.planner import JointPlanner
-from lanternfall.scheduler.stream import RoutingRequest
+from lanternfall.protocol.serving import Urgency
+from lanternfall.scheduler.routing.planner import JointPlanner
+from lanternfall.scheduler.state.pods import ClusterState, CurrentRole, PodState
+from lanternfall.scheduler.streams.stream import RoutingRequest
 from lanternfall_lab.fuzz.run import _cpu_limit as cpu_limit
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host

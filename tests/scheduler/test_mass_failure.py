@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.protocol.messages import Declined
+from lanternfall.protocol.serving import Declined
 from lanternfall_lab.emulation.events import Partition, Slow
 from lanternfall_lab.fuzz import clients as strict
 from tests.scheduler.rig import Rig, pod_of, stall_s, text

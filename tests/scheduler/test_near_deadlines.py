@@ -5,7 +5,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from lanternfall.protocol.messages import Cancel, Offer
+from lanternfall.protocol.serving import Cancel, Offer
 from lanternfall_lab.emulation.events import Kill
 from tests.scheduler.rig import Rig, pod_of, text
 

@@ -5,7 +5,8 @@ from functools import cache
 
 import pytest
 
-from lanternfall.config.fleet import Fleet, Objectives, Region
+from lanternfall.config.fleet import Fleet, Region
+from lanternfall.config.objectives import Objectives
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.sim.run import Simulation
 from tests.scheduler.rig import Rig

@@ -1,8 +1,8 @@
 """Pods that go quiet, stutter or crawl, as their schedulers see them."""
 
 from lanternfall.pod.slowdown import SlowdownMeter
-from lanternfall.protocol.control_messages import Demand
-from lanternfall.protocol.messages import Attach
+from lanternfall.protocol.serving import Attach
+from lanternfall.protocol.sizing import Demand
 from tests.scheduler.rig import Rig, pod_of, stall_s
 
 

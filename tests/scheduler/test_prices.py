@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from lanternfall.protocol.control_messages import Prices
+from lanternfall.protocol.sizing import Prices
 from tests.scheduler.rig import Rig
 
 CHEAPER_REMOTE = {"r0": 1.5, "r1": 1.0}

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.protocol.messages import DropReplica, Replicate
+from lanternfall.protocol.serving import DropReplica, Replicate
 from lanternfall_lab.emulation.events import Evict
 from lanternfall_lab.emulation.memory_audit import is_over_its_memory
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text

@@ -2,19 +2,11 @@ import numpy as np
 import pytest
 
 from lanternfall.native.events import digest_of
-from lanternfall.protocol.request import (
-    COUNT,
-    GOES_ON,
-    STOPPED,
-    TOKENS,
-    Ending,
-    Request,
-    Resume,
-    pack_row,
-    unpack_rows,
-)
-from lanternfall.scheduler.sequencer import TokenSequencer
-from lanternfall.scheduler.stream import Stream
+from lanternfall.protocol.reply import Ending
+from lanternfall.protocol.request import Request, Resume
+from lanternfall.protocol.tokens import COUNT, GOES_ON, STOPPED, TOKENS, pack_row, unpack_rows
+from lanternfall.scheduler.streams.sequencer import TokenSequencer
+from lanternfall.scheduler.streams.stream import Stream
 
 ATTEMPT = 7 << 32
 

@@ -6,7 +6,7 @@ from pytest import approx
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.engine.simulated.executor import SharedCopyChannel
-from lanternfall.protocol.control_messages import Drain
+from lanternfall.protocol.sizing import Drain
 from lanternfall_lab.policies import cores_for
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 

@@ -6,12 +6,15 @@ from random import Random
 import pytest
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Fleet, Objectives, Region, Tenant, TenantObjectives
-from lanternfall.protocol.request import TOKEN_BYTES, Request
-from lanternfall.scheduler import admission
-from lanternfall.scheduler.admission import LoadShedder
-from lanternfall.scheduler.cluster_state import ClusterState
-from lanternfall.scheduler.stream import SchedulerCounters
+from lanternfall.config.fleet import Fleet, Region
+from lanternfall.config.objectives import Objectives, TenantObjectives
+from lanternfall.config.tenants import Tenant
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.tokens import TOKEN_BYTES
+from lanternfall.scheduler.admission import policy as admission
+from lanternfall.scheduler.admission.policy import LoadShedder
+from lanternfall.scheduler.state.pods import ClusterState
+from lanternfall.scheduler.streams.stream import SchedulerCounters
 
 PROFILE = Profile()
 PROMPTS = {tokens: bytes(tokens * TOKEN_BYTES) for tokens in (500, 1000, 3000, 8000, 30_000)}

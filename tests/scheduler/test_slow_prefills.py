@@ -2,8 +2,8 @@
 
 import pytest
 
-from lanternfall.pod.prefill_scheduler import PrefillScheduler
-from lanternfall.protocol.messages import Cancel
+from lanternfall.pod.prefill import PrefillScheduler
+from lanternfall.protocol.serving import Cancel
 from lanternfall_lab.emulation.events import Kill
 from tests.scheduler.rig import Rig, pod_of, text
 

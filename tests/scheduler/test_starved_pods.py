@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from lanternfall.protocol.messages import Attach, Cancel, Declined, Offer
+from lanternfall.protocol.serving import Attach, Cancel, Declined, Offer
 from tests.scheduler.rig import Rig, memory_of, pod_of
 from tests.scheduler.test_pod_health import ejected, stutter
 

@@ -1,7 +1,7 @@
 """The table of a request's states is what the scheduler really does."""
 
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.stream import TRANSITIONS
+from lanternfall.scheduler.streams.stream import TRANSITIONS
 from lanternfall_lab.fuzz.run import run_seed
 from lanternfall_lab.sim.host import Host
 

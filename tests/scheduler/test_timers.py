@@ -5,8 +5,8 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.protocol.messages import Cancel
-from lanternfall.scheduler.admission import shortfalls
+from lanternfall.protocol.serving import Cancel
+from lanternfall.scheduler.admission.policy import shortfalls
 from tests.scheduler.rig import Rig, stall_s
 
 

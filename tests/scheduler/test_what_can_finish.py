@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.scheduler.admission import QuotaStatus
+from lanternfall.scheduler.admission.policy import QuotaStatus
 from lanternfall_lab.emulation.events import Slow
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 

@@ -11,7 +11,8 @@ import msgspec
 from msgspec import Struct, field
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages import (
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_nodes
+from lanternfall.protocol.sizing import (
     AskListing,
     Ending,
     Instance,
@@ -22,7 +23,6 @@ from lanternfall.protocol.control_messages import (
     Quote,
     Terminate,
 )
-from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_nodes
 from lanternfall_lab.emulation.events import MarketEvent, Reclaim, SetBootFailures, SetPrice
 
 _REMEMBERED_ENDINGS = 4096  # An order that is repeated after this many others have ended is taken for new.

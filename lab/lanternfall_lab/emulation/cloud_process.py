@@ -10,8 +10,8 @@ from contextlib import aclosing, suppress
 from random import Random
 
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
-from lanternfall.cluster.layout import PodOrder, Setup
-from lanternfall.protocol.control_messages import Drain, PodRole
+from lanternfall.cluster.local.layout import PodOrder, Setup
+from lanternfall.protocol.sizing import Drain, PodRole
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall.runtime.process import read_if_present, write_if_room
 from lanternfall_lab.emulation.cloud import Cloud, CloudApi

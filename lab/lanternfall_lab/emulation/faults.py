@@ -14,13 +14,13 @@ from time import monotonic
 from msgspec import Struct
 
 from lanternfall.cluster.admin import AdminClient, Unreachable
-from lanternfall.cluster.layout import Setup
+from lanternfall.cluster.local.layout import Setup
+from lanternfall.cluster.local.supervisor import Fault
 from lanternfall.cluster.manifest import MANIFEST_FILE, NodeEntry, read_manifest
-from lanternfall.cluster.supervisor import Fault
 from lanternfall.config.cost_model import NotNegative
-from lanternfall.config.fleet import InputError
-from lanternfall.protocol.control_messages import CLOUD_NODE
+from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import POD_ROLES
+from lanternfall.protocol.sizing import CLOUD_NODE
 from lanternfall_lab.emulation.cloud import Cloud
 from lanternfall_lab.emulation.events import (
     Event,

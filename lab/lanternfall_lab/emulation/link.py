@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link
-from lanternfall.protocol.control_messages import Reading
+from lanternfall.protocol.links import Reading
 
 
 class Meter:

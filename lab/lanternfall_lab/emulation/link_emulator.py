@@ -12,7 +12,7 @@ from time import monotonic
 import msgspec
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages import Reading
+from lanternfall.protocol.links import Reading
 from lanternfall_lab.emulation.exchange import CallExchange, Count, listener
 from lanternfall_lab.emulation.link import EmulatedLink
 from lanternfall_lab.emulation.relay import Direction, call_at, hand_back

@@ -14,8 +14,8 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.layout import Setup, Spec
-from lanternfall.protocol.control_messages import Reading
+from lanternfall.cluster.local.layout import Setup, Spec
+from lanternfall.protocol.links import Reading
 from lanternfall.runtime.process import read_if_present, write_if_room
 from lanternfall.runtime.rpc import split_address
 from lanternfall_lab.emulation.accounts import NodeCounters

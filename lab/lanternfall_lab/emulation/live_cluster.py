@@ -20,11 +20,12 @@ import msgspec
 from msgspec import Struct
 from prometheus_client.parser import text_string_to_metric_families
 
-from lanternfall.cluster.layout import lock_for_up, make_state_directory
+from lanternfall.cluster.local.layout import lock_for_up, make_state_directory
 from lanternfall.cluster.manifest import MANIFEST_FILE, NodeEntry, read_manifest, read_users_manifest
-from lanternfall.config.fleet import Fleet, InputError
-from lanternfall.protocol import control_messages
-from lanternfall.protocol.control_messages import Reading
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
+from lanternfall.protocol import sizing
+from lanternfall.protocol.links import Reading
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall.runtime.process import read_if_present
 from lanternfall_lab.emulation.accounts import MachineUsage
@@ -156,12 +157,12 @@ class Cluster:
             reading for wire in wires for reading in self._call(wire.url, "readings", None, list[Reading])
         ]
 
-    def pod_usage(self) -> dict[str, control_messages.Usage]:
+    def pod_usage(self) -> dict[str, sizing.Usage]:
         """Of each pod that answers at once."""
 
         def ask(pod: NodeEntry) -> Any:
             with suppress(ClusterError):
-                return self._call(pod.url, "usage", None, control_messages.Usage, timeout_s=0.5)
+                return self._call(pod.url, "usage", None, sizing.Usage, timeout_s=0.5)
 
         pods = [node for node in self.nodes() if node.role in POD_ROLES and node.running]
         with ThreadPoolExecutor(16) as threads:

@@ -5,10 +5,10 @@ from contextlib import AbstractAsyncContextManager, suppress
 import psutil
 
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.config_sync import Reconfigure
-from lanternfall.cluster.layout import Setup, Spec
+from lanternfall.cluster.local.layout import Setup, Spec
+from lanternfall.cluster.local.supervisor import Supervisor, SupervisorPipe
 from lanternfall.cluster.roles import BackgroundJob, Emulation
-from lanternfall.cluster.supervisor import Supervisor, SupervisorPipe
+from lanternfall.cluster.settings import Reconfigure
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import Node, NodeIO
 from lanternfall.runtime.node import NodeRuntime

@@ -5,8 +5,8 @@ import logging
 from time import monotonic
 
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.layout import Setup
-from lanternfall.cluster.supervisor import SupervisorPipe
+from lanternfall.cluster.local.layout import Setup
+from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.pod.agent import Pod
 from lanternfall_lab.emulation.accounts import read_counters
 from lanternfall_lab.emulation.events import Evict, Slow

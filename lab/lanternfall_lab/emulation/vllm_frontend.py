@@ -14,17 +14,20 @@ from msgspec import Struct
 
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError, invalid
-from lanternfall.api.http import MAX_HEAD_BYTES, REQUEST_S, TOO_SLOW, HttpRequest, reset_on_close
-from lanternfall.api.ids import IdSigner
-from lanternfall.api.preprocessor import ParsedRequest, Preprocessor
-from lanternfall.api.stream import DONE, to_json, usage
-from lanternfall.api.tenants import UNAUTHENTICATED, Keyring, Quota, Quotas
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.http.connection import MAX_HEAD_BYTES, REQUEST_S, TOO_SLOW, HttpRequest, reset_on_close
+from lanternfall.api.intake import ParsedRequest, Preprocessor
+from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.api.reply.writer import DONE, to_json, usage
+from lanternfall.api.resume.ids import IdSigner
+from lanternfall.api.tenants.quotas import UNAUTHENTICATED, Keyring, Quota, Quotas
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
 from lanternfall.engine.simulated import kv_chunks
 from lanternfall.protocol import reference
-from lanternfall.protocol.messages import (
+from lanternfall.protocol.message import Message
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, Store
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.serving import (
     Blocks,
     CacheHit,
     Cancel,
@@ -33,20 +36,17 @@ from lanternfall.protocol.messages import (
     Granted,
     Hop,
     Listening,
-    Message,
     Offer,
     Reply,
     TokenFrame,
     Urgency,
 )
-from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, Store
-from lanternfall.protocol.request import (
+from lanternfall.protocol.tokens import (
     AT_LENGTH,
     FINISH_REASON_OF,
     GOES_ON,
     TOKEN_BYTES,
     TOKENS,
-    Request,
     blocks_for,
     reusable_blocks,
     unpack_rows,

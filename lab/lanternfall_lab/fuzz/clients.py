@@ -12,23 +12,15 @@ from typing import cast
 
 import numpy as np
 
-from lanternfall.client.failover import MIN_DEADLINE_S, ClientTimeouts, last_try_s
+from lanternfall.client.endpoints import MIN_DEADLINE_S, ClientTimeouts, last_try_s
 from lanternfall.native.events import digest_of
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol import request as request_model
+from lanternfall.protocol.interfaces import ApiServerInterface
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
-from lanternfall.protocol.request import (
-    GOES_ON,
-    TOKENS,
-    Ending,
-    EngineFailure,
-    Placement,
-    PrefixHasher,
-    Refusal,
-    Request,
-    Resume,
-    Rows,
-)
+from lanternfall.protocol.placement import Placement
+from lanternfall.protocol.reply import Ending, EngineFailure, Refusal
+from lanternfall.protocol.request import Request, Resume
+from lanternfall.protocol.tokens import GOES_ON, TOKENS, PrefixHasher, Rows
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.fuzz.hits import TrueHits
 from lanternfall_lab.fuzz.traffic import GENEROUS_DEADLINE_S, Ask
@@ -219,7 +211,7 @@ class StrictClients:
         return self.clock.now_s - max(api_server.heard_s, client.connected_s) >= wait_s
 
 
-class StrictApiServer(request_model.ApiServerInterface):
+class StrictApiServer(ApiServerInterface):
     """The connections to one incarnation of one scheduler."""
 
     def __init__(self, clients: StrictClients, host: Host, scheduler: Scheduler) -> None:

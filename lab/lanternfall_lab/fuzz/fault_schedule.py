@@ -9,8 +9,8 @@ from dataclasses import replace
 from math import inf
 from random import Random
 
-from lanternfall.protocol.control_messages import CLOUD_NODE, Drain
 from lanternfall.protocol.node import POD_ROLES, Role
+from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall_lab.emulation.events import (
     Evict,
     Kill,

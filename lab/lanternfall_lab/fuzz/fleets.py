@@ -6,17 +6,10 @@ from random import Random
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import (
-    DEFAULT_PROFILE,
-    Fleet,
-    Link,
-    Objectives,
-    Region,
-    Sizing,
-    Tenant,
-    TenantObjectives,
-)
-from lanternfall.protocol.request import BLOCK_TOKENS
+from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Link, Region, Sizing
+from lanternfall.config.objectives import Objectives, TenantObjectives
+from lanternfall.config.tenants import Tenant
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 
 _ODD_PROFILE = "odd"
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfall.engine.simulated.engine import SimulatedEngine, SimulatedSequence
-from lanternfall.protocol.messages import DeclineReason, Offer
+from lanternfall.protocol.serving import DeclineReason, Offer
 
 
 class TrueHits:

@@ -16,7 +16,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.messages import Message
+from lanternfall.protocol.message import Message
 from lanternfall.runtime.cores import Cores
 from lanternfall_lab.fuzz.stage import Stage, off_the_wire
 from lanternfall_lab.sim.host import Host

@@ -18,7 +18,7 @@ from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.pod.state import DecodeStream as PodStream
 from lanternfall.pod.state import Job, RemoteTransfer
 from lanternfall.protocol.node import Node
-from lanternfall.scheduler.stream import Stream
+from lanternfall.scheduler.streams.stream import Stream
 
 _PER_REQUEST = (Stream, PodStream, Job, SimulatedSequence, Allocation, Prefill, RemoteTransfer, Transfer)
 _CONTAINERS = (dict, list, tuple, set, deque, MethodType, partial)

@@ -11,8 +11,8 @@ from random import Random
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.pod.agent import USAGE_INTERVAL_S
-from lanternfall.protocol.messages import Offer
-from lanternfall.protocol.node import CLOCK_RATE_MARGIN
+from lanternfall.protocol.lease import CLOCK_RATE_MARGIN
+from lanternfall.protocol.serving import Offer
 from lanternfall_lab.fuzz.clocks import DriftingHost
 from lanternfall_lab.fuzz.fault_schedule import MAX_LATE_S, FaultSchedule, WideFaultSchedule
 from lanternfall_lab.fuzz.fleets import draw_fleet, draw_wide_fleet

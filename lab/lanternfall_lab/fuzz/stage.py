@@ -10,10 +10,10 @@ import msgspec
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.control_messages import all_kinds
-from lanternfall.protocol.messages import Message
+from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Role
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
+from lanternfall.protocol.versions import all_kinds
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.fuzz.clients import StrictClients

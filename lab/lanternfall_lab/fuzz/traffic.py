@@ -8,7 +8,7 @@ import numpy as np
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol import reference
 from lanternfall.protocol.reference import STAND_IN_ALPHABET, Tokens
-from lanternfall.protocol.request import BLOCK_TOKENS
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall_lab.fuzz.fleets import min_tokens_of_memory
 
 GENEROUS_DEADLINE_S = 300.0  # Far beyond the fault schedule, and all the work that a seed can draw.

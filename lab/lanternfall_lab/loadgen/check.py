@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.protocol.reference import MASK, Tokens, continuation
 from lanternfall_lab.loadgen.history import GIVING_UP, Alphabet, Exchange, Limits, read_history
 

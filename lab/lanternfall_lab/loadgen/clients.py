@@ -1,6 +1,6 @@
 """Clients that see a request through to its end, at whichever scheduler will have it.
 
-They wait, eject and probe by the shipped client's own rules, from `lanternfall.client.failover`.
+They wait, eject and probe by the shipped client's own rules, from `lanternfall.client.endpoints`.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from random import Random, getrandbits
 from time import monotonic
 from urllib.parse import urlsplit
 
-from lanternfall.client.failover import (
+from lanternfall.client.endpoints import (
     ANY_OTHER,
     HINT_LASTS_S,
     MAX_MOVES_IN_FLIGHT,

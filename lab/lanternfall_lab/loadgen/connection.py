@@ -18,7 +18,7 @@ import msgspec
 from httptools import HttpParserError, HttpResponseParser
 from msgspec import Struct
 
-from lanternfall.client.failover import ClientTimeouts
+from lanternfall.client.endpoints import ClientTimeouts
 from lanternfall_lab.loadgen.history import Attempt
 from lanternfall_lab.native.skimming import BETWEEN_TEXT_AND_IDS, skim
 

@@ -15,8 +15,8 @@ from rich.live import Live
 from rich.panel import Panel
 from rich.text import Text
 
-from lanternfall.api.chat_template import ChatTemplate
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.prompt.template import ChatTemplate
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.client import connect_async
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS
 from lanternfall.protocol.reference import reply

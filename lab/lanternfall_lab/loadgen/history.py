@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.config.cost_model import Count
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 
 FINISH_REASONS = ("stop", "length")
 GIVING_UP = ("deadline_exceeded", "resume_timed_out", "internal_error")  # No request is to blame for these.

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall_lab.loadgen.judge import Effort
 from lanternfall_lab.options import Options
 from lanternfall_lab.score import Books, Result, ScoreCounters, percentile, score

@@ -16,8 +16,8 @@ from tempfile import TemporaryDirectory
 
 import msgspec
 
-from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.config.fleet import InputError
+from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.config.errors import InputError
 from lanternfall_lab.loadgen.bookkeeper import Bookkeeper
 from lanternfall_lab.loadgen.generator import Brief, Report
 from lanternfall_lab.loadgen.history import Alphabet, Limits, line_of

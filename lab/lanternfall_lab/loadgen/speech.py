@@ -11,10 +11,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from lanternfall.api.chat_template import template_for
-from lanternfall.api.openai import ChatMessage
-from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.api.dialects.openai import ChatMessage
+from lanternfall.api.prompt.template import template_for
+from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
 from lanternfall_lab.workloads.compose import Call, Composer, Dialect, cut
 
 _WORD_BYTES = 4

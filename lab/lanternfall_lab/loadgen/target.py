@@ -9,7 +9,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import load_fleet, with_shed
 from lanternfall_lab.emulation.live_cluster import Cluster, ClusterError
 from lanternfall_lab.options import Options, prepare

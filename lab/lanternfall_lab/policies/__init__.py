@@ -7,7 +7,7 @@ workload needs, and `noise` adds engines that stray from the cost model.
 
 from functools import partial
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.policies.ablations.features import ABLATIONS

@@ -5,13 +5,13 @@ Everyone else is kept off that pod. Once it has gone, the policy's own planner h
 
 from dataclasses import replace
 
-from lanternfall.protocol.messages import Hop
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request import HASH_BYTES
+from lanternfall.protocol.serving import Hop
+from lanternfall.protocol.tokens import HASH_BYTES
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state import PodState
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.stream import Plan, Planner, RoutingRequest
+from lanternfall.scheduler.state.pods import PodState
+from lanternfall.scheduler.streams.stream import Plan, Planner, RoutingRequest
 from lanternfall_lab.workloads.preemption import CROWD, CROWD_STREAMS, crowd_share
 
 

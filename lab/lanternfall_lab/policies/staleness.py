@@ -8,14 +8,14 @@ from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.state import Job
-from lanternfall.protocol.control_messages import KeyChanges
+from lanternfall.protocol.control import KeyChanges
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request import BLOCK_TOKENS
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state import ClusterState, PrefixIndex
-from lanternfall.scheduler.planner import JointPlanner
+from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.stream import Plan, RoutingRequest
+from lanternfall.scheduler.state.pods import ClusterState, PrefixIndex
+from lanternfall.scheduler.streams.stream import Plan, RoutingRequest
 from lanternfall_lab.policies.baselines.exact_index import ExactIndex
 from lanternfall_lab.workloads.stale_directory import LAG_S
 

@@ -6,18 +6,12 @@ from typing import cast
 
 import numpy as np
 
-from lanternfall.client.failover import Endpoint, last_try_s
-from lanternfall.protocol.request import (
-    SLOT,
-    ApiServerInterface,
-    Ending,
-    EngineFailure,
-    Placement,
-    Refusal,
-    Request,
-    Rows,
-    SchedulerInterface,
-)
+from lanternfall.client.endpoints import Endpoint, last_try_s
+from lanternfall.protocol.interfaces import ApiServerInterface, SchedulerInterface
+from lanternfall.protocol.placement import Placement
+from lanternfall.protocol.reply import Ending, EngineFailure, Refusal
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.tokens import SLOT, Rows
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.score import ScoreCounters, Verdict, judge_timing
 from lanternfall_lab.sim.host import Host

@@ -1,6 +1,6 @@
 """The simulator's clients.
 
-They wait, eject and probe by the shipped client's own rules, from `lanternfall.client.failover`. Those of one
+They wait, eject and probe by the shipped client's own rules, from `lanternfall.client.endpoints`. Those of one
 region share what they learn, as the requests of one process do. Clients reach schedulers over the internet, so a
 partition of our own links does not cut them off. Connections cost no round trips to set up.
 """
@@ -11,7 +11,7 @@ from functools import lru_cache, partial
 from random import Random
 from typing import cast
 
-from lanternfall.client.failover import (
+from lanternfall.client.endpoints import (
     ANY_OTHER,
     MAX_REDIRECTS,
     ClientTimeouts,
@@ -21,16 +21,10 @@ from lanternfall.client.failover import (
     is_worth_moving,
 )
 from lanternfall.native.events import digest_of
+from lanternfall.protocol.interfaces import SchedulerInterface
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
-from lanternfall.protocol.request import (
-    FAST_HEARTBEAT_S,
-    FAST_QUIET_S,
-    QUIET_S,
-    PrefixHasher,
-    Request,
-    Resume,
-    SchedulerInterface,
-)
+from lanternfall.protocol.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S, Request, Resume
+from lanternfall.protocol.tokens import PrefixHasher
 from lanternfall_lab.limits import ttft_limit_s
 from lanternfall_lab.options import CACHE_DOMAIN
 from lanternfall_lab.schedulers import REACH_S, tiers_from

@@ -5,8 +5,8 @@ from random import Random
 from typing import cast
 
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.control_messages import CLOUD_NODE, Drain, PodRole
 from lanternfall.protocol.node import POD_ROLES, Role, starting_nodes
+from lanternfall.protocol.sizing import CLOUD_NODE, Drain, PodRole
 from lanternfall_lab.emulation.cloud import Cloud, CloudApi
 from lanternfall_lab.emulation.memory_audit import is_over_its_memory
 from lanternfall_lab.sim.cluster import Build, VirtualCluster

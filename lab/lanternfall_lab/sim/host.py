@@ -5,7 +5,7 @@ from random import Random
 from typing import Any
 
 from lanternfall.link.pacer import Pacer
-from lanternfall.protocol.messages import Message
+from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import Member, Node, Store
 from lanternfall_lab.native.clock import Clock
 

@@ -7,8 +7,8 @@ import msgspec
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.link.pacer import FRAMING_BYTES, Pacer
-from lanternfall.protocol.control_messages import Reading
-from lanternfall.protocol.messages import Bulk, Message
+from lanternfall.protocol.links import Reading
+from lanternfall.protocol.message import Bulk, Message
 from lanternfall_lab.emulation.link import EmulatedLink
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import cast
 
-from lanternfall.client.failover import (
+from lanternfall.client.endpoints import (
     ANY_OTHER,
     PROBE_TIMEOUT_S,
     ClientTimeouts,

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanternfall.protocol.reference import Tokens
-from lanternfall.protocol.request import ROW_TOKENS, Rows
+from lanternfall.protocol.tokens import ROW_TOKENS, Rows
 from lanternfall_lab.limits import TPOT_LIMIT_S
 from lanternfall_lab.native.checking import RECORD, check_rows
 from lanternfall_lab.score import Histogram, add_counts

@@ -22,7 +22,7 @@ from lanternfall.controller.policy import (
     lane_factor,
     recall,
 )
-from lanternfall.protocol.control_messages import Prices
+from lanternfall.protocol.sizing import Prices
 
 
 class _Recommendations(Struct):

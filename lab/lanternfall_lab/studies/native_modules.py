@@ -19,14 +19,14 @@ from unittest.mock import patch
 
 import numpy as np
 
-from lanternfall.api.output import ROWS_AT_ONCE
+from lanternfall.api.reply.delivery import ROWS_AT_ONCE
 from lanternfall.native import FALLBACK_OF
 from lanternfall.native.buckets import holders, put, remove
 from lanternfall.native.events import HOLE, KEY_BYTES, SseEncoder, digest_of, write_rows
 from lanternfall.native.narrowing import narrow
 from lanternfall.native.sieve import accept_in_order
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request import ROW_WORDS
+from lanternfall.protocol.tokens import ROW_WORDS
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.options import Options

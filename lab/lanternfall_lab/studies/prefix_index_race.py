@@ -11,9 +11,9 @@ from typing import Any
 
 import numpy as np
 
-from lanternfall.protocol.messages import DeclineReason
-from lanternfall.scheduler.cluster_state import PrefixIndex
+from lanternfall.protocol.serving import DeclineReason
 from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall.scheduler.state.pods import PrefixIndex
 from lanternfall_lab.options import Options
 from lanternfall_lab.report import shown
 from lanternfall_lab.sim.run import Simulation

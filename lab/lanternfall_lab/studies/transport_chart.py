@@ -15,22 +15,19 @@ from matplotlib.figure import Figure
 from matplotlib.patches import Patch
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, Fleet, InputError, Link, Region
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, Fleet, Link, Region
 from lanternfall.config.loader import load_fleet
 from lanternfall.link.pacer import CreditPacer
-from lanternfall.protocol.control_messages import LinkState, Load
-from lanternfall.protocol.messages import Granted, Urgency
-from lanternfall.protocol.request import (
-    BLOCK_TOKENS,
-    HASH_BYTES,
-    TOKEN_BYTES,
-    Request,
-    Transport,
-    reusable_blocks,
-)
-from lanternfall.scheduler.cluster_state import ClusterState
-from lanternfall.scheduler.planner import JointPlanner, placement_of
-from lanternfall.scheduler.stream import PendingOffer, RoutingRequest
+from lanternfall.protocol.control import Load
+from lanternfall.protocol.links import LinkState
+from lanternfall.protocol.placement import Transport
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.serving import Granted, Urgency
+from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
+from lanternfall.scheduler.routing.planner import JointPlanner, placement_of
+from lanternfall.scheduler.state.pods import ClusterState
+from lanternfall.scheduler.streams.stream import PendingOffer, RoutingRequest
 
 PROMPT_TOKENS = 6000
 _GBPS = np.geomspace(0.4, 100, 25)

@@ -15,7 +15,7 @@ import numpy as np
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.native.mixing import sum_of_terms
 from lanternfall.protocol.reference import MASK, STAND_IN_ALPHABET, Tokens, continuation
-from lanternfall.protocol.request import TOKEN_BYTES
+from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall_lab.workloads.replies import write_replies
 from lanternfall_lab.workloads.scenario import (
     KEY_BITS,

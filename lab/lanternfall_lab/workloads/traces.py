@@ -13,7 +13,8 @@ import msgspec
 from msgspec import Meta, Struct
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Count, Positive
-from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.reference import MASK, mix
 from lanternfall_lab.emulation.events import Event, Partition, SetBootFailures, SetLink
 from lanternfall_lab.workloads.scenario import (

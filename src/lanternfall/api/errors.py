@@ -6,7 +6,7 @@ from http import HTTPStatus
 
 import msgspec
 
-from lanternfall.protocol.request import ANY_OTHER
+from lanternfall.protocol.interfaces import ANY_OTHER
 
 _RETRY_AFTER_MS = (1000, 3000)
 _OUTCOME_NOT_KNOWN = (

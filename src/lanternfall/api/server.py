@@ -23,27 +23,28 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from lanternfall.api import errors
-from lanternfall.api.calls import call_key, tries_before
 from lanternfall.api.errors import ApiError
-from lanternfall.api.http import HttpConnection, HttpRequest, LastCall, Listener, Routed
-from lanternfall.api.ids import FleetClock, IdSigner, read_unverified
-from lanternfall.api.metrics import Metrics
-from lanternfall.api.output import SWEEP_S, OutputProcessor
-from lanternfall.api.preprocessor import ParsedRequest, Preprocessor
+from lanternfall.api.http.connection import HttpConnection, HttpRequest, LastCall, Listener, Routed
+from lanternfall.api.intake import ParsedRequest, Preprocessor
+from lanternfall.api.observe.metrics import Metrics
+from lanternfall.api.observe.stats import StatsQuery, stats
+from lanternfall.api.observe.tracing import Tracer, collector_from
+from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.api.prompt.workers import EngineRendering, TaskPool, weigh_body
+from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
+from lanternfall.api.reply.writer import to_json
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.api.request_log.guard import ResumeGuard
 from lanternfall.api.request_log.reader import NOT_FOUND, Reader
 from lanternfall.api.request_log.records import LongHistory
 from lanternfall.api.request_log.writer import WatermarkReader, Writer
-from lanternfall.api.stats import StatsQuery, stats
-from lanternfall.api.stream import to_json
-from lanternfall.api.task_pool import EngineRendering, TaskPool, weigh_body
-from lanternfall.api.tenants import BAD_KEY, UNAUTHENTICATED, Account, Keyring, Quotas
-from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.api.tracing import Tracer, collector_from
+from lanternfall.api.resume.calls import call_key, tries_before
+from lanternfall.api.resume.ids import FleetClock, IdSigner, read_unverified
+from lanternfall.api.tenants.quotas import BAD_KEY, UNAUTHENTICATED, Account, Keyring, Quotas
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.request import ANY_OTHER, FAST_QUIET_S, QUIET_S
+from lanternfall.protocol.interfaces import ANY_OTHER
+from lanternfall.protocol.request import FAST_QUIET_S, QUIET_S
 from lanternfall.runtime import store
 from lanternfall.runtime.process import CrashNote, allow_many_files
 from lanternfall.runtime.tls import key_for, listen

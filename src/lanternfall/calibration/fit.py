@@ -29,12 +29,14 @@ from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import InputError, Objectives
+from lanternfall.config.errors import InputError
+from lanternfall.config.objectives import Objectives
 from lanternfall.engine.vllm.client import Generation, VllmClient
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.engine.vllm.health import cache_metrics
 from lanternfall.engine.vllm.leases import LEASE_S, Handoff
-from lanternfall.protocol.request import BLOCK_TOKENS, Sampling
+from lanternfall.protocol.sampling import Sampling
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 
 _ASSUMED_KV_BYTES_PER_TOKEN = 131_072  # Llama-3.1-8B in 16 bits.
 _ASSUMED_FABRIC_BYTES_PER_S = 1.25e9

@@ -23,9 +23,11 @@ import aiohttp
 import msgspec
 from msgspec import Struct
 
-from lanternfall.api.tokenizer import Tokenizer, load_tokenizer
+from lanternfall.api.prompt.tokenizer import Tokenizer, load_tokenizer
 from lanternfall.calibration.fit import DecodePoint, Fit, Points, PrefillPoint, as_toml, describe, fit_phases
-from lanternfall.config.fleet import InputError, Objectives, endpoints_in
+from lanternfall.config.engines import endpoints_in
+from lanternfall.config.errors import InputError
+from lanternfall.config.objectives import Objectives
 from lanternfall.engine.vllm.client import KEY_VARIABLE, VllmClient
 from lanternfall.engine.vllm.errors import EngineError
 

@@ -10,7 +10,7 @@ import typer
 
 from lanternfall.cli import operate, serve
 from lanternfall.config import plugins
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 
 app = typer.Typer(
     help="A scheduler for disaggregated LLM serving across regions.",

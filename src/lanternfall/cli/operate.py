@@ -23,7 +23,7 @@ from lanternfall.cli.options import (
     print_json,
     with_poller,
 )
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import POD_ROLES
 
 if TYPE_CHECKING:
@@ -78,7 +78,7 @@ def drain(
     within: Annotated[float, Option(min=0, max=3600, help="Seconds that a pod has to drain.")] = 30.0,
     # Gain: it drains a node without seeing another that serves; not measured. Why off: its streams may have
     # nowhere to go. Turn on: to take out the last one, or a pod while no scheduler answers.
-    # See journal/bug-o8-drain-takes-the-last-pod.md.
+    # See journal/bugs/bug-o8-drain-takes-the-last-pod.md.
     force: Annotated[bool, Option("--force", help="Drain even the last decode pod or scheduler.")] = False,
     state: RunningState = None,
     store: Store = None,
@@ -246,9 +246,9 @@ def reference(
     """Print, as JSON, what one machine with no faults would reply."""
     import numpy as np
 
-    from lanternfall.api.chat_template import template_for
-    from lanternfall.api.openai import ChatMessage
-    from lanternfall.api.tokenizer import load_tokenizer
+    from lanternfall.api.dialects.openai import ChatMessage
+    from lanternfall.api.prompt.template import template_for
+    from lanternfall.api.prompt.tokenizer import load_tokenizer
     from lanternfall.config.loader import load_fleet
     from lanternfall.protocol.reference import reply
 

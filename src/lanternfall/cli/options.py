@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import msgspec
 from typer import Exit, Option
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 
 if TYPE_CHECKING:
     from lanternfall.dashboard.poller import Poller, Where
@@ -85,7 +85,7 @@ def find_cluster(
     state: Path | None, store: str | None, secret_file: Path | None, tls: Path | None
 ) -> "Where":
     """Through the cluster's store or its `cluster.json`. What was typed goes before the environment."""
-    from lanternfall.cluster.layout import read_secret
+    from lanternfall.cluster.local.layout import read_secret
     from lanternfall.cluster.manifest import StoreAccess
     from lanternfall.runtime.tls import Tls
 

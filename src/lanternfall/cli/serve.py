@@ -28,7 +28,7 @@ from lanternfall.cli.options import (
     find_cluster,
     store_addresses,
 )
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -91,9 +91,9 @@ def up(
     """Run a cluster, or this machine's share of one, until interrupted."""
     from msgspec.structs import replace
 
-    from lanternfall.cluster import launch
-    from lanternfall.cluster.launch import tls_from
-    from lanternfall.cluster.layout import make_state_directory, read_secret
+    from lanternfall.cluster.local import up as launch
+    from lanternfall.cluster.local.layout import make_state_directory, read_secret
+    from lanternfall.cluster.local.up import tls_from
     from lanternfall.config.loader import load_fleet, version_of, with_shed
     from lanternfall.dashboard.server import run_dashboard
     from lanternfall.runtime.cores import chosen_cores
@@ -221,8 +221,8 @@ def node(
     engine: Annotated[str | None, Option(metavar="URL", help="The vLLM server that a pod wraps.")] = None,
 ) -> None:
     """Add one node to a running cluster, until interrupted."""
-    from lanternfall.cluster import launch
-    from lanternfall.cluster.layout import make_state_directory, read_secret
+    from lanternfall.cluster.local import up as launch
+    from lanternfall.cluster.local.layout import make_state_directory, read_secret
     from lanternfall.cluster.manifest import published_regions
     from lanternfall.controller.reconciler import EmulatedProvider
     from lanternfall.providers.commands import CommandProvider, read_commands
@@ -277,7 +277,7 @@ def node(
 
 def keys(secret_file: SecretFile) -> None:
     """Print the credentials derived from a secret, as NAME=VALUE lines."""
-    from lanternfall.cluster.layout import read_secret
+    from lanternfall.cluster.local.layout import read_secret
     from lanternfall.runtime.tls import key_for
 
     secret = read_secret(secret_file)
@@ -298,7 +298,7 @@ def store(
     state: Annotated[Path, Option(metavar="DIR", help="Where its data goes.")],
     # Gain: a readiness probe; not measured. Why off: it needs no key, and 200 connections to it added 287 MB
     # (live). Turn on: where only probes can reach it, as on Kubernetes. See journal/a-full-disk.md and
-    # journal/bug-new-strangers-at-the-stores-ports.md.
+    # journal/bugs/bug-new-strangers-at-the-stores-ports.md.
     monitor_port: Annotated[
         int | None,
         Option(min=1, max=65535, help="The port of /healthz, which needs no key."),
@@ -306,13 +306,13 @@ def store(
     tls: TlsDirectory = None,
     # Gain: copying to a peer keeps to the links' shares, and not to 1 MiB a round trip; not measured alone.
     # Why off: a store starts before any fleet is published. Turn on: if a link between store nodes is under about
-    # 10 Gb/s. See journal/bug-a5-store-catch-up-exceeds-a-share.md.
+    # 10 Gb/s. See journal/bugs/bug-a5-store-catch-up-exceeds-a-share.md.
     fleet: Annotated[
         str | None, Option(metavar="NAME|FILE", help="The fleet, whose links' shares its copying keeps to.")
     ] = None,
 ) -> None:
     """Run one node of the store. Store nodes talk to each other 2,000 ports above their clients' port."""
-    from lanternfall.cluster.layout import make_state_directory, read_secret
+    from lanternfall.cluster.local.layout import make_state_directory, read_secret
     from lanternfall.cluster.store.rejoin import run_alone
     from lanternfall.config.loader import load_fleet
     from lanternfall.runtime.tls import Tls
@@ -340,7 +340,7 @@ def publish(
     ] = False,
 ) -> None:
     """Write a fleet to the store. Running nodes apply its tenants, keys, limits and SLOs at once."""
-    from lanternfall.cluster import config_sync
+    from lanternfall.cluster import settings as config_sync
     from lanternfall.config.loader import load_fleet
     from lanternfall.dashboard.text import in_runs
 
@@ -389,7 +389,7 @@ def publish(
 
 def _store_of(path: Path, secret_file: Path | None) -> "StoreAccess":
     """Of the cluster that this `cluster.json` describes, which also shows whether a secret is that cluster's."""
-    from lanternfall.cluster.layout import read_secret
+    from lanternfall.cluster.local.layout import read_secret
     from lanternfall.cluster.manifest import StoreAccess, read_users_manifest
 
     manifest = read_users_manifest(path)
@@ -410,7 +410,7 @@ def dashboard(
     tls: TlsDirectory = None,
 ) -> None:
     """Serve the dashboard of a cluster that `up` does not run, until interrupted."""
-    from lanternfall.cluster.layout import make_state_directory, read_secret
+    from lanternfall.cluster.local.layout import make_state_directory, read_secret
     from lanternfall.cluster.manifest import StoreAccess
     from lanternfall.dashboard.poller import NoAnswer
     from lanternfall.dashboard.server import run_alone

@@ -6,7 +6,7 @@
 `transports` does the I/O, with `wire` to see what becomes of it, and `names` for when DNS is slow.
 """
 
-from lanternfall.client.failover import ClientTimeouts
+from lanternfall.client.endpoints import ClientTimeouts
 from lanternfall.client.transports import (
     AsyncPools,
     AsyncResumingTransport,

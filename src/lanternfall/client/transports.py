@@ -18,7 +18,15 @@ from typing import TYPE_CHECKING, Any
 
 import httpx2
 
-from lanternfall.client.failover import (
+from lanternfall.client.call import (
+    PIECE_BYTES,
+    ClientState,
+    Journey,
+    error_event,
+    note_probe,
+    probe_request,
+)
+from lanternfall.client.endpoints import (
     MAX_MOVES_IN_FLIGHT,
     MAX_RESUMES_IN_FLIGHT,
     PAUSE_TICK_S,
@@ -29,14 +37,6 @@ from lanternfall.client.failover import (
     finish_search,
     take_turn,
     turn_wait_s,
-)
-from lanternfall.client.journey import (
-    PIECE_BYTES,
-    ClientState,
-    Journey,
-    error_event,
-    note_probe,
-    probe_request,
 )
 from lanternfall.client.names import SlowNames, connect_by_the_deadline
 from lanternfall.client.wire import Wire, tapped, tapped_async, watching

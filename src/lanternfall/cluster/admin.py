@@ -25,11 +25,11 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
-from lanternfall.api.http import MAX_HEAD_BYTES, drop, limit_buffers
-from lanternfall.api.orphans import Orphans
-from lanternfall.api.tenants import PROBES_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE, CpuBudget
-from lanternfall.cluster.layout import Setup
-from lanternfall.config.fleet import InputError
+from lanternfall.api.http.connection import MAX_HEAD_BYTES, drop, limit_buffers
+from lanternfall.api.http.orphans import Orphans
+from lanternfall.api.tenants.quotas import PROBES_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE, CpuBudget
+from lanternfall.cluster.local.layout import Setup
+from lanternfall.config.errors import InputError
 from lanternfall.runtime.inlet import read_at_s
 from lanternfall.runtime.tls import Tls, key_for, listen
 

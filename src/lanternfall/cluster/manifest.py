@@ -17,11 +17,12 @@ from typing import TypeVar
 import msgspec
 from msgspec import Struct
 
-from lanternfall.cluster.layout import Layout
-from lanternfall.config.fleet import Fleet, InputError
-from lanternfall.config.loader import model_digest, models_agree, startup_digest
+from lanternfall.cluster.local.layout import Layout
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.settings import model_digest, models_agree, startup_digest
 from lanternfall.protocol.node import POD_ROLES, Role, Store, StoreEntry, starting_nodes
-from lanternfall.runtime.membership import MemberRecord, read_incarnation, read_members
+from lanternfall.runtime.members import MemberRecord, read_incarnation, read_members
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_atomically, write_if_room
 from lanternfall.runtime.store import PROBE_S, StoreAway, StoreConnection, Table

@@ -18,23 +18,24 @@ from typing import Any, Protocol, cast
 import uvloop
 from prometheus_client import REGISTRY
 
-from lanternfall.api.output import ROWS_AT_ONCE
+from lanternfall.api.reply.delivery import ROWS_AT_ONCE
 from lanternfall.api.server import ApiServer
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.config_sync import Reconfigure, SettingsFollower
-from lanternfall.cluster.layout import Setup, Spec
+from lanternfall.cluster.local.layout import Setup, Spec
+from lanternfall.cluster.local.supervisor import HURRY, Supervisor, SupervisorPipe
 from lanternfall.cluster.manifest import BootstrapConfig, keep_published
+from lanternfall.cluster.settings import Reconfigure, SettingsFollower
 from lanternfall.cluster.store.rejoin import become_store
 from lanternfall.cluster.store.server import store_site
-from lanternfall.cluster.supervisor import HURRY, Supervisor, SupervisorPipe
 from lanternfall.config import plugins
-from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
 from lanternfall.engine.vllm.engine import VllmEngine
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.control_messages import CLOUD_NODE, Drain
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls, starting_nodes
+from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall.runtime.process import log_to, logging_in_background, tune_garbage_collector
 from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics

@@ -5,129 +5,23 @@ to ask another for them, so they still hold while the store or a link gate is aw
 """
 
 import math
-from collections.abc import Iterable
-from dataclasses import dataclass
 from functools import cached_property
-from typing import Annotated, NamedTuple
-from urllib.parse import parse_qs, urlsplit
+from typing import Annotated
 
-from msgspec import UNSET, Meta, Struct, UnsetType, field
-from msgspec.structs import asdict, replace
+from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Count, NotNegative, Positive, Profile
-
-
-class InputError(Exception):
-    """A file or an option is wrong. The message names the field or line, and is shown with no traceback."""
-
+from lanternfall.config.fields import Delay, Gbps, Name, PositiveSize, Size, Url
+from lanternfall.config.objectives import (
+    Objectives,
+)
+from lanternfall.config.tenants import Tenant
 
 BYTES_PER_S_PER_GBPS = 125_000_000
 DEFAULT_PROFILE = "default"
 STORE_COUNTS = (1, 3, 5)  # Odd, for a majority. Each node has everything, and NATS keeps at most five copies.
 _REAL_ENGINES_ADMISSION_WAIT_S = 60.0
-
-Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,31}$")]
-Url = Annotated[str, Meta(pattern=r"^https?://\S+$")]
-Size = Annotated[int, Meta(ge=0, le=100_000)]
-PositiveSize = Annotated[int, Meta(ge=1, le=100_000)]
-Delay = Annotated[float, Meta(ge=0, le=86_400)]
-Gbps = Annotated[float, Meta(ge=0.1, le=1e6)]
-
-
-Milliseconds = Annotated[float, Meta(gt=0, le=3_600_000)]
-Wait = Annotated[float, Meta(ge=0, le=600_000)]
-Factor = Annotated[float, Meta(ge=1, le=1000)]
-Share = Annotated[float, Meta(ge=0, le=1)]
-
-# Decode steps aim a little below the TPOT SLO, so that a stream which was held up catches up again.
-_STEP_SHARE_OF_TPOT = 0.99
-
-
-class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """The latency objectives (SLOs) that an operator sets in the fleet file, and how much load may be shed.
-
-    Schedulers refuse a request that cannot meet its TTFT SLO, and pods pack decode batches up to the TPOT
-    SLO. TTFT, waiting and shedding concern one request, so a tenant may have its own. TPOT and the
-    delivery interval belong to a batch that tenants share, so the whole fleet has one of each.
-    """
-
-    ttft_base_ms: Milliseconds = 500.0
-    ttft_prefill_factor: Factor = 2.0  # Times the prompt's cold prefill time, added to the base.
-    # How long a request that no pod can serve on time may queue. For the default, see `Fleet.admission_wait_s`.
-    # It is off only with simulated engines. Gain: a burst is served and not refused. Live, on one CPU engine, all
-    # 128 prompts were served, where a wait of 2 s refused 66 to 82. Why off: a wait costs goodput as an overload
-    # begins, and without one the simulated figures do not move. Turn on: if callers would rather be late than
-    # refused. See journal/waiting-at-admission.md.
-    admission_wait_ms: Wait | None = None
-    tpot_ms: Milliseconds = 50.0
-    # A busy pod sends a stream its tokens this often. Silence is also how a lost pod is noticed.
-    delivery_interval_ms: Annotated[float, Meta(ge=1, le=1000)] = 200.0
-    # Where engines support it, a running context this long has its KV cache replicated, so that a failover is
-    # quick.
-    replicate_from_tokens: Annotated[int, Meta(ge=0, le=10**18)] = 0
-    shed: Share = 1.0  # The largest share of requests that may be refused to make room for cheaper ones.
-    shed_length_factor: Factor = 4.0  # Prompts of any one length may lose this many times that share.
-
-    @property
-    def tpot_s(self) -> float:
-        return self.tpot_ms / 1000
-
-    @property
-    def delivery_interval_s(self) -> float:
-        return self.delivery_interval_ms / 1000
-
-    @property
-    def step_target_s(self) -> float:
-        """The decode step that batches are packed up to, since a step has a large fixed cost."""
-        return _STEP_SHARE_OF_TPOT * self.tpot_s
-
-    @property
-    def first_step_s(self) -> float:
-        """The usual time to a new stream's first token: it waits for the step in progress, then takes one."""
-        return 1.5 * self.step_target_s
-
-    @property
-    def shed_of_one_length(self) -> float:
-        return min(self.shed * self.shed_length_factor, 1.0)
-
-    def ttft_s(self, profile: Profile, prompt_tokens: int) -> float:
-        """How long a request may wait for its first token."""
-        return self.ttft_base_ms / 1000 + self.ttft_prefill_factor * profile.prefill_s(prompt_tokens)
-
-    def max_queue_s(self, slack_s: float, work_s: float) -> float:
-        """How long a queue a new prefill may join, given how long it could wait and still be on time.
-
-        A long prompt has a looser TTFT SLO, and that extra slack is kept for the more urgent prefills that will
-        overtake it. If it were spent on queueing too, queues would fill with prefills that nothing can overtake,
-        and only more long ones would fit.
-        """
-        return max(self.ttft_base_ms / 1000, slack_s - work_s)
-
-    def decode_room_s(self, profile: Profile, slowdown: float = 1.0) -> float:
-        """How much decode load one lane can carry and still keep its streams on time."""
-        fixed_s = profile.decode_d_ms / 1000
-        return max(self.step_target_s / slowdown - fixed_s, 0.05 * fixed_s)
-
-
-def pays_to_split(profile: Profile, objectives: Objectives, servers: int) -> bool:
-    """Disaggregation pays only if the fixed costs of all the decode steps add up to one server's time or more.
-
-    That is the most that a split can save, and it has costs of its own: transfers, second copies, and shorter lists
-    of servers to choose from. Otherwise each server does both jobs, and KV cache moves only when that is cheaper.
-    """
-    return servers * profile.step_s(0, 0) >= objectives.step_target_s
-
-
-class TenantObjectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """One tenant's overrides of the fleet's `Objectives`."""
-
-    ttft_base_ms: Milliseconds | None = None
-    ttft_prefill_factor: Factor | None = None
-    admission_wait_ms: Wait | None = None
-    shed: Share | None = None
-
-    def over(self, usual: Objectives) -> Objectives:
-        return replace(usual, **{key: value for key, value in asdict(self).items() if value is not None})
 
 
 class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -201,24 +95,6 @@ class Link(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     @property
     def delay_s(self) -> float:
         return self.rtt_ms / 2000
-
-
-class Tenant(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    name: Name
-    key_sha256: tuple[Annotated[str, Meta(pattern="^[0-9a-f]{64}$")], ...] = ()  # Several, for rotation.
-    # False revokes the key that is derived from the secret. Unset, it is not encoded, so 0.2.0 can read the rest.
-    has_cluster_key: bool | UnsetType = UNSET
-    weight: Positive = 1.0  # Its share of capacity when there is not enough.
-    # Gain: hits on other tenants' prefixes; not measured. Why off: timing shows a tenant what others of its
-    # domain have sent. Turn on: for tenants that may know that of each other.
-    # See journal/a-tokenizer-for-each-domain.md.
-    cache_domain: str | None = None  # Tenants of one domain share prefixes. By default each has its own.
-    # Both limits. Gain: a hard cap on one tenant; not measured. Why off: no reason is recorded, but fair shares
-    # hold back a flood without them. Turn on: to cap a tenant even while there is room. Fair shares are in
-    # journal/charging-every-caller.md, and these limits in docs/api.md.
-    max_requests_per_s: Positive | None = None  # At each scheduler.
-    max_streams: Count | None = None  # At each scheduler.
-    objectives: TenantObjectives = TenantObjectives()
 
 
 class Sizing(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -343,138 +219,3 @@ def _scale_region(region: Region, factor: float) -> Region:
         min_decode_pods=min(scale(region.min_decode_pods), decode_pods),
         max_pods=region.max_pods and max(scale(region.max_pods), pods),
     )
-
-
-_USUAL_FIXED_FRACTION = 0.15
-# Added to the senders' minimums. Without it, a large region's schedulers have too little to report on its pods.
-_MIN_SPARE_FRACTION = 0.05
-_MAX_FIXED_FRACTION = 0.75
-# The minimum sender quota is this many of the sender's largest messages: two for bursts, one for the steady rate.
-_MIN_MESSAGES = 3
-
-
-@dataclass(frozen=True)
-class _SenderKind:
-    largest_message_bytes: int
-    weight: float  # This kind's claim on what is left once every sender has its minimum.
-
-
-_KINDS = {
-    "scheduler": _SenderKind(600_000, 45),  # The longest prompt is 512 KB.
-    "pod": _SenderKind(128_000, 40),
-    "control": _SenderKind(32_000, 2),  # Gates, controllers and the cloud.
-    # Started by hand, in any role. It sends only while it holds a quota lease.
-    "guest": _SenderKind(600_000, 10),
-    "store": _SenderKind(300_000, 13),  # The store and its clients. Only copying and backlogs are paced.
-}
-_KIND_OF_ROLE = {
-    "scheduler": "scheduler",
-    "prefill": "pod",
-    "decode": "pod",
-    "guest": "guest",
-    "store": "store",
-}
-
-
-@dataclass(frozen=True)
-class SenderQuota:
-    bytes_per_s: float  # In any one second.
-    burst_bytes: float  # At one instant, and so the largest message.
-
-
-def senders_in(fleet: Fleet, name: str) -> dict[str, int]:
-    """How many of each kind could ever send from that region."""
-    region = fleet.region_named[name]
-    return {
-        "scheduler": region.schedulers,
-        "pod": region.quota_pods,
-        "control": region.gates + fleet.controllers + 1,
-        "guest": region.guests,
-        "store": 1,
-    }
-
-
-class LinkQuotas:
-    """How a link's reserved share is divided, by the fleet file alone.
-
-    A fixed part goes to everything that could ever send from the link's region, each with its own quota. That
-    needs no lease, so prompts and tokens flow with every gate and the store gone. The rest is the gate's to lease
-    out for KV cache. The parts add up to the share, so the link stays within it as long as every sender keeps to
-    its part.
-    """
-
-    def __init__(self, fleet: Fleet, link: Link, stated_counts: Iterable[tuple[int, ...]] = ()) -> None:
-        """Room is made for the most senders of each kind that any of `stated_counts` has, or the fleet file."""
-        self._senders = senders_in(fleet, link.source)
-        for counts in stated_counts:
-            for kind, count in zip(self._senders, counts, strict=False):
-                self._senders[kind] = max(self._senders[kind], count)
-        share = link.reserved_bytes_per_s
-        minimum = _MIN_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
-        self.min_reserved_bytes_per_s = minimum / _MAX_FIXED_FRACTION
-        wanted = max(minimum + share * _MIN_SPARE_FRACTION, share * _USUAL_FIXED_FRACTION)
-        self.fixed_bytes_per_s = min(wanted, share * _MAX_FIXED_FRACTION)
-        self.leased_bytes_per_s = share - self.fixed_bytes_per_s
-        self._squeeze = min(1.0, self.fixed_bytes_per_s / minimum)  # Below 1 only while counts change.
-        weights = sum(_KINDS[kind].weight for kind, senders in self._senders.items() if senders)
-        self._spare_per_weight = max(0.0, self.fixed_bytes_per_s - minimum) / weights
-
-    def sender_quota(self, role: str) -> SenderQuota:
-        """What one node of that role may send without a lease. Nothing, if the fleet file has none there."""
-        name = _KIND_OF_ROLE.get(role, "control")
-        kind, senders = _KINDS[name], self._senders[name]
-        if not senders:
-            return SenderQuota(0.0, 0.0)
-        largest_bytes = kind.largest_message_bytes * self._squeeze
-        spare = self._spare_per_weight * kind.weight / senders
-        return SenderQuota(_MIN_MESSAGES * largest_bytes + spare, largest_bytes + spare / 10)
-
-
-class EngineEndpoints(NamedTuple):
-    """Where an engine publishes and replays its KV events. It does not report these, so its URL names them."""
-
-    # `kv_events` and `kv_replay`. Gain: the pod learns what the engine evicts, and `replay` recovers dropped
-    # events; not measured. Why off: vLLM must be started with them, and does not protect the prompts' tokens that
-    # they hold. Turn on: wherever those ports can be kept private. See journal/one-agent-on-vllm.md.
-    events: str | None
-    replay: str | None
-
-
-def _settings_in(url: str) -> dict[str, str]:
-    return {
-        name: values[-1] for name, values in parse_qs(urlsplit(url).query, keep_blank_values=True).items()
-    }
-
-
-def device_in(url: str) -> str | None:
-    """From `http://host:8000?device=cpu`."""
-    if (device := _settings_in(url).get("device")) not in ("cpu", "gpu", None):
-        raise InputError(f"`device` of engine {url} must be `cpu` or `gpu`")
-    return device
-
-
-def step_tokens_in(url: str) -> int:
-    """From `http://host:8000?step_tokens=1024`: its `--max-num-batched-tokens`, which no route shows."""
-    given = _settings_in(url).get("step_tokens", "2048")
-    if not given.isdecimal() or int(given) < 512:
-        raise InputError(f"`step_tokens` of engine {url} must be a number from 512 up")
-    return int(given)
-
-
-def endpoints_in(url: str) -> EngineEndpoints:
-    """From `http://host:8000?kv_events=5557&kv_replay=5558`. Each is a port on that host, or a ZeroMQ address."""
-    parts = urlsplit(url)
-    given = {
-        name: value for name, value in _settings_in(url).items() if name not in ("device", "step_tokens")
-    }
-    host = f"[{parts.hostname}]" if ":" in (parts.hostname or "") else parts.hostname
-    for name, value in given.items():
-        if name not in ("kv_events", "kv_replay") or "kv_events" not in given:
-            raise InputError(
-                f"engine {url} may have only `kv_events`, `kv_replay` with that, `device` and `step_tokens`"
-            )
-        if value.isdecimal():
-            given[name] = f"tcp://{host}:{value}"
-        elif not value.startswith(("tcp://", "ipc://")):
-            raise InputError(f"`{name}` of engine {url} must be a port, or start with tcp:// or ipc://")
-    return EngineEndpoints(given.get("kv_events"), given.get("kv_replay"))

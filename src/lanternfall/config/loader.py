@@ -9,26 +9,18 @@ same GPUs, links and schedulers at every scale.
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from hashlib import blake2s
 from itertools import permutations
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import (
-    BYTES_PER_S_PER_GBPS,
-    DEFAULT_PROFILE,
-    STORE_COUNTS,
-    Fleet,
-    InputError,
-    LinkQuotas,
-    Objectives,
-    Tenant,
-    device_in,
-    endpoints_in,
-    step_tokens_in,
+from lanternfall.config.engines import device_in, endpoints_in, step_tokens_in
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, STORE_COUNTS, Fleet
+from lanternfall.config.quotas import LinkQuotas
+from lanternfall.config.settings import (
+    FileVersion,
 )
 
 BUILT_IN = {path.stem: path for path in sorted(Path(__file__).with_name("fleets").glob("*.toml"))}
@@ -39,18 +31,6 @@ _SERVER_FABRIC_BYTES_PER_S = 100e9
 # In a region. Fewer cannot disaggregate prefill from decode, and make the region's own requests late.
 _MIN_SERVERS = 8
 _RACK_HOST_MEMORY_BYTES = 11_000_000_000_000
-
-
-LIVE_KEYS = ("tenants", "objectives")
-_FIXED_KEYS = (
-    "model",
-    "tokenizer",
-    "chat_template",
-    "stores",
-    "cache_shrink",
-    "adapters",
-    "engines_parse_reasoning",
-)
 
 
 def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
@@ -85,11 +65,6 @@ def checked(fleet: Fleet, source: str) -> Fleet:
     if problem := next(problems(fleet), None) or next(_narrow_links(fleet), None):
         raise InputError(f"{source}: {problem}")
     return fleet
-
-
-class FileVersion(Struct, frozen=True):
-    written_at_ms: int = 0  # Or moved, or given another owner or mode. Never later than now.
-    identity: tuple[int, int] = (0, 0)  # Which only writing or replacing it changes.
 
 
 def version_of(name_or_path: str) -> FileVersion:
@@ -218,81 +193,6 @@ def _narrow_links(fleet: Fleet) -> Iterator[str]:
 
 def _repeats(key: str, names: Iterable[str]) -> Iterator[str]:
     return (f"`{key}` lists {name} twice" for name, times in Counter(names).items() if times > 1)
-
-
-class Settings(Struct, frozen=True):
-    """The *live settings*, tenants and SLOs, which a running cluster takes up with no restart.
-
-    They only steer decisions, so nodes that briefly disagree about them still give right answers. Most other keys
-    of a fleet file size something at a node's start, such as its quota on a link. A few (`_FIXED_KEYS`) decide
-    what a token or a stored record means, and nodes that disagree about those must never run together.
-    """
-
-    serial: int  # Rises with each publication, so an old copy or a lagging replica never undoes a newer one.
-    # Under `up`, a digest of the fleet that it was started with. An `up` with another keeps only `revoked_sha256`.
-    basis: str
-    tenants: tuple[Tenant, ...]
-    objectives: Objectives
-    model_digest: str = ""  # A node that missed a change of model learns of it here, and stops.
-    revoked_sha256: frozenset[str] = frozenset()  # Under `up`, whose fleet file may list them still.
-    # Random ids of the latest publications that it is known to follow, and last its own. 0.2.0 kept none.
-    history: tuple[int, ...] = ()
-
-    def over(self, fleet: Fleet) -> Fleet:
-        return replace(fleet, tenants=self.tenants, objectives=self.objectives)
-
-
-class SettingsStatus(Struct, frozen=True):
-    """What one node says of its live settings."""
-
-    serial: int  # Of the settings in force.
-    refused_serial: int = 0
-    refusal: str = ""  # Why it could not take up newer ones.
-    is_saved: bool = True  # Whether those in force are on its disk.
-    is_busy: bool = False  # It is taking up newer ones, which is slow if they add many cache domains.
-    publication_id: int = 0  # The last of their `history`.
-
-
-def digest(fleet: Fleet) -> str:
-    return blake2s(msgspec.json.encode(fleet, order="sorted"), digest_size=8).hexdigest()
-
-
-def startup_digest(fleet: Fleet) -> str:
-    """Covers all that a node reads only as it starts."""
-    return digest(replace(fleet, tenants=(), objectives=Objectives()))
-
-
-def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:
-    """Covers what a token or a block of KV cache means, and which shard of the request log has a page.
-
-    A fleet that 0.2.0 published has no `text_digest`.
-    """
-    profile = fleet.default_profile
-    model = fleet.model, fleet.adapters, fleet.engines_parse_reasoning, fleet.has_real_engines
-    cache = fleet.cache_shrink, profile.kv_bytes_per_token, profile.layers
-    return (
-        blake2s(msgspec.json.encode([model, cache, fleet.stores]) + alphabet, digest_size=8).hexdigest()
-        + text_digest
-    )
-
-
-def models_agree(one: str, other: str) -> bool:
-    """Compares two of `model_digest`, as far as both go. A node of 0.2.0 has none."""
-    return one.startswith(other) or other.startswith(one)
-
-
-def changed_keys(old: Fleet, new: Fleet) -> list[str]:
-    return [key for key in Fleet.__struct_fields__ if getattr(old, key) != getattr(new, key)]
-
-
-def incompatibilities(old: Fleet, new: Fleet) -> Iterator[str]:
-    """Why a node of the new fleet could not run beside one of the old."""
-    yield from (f"`{key}`" for key in changed_keys(old, new) if key in _FIXED_KEYS)
-    for key in ("kv_bytes_per_token", "layers"):
-        if getattr(old.default_profile, key) != getattr(new.default_profile, key):
-            yield f"`profiles.default.{key}`"
-    if old.has_real_engines != new.has_real_engines:
-        yield "whether its engines are real"
 
 
 def with_host_memory(racks: Fleet) -> Fleet:

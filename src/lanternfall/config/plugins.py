@@ -7,7 +7,7 @@ declares entry points in these groups, and a deployment that leaves it out can r
 from functools import cache
 from importlib.metadata import EntryPoint, entry_points
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 
 COMMANDS = "lanternfall.commands"  # Each is a function for typer.
 POLICIES = "lanternfall.policies"  # Each makes `Cores` from the value of `--policy`.

@@ -22,8 +22,9 @@ from lanternfall.controller.policy import (
     State,
 )
 from lanternfall.controller.reconciler import EmulatedProvider, Provider, Reconciler
-from lanternfall.protocol.control_messages import Demand, Drain, FlexLoad, Listing, Usage
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Lease, Member, Node, NodeIO, StoreEntry
+from lanternfall.protocol.lease import Lease
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO, StoreEntry
+from lanternfall.protocol.sizing import Demand, Drain, FlexLoad, Listing, Usage
 
 _log = logging.getLogger(__name__)
 

@@ -26,7 +26,7 @@ from lanternfall.controller.forecast import (
     pod_speed,
 )
 from lanternfall.controller.policy import Observation, Size, SizingPlan, lane_factor, recall
-from lanternfall.protocol.control_messages import Prices
+from lanternfall.protocol.sizing import Prices
 
 _COARSE_STEPS = 24
 

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Sizing
 from lanternfall.controller.policy import Observation, Traffic
-from lanternfall.protocol.control_messages import prefills_for_s
+from lanternfall.protocol.sizing import prefills_for_s
 
 _SURGE = 1.5  # A rate this many times the level, beyond chance, is a new level and not noise or a trend.
 CHANCE_SIGMAS = 3.0

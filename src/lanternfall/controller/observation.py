@@ -14,7 +14,8 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.controller.policy import Intents, Observation, RegionObservation, Size, Traffic
-from lanternfall.protocol.control_messages import (
+from lanternfall.protocol.node import Member
+from lanternfall.protocol.sizing import (
     FRESH_S,
     Demand,
     FlexLoad,
@@ -25,7 +26,6 @@ from lanternfall.protocol.control_messages import (
     Quote,
     Usage,
 )
-from lanternfall.protocol.node import Member
 
 _FORGET_S = 600.0
 _MAX_OFFERED_PER_S = 50_000  # At one scheduler: far beyond what a process can parse.

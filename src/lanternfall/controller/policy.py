@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Struct, field
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages import LaunchOrder, PodRole, Prices
+from lanternfall.protocol.sizing import LaunchOrder, PodRole, Prices
 
 Memory = TypeVar("Memory", bound=Struct)
 

@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.controller.observation import Rented, size_of
 from lanternfall.controller.policy import Intents, RegionObservation, Size, Traffic
-from lanternfall.protocol.control_messages import (
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.sizing import (
     CLOUD_NODE,
     AskListing,
     Launch,
@@ -24,7 +25,6 @@ from lanternfall.protocol.control_messages import (
     Quote,
     Terminate,
 )
-from lanternfall.protocol.node import Node
 
 
 class Provider(Protocol):

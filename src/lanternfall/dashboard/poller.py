@@ -16,8 +16,9 @@ from typing import Any, Literal
 import aiohttp
 import msgspec
 
-from lanternfall.api.stats import PodStats, StatsQuery, StatsSnapshot
+from lanternfall.api.observe.stats import PodStats, StatsQuery, StatsSnapshot
 from lanternfall.cluster.admin import AdminClient, Unreachable
+from lanternfall.cluster.local.supervisor import Fault
 from lanternfall.cluster.manifest import (
     ClusterManifest,
     Discovery,
@@ -27,14 +28,14 @@ from lanternfall.cluster.manifest import (
     store_greets,
 )
 from lanternfall.cluster.store.peers import ask_status
-from lanternfall.cluster.supervisor import Fault
-from lanternfall.config.fleet import InputError
-from lanternfall.config.loader import SettingsStatus, startup_digest
+from lanternfall.config.errors import InputError
+from lanternfall.config.settings import SettingsStatus, startup_digest
 from lanternfall.controller.policy import Snapshot
 from lanternfall.dashboard.snapshot import Answers, ClusterSnapshot, SnapshotBuilder
-from lanternfall.protocol.control_messages import CLOUD_NODE, Listing, Reading
+from lanternfall.protocol.links import Reading
 from lanternfall.protocol.node import POD_ROLES
-from lanternfall.scheduler.reachability import MAX_PROBED, PROBING_S
+from lanternfall.protocol.sizing import CLOUD_NODE, Listing
+from lanternfall.scheduler.state.reachability import MAX_PROBED, PROBING_S
 
 _CONNECT_S, _READ_S = 1.5, 6.0
 _STORE_WRITE = aiohttp.ClientTimeout(total=2.0)  # As long as any node waits for one.

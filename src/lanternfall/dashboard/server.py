@@ -29,11 +29,11 @@ from msgspec import Meta, Struct, to_builtins
 from msgspec.structs import asdict, replace
 
 from lanternfall.cluster.admin import AdminServer, json_response
-from lanternfall.cluster.layout import DASHBOARD_NODE, LOOPBACK, FreePorts, Setup
+from lanternfall.cluster.local.layout import DASHBOARD_NODE, LOOPBACK, FreePorts, Setup
+from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.cluster.manifest import MANIFEST_FILE, StoreAccess, fetch
-from lanternfall.cluster.supervisor import SupervisorPipe
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.dashboard.poller import NoAnswer, Poller, Where, open_poller
 from lanternfall.dashboard.snapshot import ClusterSnapshot
 from lanternfall.protocol import reference

@@ -14,14 +14,15 @@ from typing import Literal, TypeVar
 from msgspec import Struct
 from msgspec.structs import asdict
 
-from lanternfall.api.stats import PodStats, RegionStats, RequestStats, StatsSnapshot, TenantStats
-from lanternfall.api.tenants import TenantTotals
+from lanternfall.api.observe.stats import PodStats, RegionStats, RequestStats, StatsSnapshot, TenantStats
+from lanternfall.api.tenants.quotas import TenantTotals
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
-from lanternfall.config.loader import SettingsStatus
+from lanternfall.config.settings import SettingsStatus
 from lanternfall.controller.policy import Snapshot
-from lanternfall.protocol.control_messages import Instance, Listing, Reading
+from lanternfall.protocol.links import Reading
 from lanternfall.protocol.node import POD_ROLES
+from lanternfall.protocol.sizing import Instance, Listing
 
 WINDOW_S = 10.0
 

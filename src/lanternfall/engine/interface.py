@@ -20,7 +20,9 @@ from typing import Generic, NamedTuple, TypeVar
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.native.decoding import Frames
-from lanternfall.protocol.messages import (
+from lanternfall.protocol.identity import EngineModel
+from lanternfall.protocol.reply import Delta, EngineFailure
+from lanternfall.protocol.serving import (
     CacheHit,
     DeclineReason,
     Keep,
@@ -31,7 +33,6 @@ from lanternfall.protocol.messages import (
     Render,
     Working,
 )
-from lanternfall.protocol.request import Delta, EngineFailure, EngineModel
 
 ALL_LAYERS = -1  # In place of a layer group's number.
 

@@ -14,8 +14,8 @@ from collections import defaultdict
 from typing import Protocol
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages import KeyChanges
-from lanternfall.protocol.request import HASH_BYTES
+from lanternfall.protocol.control import KeyChanges
+from lanternfall.protocol.tokens import HASH_BYTES
 
 KEY_SPACING_BLOCKS = 8
 _REMOTE_SPACING_BLOCKS = 32

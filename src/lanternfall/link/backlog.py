@@ -9,7 +9,7 @@ from bisect import bisect_right
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from lanternfall.protocol.control_messages import CREDIT_VALID_S, MAX_BACKLOG_S
+from lanternfall.protocol.links import CREDIT_VALID_S, MAX_BACKLOG_S
 
 _MAX_TRANSFERS = 512
 _SILENT_S = 3.0

@@ -11,7 +11,8 @@ from lanternfall.config.fleet import Fleet, Link
 from lanternfall.link.backlog import Backlog, Transfer
 from lanternfall.link.estimator import CapacityEstimator, Probing
 from lanternfall.link.pacer import SPAN_S, CreditPacer
-from lanternfall.protocol.control_messages import (
+from lanternfall.protocol.lease import Lease
+from lanternfall.protocol.links import (
     URGENT_S,
     Ack,
     CreditAsk,
@@ -25,7 +26,7 @@ from lanternfall.protocol.control_messages import (
     ProbeAck,
     SendCredit,
 )
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Lease, Member, Node, NodeIO
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO
 
 _USE_MEMORY_S = 1.0
 

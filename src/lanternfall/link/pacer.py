@@ -9,10 +9,12 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
-from lanternfall.config.fleet import Fleet, Link, LinkQuotas
+from lanternfall.config.fleet import Fleet, Link
+from lanternfall.config.quotas import LinkQuotas
 from lanternfall.link.estimator import CREDIT_S
-from lanternfall.protocol.control_messages import CREDIT_VALID_S
-from lanternfall.protocol.node import CLOCK_RATE_MARGIN, Lease, NodeIO
+from lanternfall.protocol.lease import CLOCK_RATE_MARGIN, Lease
+from lanternfall.protocol.links import CREDIT_VALID_S
+from lanternfall.protocol.node import NodeIO
 
 SPAN_S = 1.0 + CREDIT_VALID_S
 _FILL = 0.9  # Of the true capacity. The rest keeps the link's queue short for prompts and tokens.

@@ -12,9 +12,9 @@ from typing import Any
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.engine.interface import Engine
 from lanternfall.engine.kv_events import KEY_SPACING_BLOCKS, KvEventPublisher
-from lanternfall.pod.prefill_scheduler import PrefillScheduler
+from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.state import Job
-from lanternfall.protocol.messages import (
+from lanternfall.protocol.serving import (
     MEMORY_LIMIT,
     DeclineReason,
     Granted,
@@ -23,7 +23,7 @@ from lanternfall.protocol.messages import (
     Urgency,
     room_tokens_in,
 )
-from lanternfall.protocol.request import (
+from lanternfall.protocol.tokens import (
     BLOCK_TOKENS,
     HASH_BYTES,
     TOKEN_BYTES,

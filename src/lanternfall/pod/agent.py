@@ -15,29 +15,18 @@ from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.kv_replication import CacheHandover
 from lanternfall.pod.state import BuildEngine, PodNode
-from lanternfall.protocol.control_messages import (
+from lanternfall.protocol.control import (
     MAX_SLACK_S,
     MAX_STATUS_GAP_S,
-    NOTICE_DRAIN_S,
-    NOTICE_MIGRATIONS_S,
     STATUS_INTERVAL_S,
-    URGENT_S,
     AllKeys,
-    Drain,
-    LinkDone,
-    LinkGrant,
-    LinkRefusal,
-    LinkReport,
     Load,
-    PodRole,
-    Prices,
     Resync,
-    SendCredit,
     Status,
-    Usage,
-    prefills_for_s,
 )
-from lanternfall.protocol.messages import (
+from lanternfall.protocol.links import URGENT_S, LinkDone, LinkGrant, LinkRefusal, LinkReport, SendCredit
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, NodeIO
+from lanternfall.protocol.serving import (
     Attach,
     Blocks,
     CacheTargets,
@@ -58,7 +47,15 @@ from lanternfall.protocol.messages import (
     ReplicaWanted,
     TokenFrame,
 )
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, NodeIO
+from lanternfall.protocol.sizing import (
+    NOTICE_DRAIN_S,
+    NOTICE_MIGRATIONS_S,
+    Drain,
+    PodRole,
+    Prices,
+    Usage,
+    prefills_for_s,
+)
 
 USAGE_INTERVAL_S = 1.0
 _SMOOTHING, _FABRIC_SMOOTHING = 0.2, 0.15

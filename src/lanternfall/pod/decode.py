@@ -18,9 +18,12 @@ from lanternfall.engine.interface import Progress, Sequence
 from lanternfall.native.decoding import Frames
 from lanternfall.pod.admission import OUTPUT_AHEAD_TOKENS
 from lanternfall.pod.kv_replication import Replicas
-from lanternfall.pod.replay_sender import ReplaySender
+from lanternfall.pod.replay import ReplaySender
 from lanternfall.pod.state import DecodeStream, Job, PodNode
-from lanternfall.protocol.messages import (
+from lanternfall.protocol.message import Message
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.serving import (
     Attach,
     ChangeReplicaHolder,
     Claimed,
@@ -30,7 +33,6 @@ from lanternfall.protocol.messages import (
     Keep,
     KeepWanted,
     Listening,
-    Message,
     Migrate,
     PassthroughDeltas,
     Replay,
@@ -38,8 +40,7 @@ from lanternfall.protocol.messages import (
     TokenFrame,
     passthrough_messages,
 )
-from lanternfall.protocol.node import Node
-from lanternfall.protocol.request import BLOCK_TOKENS, GOES_ON, ROW_BYTES, ROW_TOKENS, TOKEN_BYTES, Delta
+from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON, ROW_BYTES, ROW_TOKENS, TOKEN_BYTES
 
 REPLAY_BUFFER_S = 30.0
 

@@ -13,8 +13,8 @@ from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.kv_transfer import KvSender
 from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.pod.state import Job, Phase, PodNode, RemoteTransfer
-from lanternfall.protocol.control_messages import Ack
-from lanternfall.protocol.messages import (
+from lanternfall.protocol.links import Ack
+from lanternfall.protocol.serving import (
     EXPIRY_GRACE_S,
     QUESTION,
     Attach,
@@ -30,7 +30,7 @@ from lanternfall.protocol.messages import (
     TokenFrame,
     Urgency,
 )
-from lanternfall.protocol.request import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
+from lanternfall.protocol.tokens import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
 
 # One pod may be both an attempt's decode pod and its source, so a source's job is named with this bit added.
 _SOURCE_BIT = 1 << 31

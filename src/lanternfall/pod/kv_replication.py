@@ -13,7 +13,7 @@ from typing import Any
 from lanternfall.engine.interface import ALL_LAYERS, Replication, Sequence
 from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.pod.state import DecodeStream, PodNode
-from lanternfall.protocol.messages import (
+from lanternfall.protocol.serving import (
     AskCacheTargets,
     CacheTargets,
     DropReplica,
@@ -24,7 +24,7 @@ from lanternfall.protocol.messages import (
     ReplicaWanted,
     Urgency,
 )
-from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES
+from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES
 
 _TICK_S = 0.1
 _ASK_EVERY_TICKS = 10

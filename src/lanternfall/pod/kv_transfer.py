@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lanternfall.engine.interface import ALL_LAYERS
 from lanternfall.pod.state import Job, Phase, PodNode, RemoteTransfer
-from lanternfall.protocol.control_messages import (
+from lanternfall.protocol.links import (
     CREDIT_VALID_S,
     CreditAsk,
     LinkAsk,
@@ -19,9 +19,9 @@ from lanternfall.protocol.control_messages import (
     LinkReport,
     SendCredit,
 )
-from lanternfall.protocol.messages import Blocks, KvChunk, RemoteBlocks
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.request import BLOCK_TOKENS, LAYER_GROUPS
+from lanternfall.protocol.serving import Blocks, KvChunk, RemoteBlocks
+from lanternfall.protocol.tokens import BLOCK_TOKENS, LAYER_GROUPS
 
 _GATE_SILENT_S = 1.5
 _CONNECTING_POLL_S = 0.01

@@ -16,12 +16,13 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
 from lanternfall.engine.interface import Engine, Sequence
 from lanternfall.engine.kv_events import KvEventPublisher
+from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
-from lanternfall.pod.prefill_scheduler import PrefillScheduler
-from lanternfall.protocol.control_messages import PodRole
-from lanternfall.protocol.messages import Granted, KvChunk, Offer, Reply
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
-from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, Delta
+from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.serving import Granted, KvChunk, Offer, Reply
+from lanternfall.protocol.sizing import PodRole
+from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES
 
 
 @dataclass(slots=True, eq=False)

@@ -25,12 +25,13 @@ from msgspec import Meta, Struct
 from msgspec import field as struct_field
 
 from lanternfall.config.cost_model import Positive
-from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
 from lanternfall.controller.observation import Silence
 from lanternfall.controller.reconciler import list_prices
-from lanternfall.protocol.control_messages import Ending, Instance, LaunchOrder, Listing, PodRole
 from lanternfall.protocol.node import POD_ROLES, Member, Store, StoreEntry
+from lanternfall.protocol.sizing import Ending, Instance, LaunchOrder, Listing, PodRole
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)

@@ -22,10 +22,11 @@ from lightkube.operators import exists
 from lightkube.types import PatchType
 from msgspec import Struct, field
 
-from lanternfall.config.fleet import Fleet, InputError, Region
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet, Region
 from lanternfall.controller.reconciler import list_prices
-from lanternfall.protocol.control_messages import Ending, Instance, LaunchOrder, Listing
 from lanternfall.protocol.node import Node
+from lanternfall.protocol.sizing import Ending, Instance, LaunchOrder, Listing
 
 log = logging.getLogger(__name__)
 

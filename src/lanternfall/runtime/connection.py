@@ -19,7 +19,7 @@ from typing import cast
 import msgspec
 from msgspec import Struct
 
-from lanternfall.config.loader import models_agree
+from lanternfall.config.settings import models_agree
 from lanternfall.protocol.node import Member
 
 log = logging.getLogger(__name__)

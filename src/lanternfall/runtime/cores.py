@@ -10,7 +10,8 @@ from typing import Any
 from msgspec import structs
 
 from lanternfall.config import plugins
-from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
 from lanternfall.controller.dpp import DriftPlusPenalty, Tuning
 from lanternfall.controller.policy import Fixed, Sizer

@@ -14,10 +14,10 @@ from pathlib import Path
 
 import msgspec
 
-from lanternfall.config.fleet import senders_in
-from lanternfall.config.loader import startup_digest
+from lanternfall.config.quotas import senders_in
+from lanternfall.config.settings import startup_digest
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role
-from lanternfall.runtime.membership import Membership
+from lanternfall.runtime.members import Membership
 from lanternfall.runtime.process import read_if_present, write_atomically
 from lanternfall.runtime.rpc import SocketIO
 from lanternfall.runtime.store import PROBE_S, NatsStore, StoreConnection, Table

@@ -23,9 +23,9 @@ from typing import Any, Union
 import msgspec
 
 from lanternfall.link.pacer import Pacer, QuotaLease
-from lanternfall.protocol.control_messages import all_kinds
-from lanternfall.protocol.messages import Bulk, Message
+from lanternfall.protocol.message import Bulk, Message
 from lanternfall.protocol.node import ClusterConfig, Member, Node, Store
+from lanternfall.protocol.versions import all_kinds
 from lanternfall.runtime.connection import (
     HANDSHAKE_S,
     MAX_FRAME_BYTES,
@@ -36,7 +36,7 @@ from lanternfall.runtime.connection import (
     is_local_exhaustion,
     padded,
 )
-from lanternfall.runtime.membership import MemberList
+from lanternfall.runtime.members import MemberList
 from lanternfall.runtime.tls import Tls, key_for, listen, signed_line
 
 log = logging.getLogger(__name__)

@@ -13,8 +13,8 @@ from prometheus_client.registry import Collector
 from lanternfall.controller.controller import Controller
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.messages import DeclineReason
 from lanternfall.protocol.node import Node
+from lanternfall.protocol.serving import DeclineReason
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall.scheduler.scheduler import Scheduler
 

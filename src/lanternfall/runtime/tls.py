@@ -17,7 +17,7 @@ from ssl import SSLContext
 from time import monotonic
 from typing import Literal
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.runtime.inlet import RECORD_BYTES, HandshakeQueue, Inlet, TlsInlet
 
 _HANDSHAKE_S = 10.0

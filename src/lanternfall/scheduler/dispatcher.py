@@ -9,8 +9,11 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages import STATUS_INTERVAL_S
-from lanternfall.protocol.messages import (
+from lanternfall.protocol.control import STATUS_INTERVAL_S
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.reply import DIVERGED, ENGINE_DIED, EngineFailure, Refusal
+from lanternfall.protocol.sampling import SamplingDefaults
+from lanternfall.protocol.serving import (
     Attach,
     Cancel,
     Declined,
@@ -21,27 +24,21 @@ from lanternfall.protocol.messages import (
     Urgency,
     room_tokens_in,
 )
-from lanternfall.protocol.node import Node
-from lanternfall.protocol.request import (
-    DIVERGED,
-    ENGINE_DIED,
+from lanternfall.protocol.tokens import (
     GOES_ON,
     HASH_BYTES,
     TOKEN_BYTES,
-    EngineFailure,
     PrefixHasher,
-    Refusal,
-    SamplingDefaults,
     memory_blocks,
     reusable_blocks,
 )
-from lanternfall.scheduler.admission import Fairness, FairShareLimiter, LoadShedder, QuotaStatus
-from lanternfall.scheduler.flex import FlexQueue
-from lanternfall.scheduler.planner import ReplicaHolders, offer_for, placement_of, with_prefill_on
-from lanternfall.scheduler.reachability import Reachability
-from lanternfall.scheduler.scoring import cached_tokens_of
-from lanternfall.scheduler.sequencer import TokenSequencer
-from lanternfall.scheduler.stream import (
+from lanternfall.scheduler.admission.flex import FlexQueue
+from lanternfall.scheduler.admission.policy import Fairness, FairShareLimiter, LoadShedder, QuotaStatus
+from lanternfall.scheduler.routing.planner import ReplicaHolders, offer_for, placement_of, with_prefill_on
+from lanternfall.scheduler.routing.scoring import cached_tokens_of
+from lanternfall.scheduler.state.reachability import Reachability
+from lanternfall.scheduler.streams.sequencer import TokenSequencer
+from lanternfall.scheduler.streams.stream import (
     LONG_CONTEXT_TOKENS,
     NEAR_DEADLINE_S,
     PendingOffer,

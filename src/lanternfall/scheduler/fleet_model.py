@@ -12,8 +12,8 @@ from math import inf
 
 from msgspec.structs import replace
 
-from lanternfall.protocol.control_messages import MAX_STATUS_GAP_S, Load
-from lanternfall.protocol.request import EngineModel
+from lanternfall.protocol.control import MAX_STATUS_GAP_S, Load
+from lanternfall.protocol.identity import EngineModel
 
 _LISTEN_S = 2 * MAX_STATUS_GAP_S  # The first pod to be heard may be the odd one.
 _SAME_AGE_S = 1.0

@@ -13,22 +13,23 @@ from collections.abc import Callable
 from random import Random
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages import (
-    FRESH_S,
+from lanternfall.protocol.control import (
     AllKeys,
     AskHealth,
-    Demand,
     Follow,
-    LinkReport,
     Ping,
     Pong,
-    Prices,
     Status,
     Summary,
     TellHealth,
     TenantUsage,
 )
-from lanternfall.protocol.messages import (
+from lanternfall.protocol.interfaces import ApiServerInterface
+from lanternfall.protocol.links import LinkReport
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
+from lanternfall.protocol.reply import ENGINE_DIED, TAKEN_OVER, Ending
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.serving import (
     QUESTION,
     AskCacheTargets,
     Attach,
@@ -47,31 +48,26 @@ from lanternfall.protocol.messages import (
     Urgency,
     Working,
 )
-from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
-from lanternfall.protocol.request import (
+from lanternfall.protocol.sizing import FRESH_S, Demand, Prices
+from lanternfall.protocol.tokens import (
     BLOCK_TOKENS,
-    ENGINE_DIED,
     GOES_ON,
     ROW_BYTES,
     ROW_TOKENS,
-    TAKEN_OVER,
     TOKEN_BYTES,
     TOKENS,
-    ApiServerInterface,
-    Ending,
-    Request,
     attempt_of,
     unpack_rows,
 )
-from lanternfall.scheduler.cluster_state import FULL_MEMORY, ClusterState, PodState, RegionState
 from lanternfall.scheduler.dispatcher import RESUME_YIELDS_S, Dispatcher
-from lanternfall.scheduler.failover import Hedging, PodHealth, hedge_budget, timeout_budget
-from lanternfall.scheduler.planner import JointPlanner
-from lanternfall.scheduler.redirects import PartitionDetector, SchedulerHealth
-from lanternfall.scheduler.scoring import OverlapScores
-from lanternfall.scheduler.sequencer import FrameBatcher, Table, TokenSequencer
-from lanternfall.scheduler.state_sync import StateSync
-from lanternfall.scheduler.stream import Planner, SchedulerCounters, Stream
+from lanternfall.scheduler.routing.planner import JointPlanner
+from lanternfall.scheduler.routing.scoring import OverlapScores
+from lanternfall.scheduler.state.pods import FULL_MEMORY, ClusterState, PodState, RegionState
+from lanternfall.scheduler.state.sync import StateSync
+from lanternfall.scheduler.streams.recovery import Hedging, PodHealth, hedge_budget, timeout_budget
+from lanternfall.scheduler.streams.redirects import PartitionDetector, SchedulerHealth
+from lanternfall.scheduler.streams.sequencer import FrameBatcher, Table, TokenSequencer
+from lanternfall.scheduler.streams.stream import Planner, SchedulerCounters, Stream
 
 _WATCH_INTERVAL_S = 0.1
 _LAG_DECAY = 0.98  # At each watch.

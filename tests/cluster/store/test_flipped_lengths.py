@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from lanternfall.cluster.layout import LOOPBACK
+from lanternfall.cluster.local.layout import LOOPBACK
 from lanternfall.cluster.store import server
 from lanternfall.cluster.store.disk import (
     Record,

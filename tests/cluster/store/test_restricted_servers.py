@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from lanternfall.cluster.layout import LOOPBACK, FreePorts
+from lanternfall.cluster.local.layout import LOOPBACK, FreePorts
 from lanternfall.cluster.store.disk import groups_of
 from lanternfall.cluster.store.queries import others_have_any
 from lanternfall.cluster.store.server import StoreSite, restricted_server

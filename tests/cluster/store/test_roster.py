@@ -13,7 +13,7 @@ from lanternfall.cluster.store.peers import ask_status
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.roster import Roster, objection, read_roster, voter_id
 from lanternfall.cluster.store.server import StoreSite
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.runtime.store import StoreConnection, Table
 from tests.cluster.bare import SECRET, free_port_pair
 from tests.cluster.store.test_store import patiently

@@ -12,7 +12,7 @@ from lanternfall.api.request_log.archive import Archive
 from lanternfall.cluster.store import rejoin, server
 from lanternfall.cluster.store.disk import streams_in
 from lanternfall.cluster.store.server import restricted_server
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.runtime.store import StoreAway
 from tests.api.test_retention import fleet_of
 from tests.cluster.live import eventually

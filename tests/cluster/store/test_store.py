@@ -11,7 +11,8 @@ from types import SimpleNamespace
 import pytest
 
 from lanternfall.cluster.manifest import read_manifest
-from lanternfall.protocol.node import Lease, Member
+from lanternfall.protocol.lease import Lease
+from lanternfall.protocol.node import Member
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.rpc import Timers
 from lanternfall.runtime.store import NatsStore, StoreAway, StoreConnection, Table

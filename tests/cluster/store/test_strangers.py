@@ -14,7 +14,7 @@ from typing import NamedTuple
 import psutil
 import pytest
 
-from lanternfall.cluster.layout import FreePorts
+from lanternfall.cluster.local.layout import FreePorts
 from tests.cluster.live import eventually
 
 pytestmark = pytest.mark.live

@@ -16,7 +16,7 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.layout import LOOPBACK, FreePorts
+from lanternfall.cluster.local.layout import LOOPBACK, FreePorts
 from lanternfall.cluster.store.disk import META_GROUP, LogPosition, is_sealed, note_learning
 from lanternfall.cluster.store.peers import (
     DiskStatus,

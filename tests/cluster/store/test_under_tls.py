@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from lanternfall.cluster.launch import tls_from
+from lanternfall.cluster.local.up import tls_from
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall.cluster.store.disk import META_GROUP
 from lanternfall.cluster.store.queries import others_have_any

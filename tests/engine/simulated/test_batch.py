@@ -4,8 +4,8 @@ from hypothesis import strategies as st
 
 from lanternfall.engine.simulated.executor import DecodeBatch
 from lanternfall.protocol import reference
-from lanternfall.protocol.messages import Reply
-from lanternfall.protocol.request import AT_LENGTH, COUNT, END, GOES_ON, SLOT, STOPPED, TOKENS, unpack_rows
+from lanternfall.protocol.serving import Reply
+from lanternfall.protocol.tokens import AT_LENGTH, COUNT, END, GOES_ON, SLOT, STOPPED, TOKENS, unpack_rows
 from tests.scheduler.rig import text
 
 ALPHABET = reference.STAND_IN_ALPHABET

@@ -11,7 +11,7 @@ from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated.kv_cache_manager import KvCacheManager
 from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
 from lanternfall.engine.simulated.prefix_cache import EvictionPolicy, LearnedEviction, Lru, PrefixCache
-from lanternfall.protocol.request import HASH_BYTES
+from lanternfall.protocol.tokens import HASH_BYTES
 from tests.scheduler.rig import memory_of
 
 

@@ -10,7 +10,7 @@ from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated import kv_chunks
 from lanternfall.engine.simulated.kv_cache_manager import KvCacheManager
 from lanternfall.engine.simulated.prefix_cache import LearnedEviction, Lru
-from lanternfall.protocol.request import PrefixHasher
+from lanternfall.protocol.tokens import PrefixHasher
 from tests.scheduler.rig import memory_of
 
 CAPACITY_BLOCKS = 12

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from lanternfall.engine.simulated import kv_chunks
 from lanternfall.engine.simulated.kv_chunks import ROW_BYTES, KvReceiver, cut
 from lanternfall.protocol.reference import state_of
-from lanternfall.protocol.request import LAYER_GROUPS
+from lanternfall.protocol.tokens import LAYER_GROUPS
 from tests.engine.simulated.test_kv_cache_manager import context
 from tests.scheduler.rig import text
 

@@ -6,17 +6,17 @@ from statistics import pstdev
 from pytest import approx, mark
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Objectives
 from lanternfall.config.loader import load_fleet
+from lanternfall.config.objectives import Objectives
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated import kv_chunks
 from lanternfall.engine.simulated.kinds import simulated_engine
+from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
-from lanternfall.pod.prefill_scheduler import PrefillScheduler
-from lanternfall.protocol.messages import Offer
 from lanternfall.protocol.node import ClusterConfig, Member
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
-from lanternfall.protocol.request import PrefixHasher, blocks_for
+from lanternfall.protocol.serving import Offer
+from lanternfall.protocol.tokens import PrefixHasher, blocks_for
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host
 

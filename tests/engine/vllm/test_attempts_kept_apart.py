@@ -8,8 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.engine.vllm.client import VllmClient
-from lanternfall.protocol.messages import AskOutcome, Attach, Replay, TokenFrame
-from lanternfall.protocol.request import AT_LENGTH, attempt_of
+from lanternfall.protocol.peers import AskOutcome
+from lanternfall.protocol.serving import Attach, Replay, TokenFrame
+from lanternfall.protocol.tokens import AT_LENGTH, attempt_of
 from tests.api.rig import completion, eventually
 from tests.engine.vllm.fake_vllm import reply_to
 from tests.engine.vllm.test_real_engine_paths import RACK, SAMPLED

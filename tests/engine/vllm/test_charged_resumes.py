@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from lanternfall.api.tenants import CpuBudget
+from lanternfall.api.tenants.quotas import CpuBudget
 from tests.engine.vllm.test_rival_replies import TOKEN_S, read_from, slow_client
 from tests.engine.vllm.world import World, run_in_virtual_time
 

@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from lanternfall.protocol.messages import PassthroughDeltas, TokenFrame
+from lanternfall.protocol.serving import PassthroughDeltas, TokenFrame
 from tests.api.rig import completion
 from tests.engine.vllm.fake_vllm import WINDOW_TOKENS, ending_after, ending_of, reply_to
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from lanternfall.api.passthrough import Transcript
-from lanternfall.protocol.messages import Attach
+from lanternfall.api.reply.transcript import Transcript
+from lanternfall.protocol.serving import Attach
 from tests.api.rig import completion
 from tests.api.test_resume import set_clock
 from tests.engine.vllm.agents import added_up
@@ -16,7 +16,9 @@ from tests.engine.vllm.test_real_engine_paths import rig as rig
 async def completed_and_nearly_late(rig, monkeypatch, body, **headers):
     """From then on no pod answers."""
     monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
-    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 3.0)  # So that a busy machine has time.
+    monkeypatch.setattr(
+        "lanternfall.api.reply.delivery._WORLD_TRIP_S", 3.0
+    )  # So that a busy machine has time.
     first, requests = await rig.start(), []
     submit = first.core.submit
     monkeypatch.setattr(first.core, "submit", lambda request: requests.append(request) or submit(request))
@@ -56,7 +58,7 @@ async def test_so_does_one_that_is_not_streamed(rig, monkeypatch):
 
 
 async def test_one_with_too_many_deltas_is_not_kept_in_part(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.passthrough.MAX_SHORT_BYTES", 500)
+    monkeypatch.setattr("lanternfall.api.reply.transcript.MAX_SHORT_BYTES", 500)
     whole = await completed_and_nearly_late(rig, monkeypatch, AGENT)
     late = await rig.sites[1].run(AGENT, last_event_id=whole.marks[1][0])
     assert (late.tokens, late.ending, held_bytes(rig)) == ([], "resume_timed_out", 0)

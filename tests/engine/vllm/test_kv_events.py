@@ -15,11 +15,11 @@ import zmq
 import zmq.asyncio
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import endpoints_in
+from lanternfall.config.engines import endpoints_in
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.vllm import kv_cache
 from lanternfall.engine.vllm.kv_cache import BlockIndex, CacheIndex
-from lanternfall.protocol.request import BLOCK_BYTES, PrefixHasher
+from lanternfall.protocol.tokens import BLOCK_BYTES, PrefixHasher
 from tests.api.rig import eventually
 from tests.engine.vllm.rig import wrapping
 

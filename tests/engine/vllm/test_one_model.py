@@ -9,11 +9,12 @@ from urllib.parse import urlsplit
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import Objectives
+from lanternfall.config.objectives import Objectives
 from lanternfall.engine.vllm import health
 from lanternfall.engine.vllm.client import Generation, VllmClient
 from lanternfall.engine.vllm.errors import EngineAway
-from lanternfall.protocol.request import EngineModel, Sampling
+from lanternfall.protocol.identity import EngineModel
+from lanternfall.protocol.sampling import Sampling
 from lanternfall.scheduler import dispatcher
 from lanternfall.scheduler.fleet_model import FleetModel
 from tests.api.rig import completion, eventually

@@ -5,7 +5,7 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.loader import problems
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.vllm.kv_cache import CacheIndex
-from lanternfall.protocol.request import PrefixHasher
+from lanternfall.protocol.tokens import PrefixHasher
 from tests.engine.vllm.rig import wrapping
 
 BLOCK_BYTES = 512

@@ -8,11 +8,11 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.http import HttpConnection
-from lanternfall.api.passthrough import Transcript
+from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.reply.transcript import Transcript
 from lanternfall.engine.vllm import client
 from lanternfall.engine.vllm.errors import NoSpareSlot
-from lanternfall.protocol.messages import Attach, Offer, PassthroughDeltas, TokenFrame
+from lanternfall.protocol.serving import Attach, Offer, PassthroughDeltas, TokenFrame
 from tests.api.rig import Heard, completion, eventually
 from tests.api.test_one_call import Proxy, call_async
 from tests.engine.vllm import fake_vllm
@@ -212,9 +212,9 @@ async def test_a_tool_call_is_resumed_at_another_scheduler(rig, pod):
 
 
 def slow_down_replays(monkeypatch: pytest.MonkeyPatch, bytes_per_s: float) -> None:
-    monkeypatch.setattr("lanternfall.pod.replay_sender.ReplaySender._bytes_per_s", lambda *_: bytes_per_s)
-    monkeypatch.setattr("lanternfall.pod.replay_sender._QUEUED_S", 0.0)
-    monkeypatch.setattr("lanternfall.protocol.messages._DELTAS_PER_MESSAGE", 2)
+    monkeypatch.setattr("lanternfall.pod.replay.ReplaySender._bytes_per_s", lambda *_: bytes_per_s)
+    monkeypatch.setattr("lanternfall.pod.replay._QUEUED_S", 0.0)
+    monkeypatch.setattr("lanternfall.protocol.serving._DELTAS_PER_MESSAGE", 2)
 
 
 @pytest.mark.parametrize(

@@ -12,14 +12,14 @@ from msgspec.structs import replace
 from lanternfall.api.server import ApiServer
 from lanternfall.cluster.roles import vllm_pod
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Objectives
+from lanternfall.config.objectives import Objectives
 from lanternfall.engine.vllm import health, leases
 from lanternfall.engine.vllm.engine import VllmEngine
 from lanternfall.engine.vllm.errors import PrefillGuard
 from lanternfall.engine.vllm.lease_meter import LeaseMeter
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.control_messages import NOTICE_MIGRATIONS_S, Drain
 from lanternfall.protocol.node import ClusterConfig, Member, Node, engine_urls, starting_nodes
+from lanternfall.protocol.sizing import NOTICE_MIGRATIONS_S, Drain
 from lanternfall.runtime.store import StoreConnection
 from lanternfall.scheduler import dispatcher
 from lanternfall.scheduler.scheduler import Scheduler

@@ -20,10 +20,10 @@ from typing import Any
 import httptools
 import pytest
 
-from lanternfall.api.replies import CompletedReplies
 from lanternfall.api.request_log import resumes
-from lanternfall.protocol.messages import AskOutcome, TellOutcome
-from lanternfall.protocol.request import GOES_ON
+from lanternfall.api.resume.kept import CompletedReplies
+from lanternfall.protocol.peers import AskOutcome, TellOutcome
+from lanternfall.protocol.tokens import GOES_ON
 from tests.api.rig import TOKENIZER
 from tests.engine.vllm.world import STORE, World, run_in_virtual_time
 

@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 
 from lanternfall.pod import decode, jobs
-from lanternfall.protocol.messages import Declined, Listening, PassthroughDeltas, Replay, TokenFrame, Working
+from lanternfall.protocol.serving import Declined, Listening, PassthroughDeltas, Replay, TokenFrame, Working
 from lanternfall.scheduler import dispatcher
 from tests.api.rig import Heard, Site, completion, eventually
 from tests.engine.vllm.fake_vllm import FakeVllm

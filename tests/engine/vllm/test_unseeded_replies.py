@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 
 from lanternfall.api import errors
-from lanternfall.api.preprocessor import Preprocessor
+from lanternfall.api.intake import Preprocessor
 from lanternfall.scheduler import dispatcher
 from tests.api.rig import Heard, completion, eventually
 from tests.engine.vllm.fake_vllm import FakeVllm, reply_to

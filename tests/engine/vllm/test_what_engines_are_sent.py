@@ -6,8 +6,8 @@ from math import inf
 
 import pytest
 
-from lanternfall.api.task_pool import _Job
-from lanternfall.protocol.messages import Render
+from lanternfall.api.prompt.workers import _Job
+from lanternfall.protocol.serving import Render
 from tests.api.rig import completion, eventually
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_rendering import CHAT, warm_up
@@ -32,7 +32,7 @@ def overhear(rig, loses=lambda ask: False):
 @pytest.fixture
 def no_second_asks(monkeypatch):
     """For tests that count asks. On a busy machine a pod is slow, and then another is rightly asked as well."""
-    monkeypatch.setattr("lanternfall.api.task_pool._FIRST_TIMEOUT_S", 20.0)
+    monkeypatch.setattr("lanternfall.api.prompt.workers._FIRST_TIMEOUT_S", 20.0)
 
 
 def saying(content):

@@ -6,10 +6,10 @@ from typing import Any
 
 import pytest
 
-from lanternfall.api.output import OutputProcessor
+from lanternfall.api.prompt.tokenizer import IncrementalDetokenizer, Tokenizer
+from lanternfall.api.reply.delivery import OutputProcessor
+from lanternfall.api.reply.writer import ResponseStream, StopMatcher
 from lanternfall.api.request_log.writer import Writer
-from lanternfall.api.stream import ResponseStream, StopMatcher
-from lanternfall.api.tokenizer import IncrementalDetokenizer, Tokenizer
 from tests.api.rig import TOKENIZER, eventually
 from tests.engine.vllm.agents import added_up
 from tests.engine.vllm.test_real_engine_paths import rig as rig

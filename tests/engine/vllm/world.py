@@ -25,9 +25,12 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from lanternfall.api import http, output, server, tokenizer
-from lanternfall.api.orphans import Orphans
-from lanternfall.api.preprocessor import Preprocessor
+from lanternfall.api import server
+from lanternfall.api.http import connection as http
+from lanternfall.api.http.orphans import Orphans
+from lanternfall.api.intake import Preprocessor
+from lanternfall.api.prompt import tokenizer
+from lanternfall.api.reply import delivery as output
 from lanternfall.api.request_log import wal, writer
 from lanternfall.api.server import ApiServer
 from lanternfall.cluster.roles import vllm_pod

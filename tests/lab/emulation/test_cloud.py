@@ -3,7 +3,7 @@ from random import Random
 import pytest
 
 from lanternfall.config.loader import load_fleet
-from lanternfall.protocol.control_messages import LaunchOrder
+from lanternfall.protocol.sizing import LaunchOrder
 from lanternfall_lab.emulation.cloud import Cloud
 from lanternfall_lab.emulation.events import Reclaim, SetPrice
 from lanternfall_lab.emulation.market import market_events

@@ -6,10 +6,11 @@ import pytest
 
 from lanternfall.config.loader import load_fleet
 from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
-from lanternfall.protocol.messages import Blocks, Granted, KvChunk, Offer, TokenFrame
 from lanternfall.protocol.node import ClusterConfig, Member, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
-from lanternfall.protocol.request import AT_LENGTH, Request, pack_row
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.serving import Blocks, Granted, KvChunk, Offer, TokenFrame
+from lanternfall.protocol.tokens import AT_LENGTH, pack_row
 from lanternfall_lab.emulation.vllm_frontend import LocalScheduler
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host

@@ -14,7 +14,7 @@ from urllib.error import HTTPError
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.cost_model import Profile
 from lanternfall.engine.vllm.client import KEY_VARIABLE
 from lanternfall.protocol import reference

@@ -6,7 +6,7 @@ from typer.testing import CliRunner
 from lanternfall.cli.main import app
 from lanternfall.pod import decode
 from lanternfall.pod.jobs import Jobs
-from lanternfall.scheduler.flex import FlexQueue
+from lanternfall.scheduler.admission.flex import FlexQueue
 from lanternfall_lab.fuzz import run
 from lanternfall_lab.fuzz.run import FIRST_WIDE_SEED, run_seed
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.protocol.reference import STAND_IN_ALPHABET, state_of
 from lanternfall_lab.loadgen.check import check
 from lanternfall_lab.loadgen.history import Alphabet, Attempt, Exchange, Limits, line_of

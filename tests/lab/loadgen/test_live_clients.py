@@ -10,8 +10,8 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 
-from lanternfall.api.chat_template import ChatTemplate
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.prompt.template import ChatTemplate
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.loader import load_fleet
 from lanternfall_lab.loadgen import run
 from lanternfall_lab.loadgen.clients import Client, Clients

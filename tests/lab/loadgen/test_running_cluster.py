@@ -1,6 +1,6 @@
 import pytest
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall_lab.loadgen.target import running_cluster
 from lanternfall_lab.options import Options
 

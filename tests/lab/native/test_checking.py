@@ -3,7 +3,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.protocol.request import pack_row, unpack_rows
+from lanternfall.protocol.tokens import pack_row, unpack_rows
 from lanternfall_lab.native.checking import check_rows
 from tests.native.fallbacks import fallback_of
 

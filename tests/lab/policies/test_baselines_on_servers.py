@@ -7,11 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet
-from lanternfall.protocol.control_messages import Load
-from lanternfall.protocol.messages import Urgency
-from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, Request
-from lanternfall.scheduler.cluster_state import ClusterState
-from lanternfall.scheduler.stream import RoutingRequest
+from lanternfall.protocol.control import Load
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.serving import Urgency
+from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES
+from lanternfall.scheduler.state.pods import ClusterState
+from lanternfall.scheduler.streams.stream import RoutingRequest
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.policies import cores_for
 from lanternfall_lab.policies.baselines import rule_of

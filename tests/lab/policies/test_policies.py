@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
 from lanternfall.pod.prefill_queue import Prefill
-from lanternfall.protocol.control_messages import Load
-from lanternfall.scheduler.cluster_state import ClusterState
+from lanternfall.protocol.control import Load
+from lanternfall.scheduler.state.pods import ClusterState
 from lanternfall_lab.options import Options
 from lanternfall_lab.policies import cores_for
 from lanternfall_lab.policies.ablations.features import ABLATIONS

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from lanternfall.client.failover import ClientTimeouts
+from lanternfall.client.endpoints import ClientTimeouts
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.request import Request
 from lanternfall_lab.emulation.events import Kill, Pause

@@ -1,7 +1,7 @@
 import pytest
 
-from lanternfall.protocol.control_messages import Drain
 from lanternfall.protocol.node import Node
+from lanternfall.protocol.sizing import Drain
 from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt, SetPrice
 from lanternfall_lab.options import Options
 from lanternfall_lab.sim.run import Simulation

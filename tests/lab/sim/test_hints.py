@@ -5,7 +5,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from lanternfall.client.failover import ClientTimeouts
+from lanternfall.client.endpoints import ClientTimeouts
 from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.sim.run import READY_S, Simulation

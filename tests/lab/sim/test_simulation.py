@@ -7,7 +7,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from lanternfall.protocol.request import TOKENS
+from lanternfall.protocol.tokens import TOKENS
 from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt, SetLink
 from lanternfall_lab.loadgen import demo
 from lanternfall_lab.options import Options, prepare

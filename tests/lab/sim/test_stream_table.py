@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from lanternfall.protocol.request import COUNT, ROW_WORDS, TOKENS
+from lanternfall.protocol.tokens import COUNT, ROW_WORDS, TOKENS
 from lanternfall_lab.sim.stream_table import NO_STREAM, StreamProgress, StreamTable
 
 REPLY = np.arange(10, 16, dtype=np.uint32)

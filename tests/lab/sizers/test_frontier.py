@@ -4,7 +4,8 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lanternfall.cli.main import app
-from lanternfall.config.fleet import InputError, Sizing
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Sizing
 from lanternfall.config.loader import load_fleet
 from lanternfall.runtime.cores import parse_sizer
 from lanternfall_lab.emulation.events import Reclaim, SetPrice

@@ -1,6 +1,6 @@
 import pytest
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall_lab.studies.peers.contest import Run, as_markdown, plan
 from lanternfall_lab.studies.peers.probes import overheads
 from lanternfall_lab.studies.peers.processes import program

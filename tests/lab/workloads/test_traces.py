@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.workloads.compose import STAND_IN, Composer
 from lanternfall_lab.workloads.scenario import Shard

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.protocol.reference import reply
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.studies.census import take_census

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.protocol import reference
 from lanternfall_lab.emulation.events import Evict, SetLink
 from lanternfall_lab.workloads.herding import RECEIVER, SENDER

@@ -5,10 +5,10 @@ from functools import partial
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.backpressure import RegionBackpressure
 from lanternfall.scheduler.dispatcher import Dispatcher
+from lanternfall.scheduler.routing.backpressure import RegionBackpressure
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.stream import Stream
+from lanternfall.scheduler.streams.stream import Stream
 from lanternfall_lab.policies.baselines.stock_pods import recency_engine
 
 

@@ -14,19 +14,19 @@ from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.jobs import Jobs
-from lanternfall.pod.prefill_scheduler import PrefillScheduler
+from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.state import Job
-from lanternfall.protocol.control_messages import Load
-from lanternfall.protocol.messages import Keep, KeepWanted, Offer, Urgency
+from lanternfall.protocol.control import Load
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request import BLOCK_TOKENS
+from lanternfall.protocol.serving import Keep, KeepWanted, Offer, Urgency
+from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodState
 from lanternfall.scheduler.dispatcher import Dispatcher
-from lanternfall.scheduler.planner import JointPlanner
+from lanternfall.scheduler.routing.planner import JointPlanner
+from lanternfall.scheduler.routing.scoring import Option, OverlapScores, PrefillOption, Pricing
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.scoring import Option, OverlapScores, PrefillOption, Pricing
-from lanternfall.scheduler.stream import LONG_CONTEXT_TOKENS, RoutingRequest, Stream
+from lanternfall.scheduler.state.pods import ClusterState, CurrentRole, PodState
+from lanternfall.scheduler.streams.stream import LONG_CONTEXT_TOKENS, RoutingRequest, Stream
 from lanternfall_lab.policies.baselines.stock_pods import FirstCome
 
 _FIXED_DECODE_SHARE = 0.27  # The best for `peak`.

@@ -6,7 +6,8 @@ A baseline's defaults depend on the kind of pod in the fleet, since each was tun
 import dataclasses
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.cores import Cores, read_settings
 from lanternfall.scheduler.scheduler import Scheduler

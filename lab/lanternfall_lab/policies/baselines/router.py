@@ -14,12 +14,12 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.pod.admission import DECODE_LIMIT
-from lanternfall.protocol.control_messages import Load
-from lanternfall.protocol.messages import Hop, Urgency
-from lanternfall.protocol.request import BLOCK_TOKENS
-from lanternfall.scheduler.cluster_state import ClusterState, PodState, RegionState
-from lanternfall.scheduler.scoring import OverlapScores
-from lanternfall.scheduler.stream import LONG_CONTEXT_TOKENS, Plan, Planner, RoutingRequest
+from lanternfall.protocol.control import Load
+from lanternfall.protocol.serving import Hop, Urgency
+from lanternfall.protocol.tokens import BLOCK_TOKENS
+from lanternfall.scheduler.routing.scoring import OverlapScores
+from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
+from lanternfall.scheduler.streams.stream import LONG_CONTEXT_TOKENS, Plan, Planner, RoutingRequest
 from lanternfall_lab.policies.baselines.exact_index import ExactIndex
 from lanternfall_lab.policies.baselines.rules import Candidate, Rule
 

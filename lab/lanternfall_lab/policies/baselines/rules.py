@@ -7,7 +7,7 @@ for servers. Both are recorded in journal/tuning-the-baselines.md.
 
 from dataclasses import dataclass
 
-from lanternfall.scheduler.cluster_state import PodState
+from lanternfall.scheduler.state.pods import PodState
 
 
 @dataclass(slots=True)

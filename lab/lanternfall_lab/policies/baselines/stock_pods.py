@@ -9,14 +9,14 @@ Batches are cut by our agent, which ends one early rather than make a prefill la
 import math
 from functools import cache, partial
 
-from lanternfall.config.fleet import Objectives
+from lanternfall.config.objectives import Objectives
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated.kinds import RackEngine, simulated_engine
 from lanternfall.engine.simulated.prefix_cache import EvictionPolicy
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.agent import Pod
+from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
-from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.pod.state import Job
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall_lab.policies.baselines.exact_index import EveryBlock

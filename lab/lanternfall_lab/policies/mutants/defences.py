@@ -2,14 +2,14 @@
 
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.jobs import Jobs
-from lanternfall.protocol.messages import Migrate
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request import Ending
+from lanternfall.protocol.reply import Ending
+from lanternfall.protocol.serving import Migrate
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.sequencer import TokenSequencer
-from lanternfall.scheduler.stream import Stream
+from lanternfall.scheduler.streams.sequencer import TokenSequencer
+from lanternfall.scheduler.streams.stream import Stream
 
 
 class _GivingUp(Dispatcher):

@@ -12,8 +12,8 @@ from lanternfall.pod.agent import Pod
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.kv_transfer import KvSender
 from lanternfall.pod.state import Job
-from lanternfall.protocol.messages import KvChunk
 from lanternfall.protocol.node import ClusterConfig, NodeIO
+from lanternfall.protocol.serving import KvChunk
 from lanternfall.runtime.cores import Cores
 
 

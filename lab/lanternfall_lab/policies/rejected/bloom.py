@@ -12,9 +12,9 @@ from numpy.typing import NDArray
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated.prefix_cache import PrefixCache
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.control_messages import KeyChanges
+from lanternfall.protocol.control import KeyChanges
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.scheduler.cluster_state import PrefixIndex
+from lanternfall.scheduler.state.pods import PrefixIndex
 
 _MAX_BITS = 2**20  # 15 for each block of a full pod. A smaller filter is repeated to fill its column.
 _BITS_PER_KEY = 12

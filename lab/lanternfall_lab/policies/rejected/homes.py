@@ -13,11 +13,11 @@ from msgspec.structs import replace
 
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.control_messages import KeyChanges
+from lanternfall.protocol.control import KeyChanges
 from lanternfall.protocol.reference import mix
-from lanternfall.scheduler.cluster_state import ClusterState, PrefixIndex
-from lanternfall.scheduler.planner import JointPlanner
-from lanternfall.scheduler.stream import Plan, RoutingRequest
+from lanternfall.scheduler.routing.planner import JointPlanner
+from lanternfall.scheduler.state.pods import ClusterState, PrefixIndex
+from lanternfall.scheduler.streams.stream import Plan, RoutingRequest
 
 _HOT_SHARE = 0.5  # Of one pod's fair share of requests.
 _HALVE_AFTER = 20_000  # Requests.

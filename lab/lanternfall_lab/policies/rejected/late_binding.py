@@ -7,16 +7,16 @@ that, and add a second chance for a prefill that would wait behind a long one wh
 from functools import partial
 from operator import attrgetter
 
-from lanternfall.protocol.messages import Granted, Urgency
 from lanternfall.protocol.node import Node
+from lanternfall.protocol.serving import Granted, Urgency
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state import CurrentRole, PodState
 from lanternfall.scheduler.dispatcher import Dispatcher
-from lanternfall.scheduler.planner import JointPlanner
+from lanternfall.scheduler.routing.planner import JointPlanner
+from lanternfall.scheduler.routing.scoring import Option, OverlapScores
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.scoring import Option, OverlapScores
-from lanternfall.scheduler.sequencer import TokenSequencer
-from lanternfall.scheduler.stream import Plan, Planner, RoutingRequest, SchedulerCounters, Stream
+from lanternfall.scheduler.state.pods import CurrentRole, PodState
+from lanternfall.scheduler.streams.sequencer import TokenSequencer
+from lanternfall.scheduler.streams.stream import Plan, Planner, RoutingRequest, SchedulerCounters, Stream
 
 _NEARLY_FREE_S = 0.3  # A server with no more work than this is about to be free.
 _MAX_HELD_S = 0.4  # A client that waits much longer for its `200` tries another scheduler.

@@ -4,14 +4,14 @@ from msgspec.structs import replace
 
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.kv_replication import CacheHandover
-from lanternfall.protocol.control_messages import Load
-from lanternfall.protocol.messages import Hop
+from lanternfall.protocol.control import Load
+from lanternfall.protocol.serving import Hop
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.dispatcher import Dispatcher
-from lanternfall.scheduler.failover import PodHealth
-from lanternfall.scheduler.planner import ReplicaHolders
+from lanternfall.scheduler.routing.planner import ReplicaHolders
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.stream import Plan
+from lanternfall.scheduler.streams.recovery import PodHealth
+from lanternfall.scheduler.streams.stream import Plan
 
 
 class NoReplicaHolders(ReplicaHolders):

@@ -7,7 +7,7 @@ arrives.
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from lanternfall.protocol.request import BLOCK_TOKENS, reusable_blocks
+from lanternfall.protocol.tokens import BLOCK_TOKENS, reusable_blocks
 from lanternfall_lab.workloads.scenario import Arrival, Scenario, Shard, Thread, length_of
 
 

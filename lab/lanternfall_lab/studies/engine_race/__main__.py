@@ -22,7 +22,8 @@ from msgspec.structs import replace
 from lanternfall.calibration.fit import Points, describe, fit_phases
 from lanternfall.calibration.probe import measure
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Fleet, Objectives
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.objectives import Objectives
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.report import shown

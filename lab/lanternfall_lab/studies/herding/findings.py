@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS
-from lanternfall.protocol.control_messages import MAX_BACKLOG_S
+from lanternfall.protocol.links import MAX_BACKLOG_S
 from lanternfall_lab.workloads.herding import FAST_GBPS, SENDER, SLOW_GBPS
 from lanternfall_lab.workloads.scenario import Scenario
 

@@ -16,11 +16,11 @@ import aiohttp
 import msgspec
 import numpy as np
 
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.cost_model import Profile
 from lanternfall.protocol import reference
 from lanternfall.protocol.reference import Tokens
-from lanternfall.protocol.request import ROW_TOKENS
+from lanternfall.protocol.tokens import ROW_TOKENS
 from lanternfall_lab.studies.peers import crowd
 from lanternfall_lab.studies.peers.stands import Stand
 

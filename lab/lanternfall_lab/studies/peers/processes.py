@@ -11,8 +11,8 @@ from pathlib import Path
 
 import msgspec
 
-from lanternfall.cluster.layout import FreePorts
-from lanternfall.config.fleet import InputError
+from lanternfall.cluster.local.layout import FreePorts
+from lanternfall.config.errors import InputError
 
 HOST = "127.0.0.1"
 _START_S = 300.0

@@ -11,7 +11,7 @@ from bisect import bisect
 from random import Random
 from time import monotonic
 
-from lanternfall.client.failover import ClientTimeouts
+from lanternfall.client.endpoints import ClientTimeouts
 from lanternfall.config.fleet import Fleet
 from lanternfall_lab.limits import HELD_OVERALL
 from lanternfall_lab.loadgen.clients import Client, Clients

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import numpy as np
 
-from lanternfall.api.chat_template import DEFAULT_TEMPLATE
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.prompt.template import DEFAULT_TEMPLATE
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 
 _WIDTH, _LAYERS, _HEADS = 128, 2, 2
 _BEGIN, _END = 0, 1  # In the default tokenizer.

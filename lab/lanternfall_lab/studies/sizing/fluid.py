@@ -14,17 +14,9 @@ from random import Random
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.forecast import pod_speed
-from lanternfall.protocol.control_messages import (
-    CLOUD_NODE,
-    Demand,
-    Drain,
-    PodRole,
-    Prices,
-    Usage,
-    prefills_for_s,
-)
-from lanternfall.protocol.messages import Message
+from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_nodes
+from lanternfall.protocol.sizing import CLOUD_NODE, Demand, Drain, PodRole, Prices, Usage, prefills_for_s
 from lanternfall_lab.emulation.cloud import Cloud, CloudApi
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.workloads.chat import Rates

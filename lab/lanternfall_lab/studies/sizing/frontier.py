@@ -18,7 +18,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.runtime.process import write_atomically
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.sizers.hindsight import hindsight_usd

@@ -25,8 +25,8 @@ from zlib import crc32
 
 from lanternfall.api.request_log.records import Record, find, split, unpack
 from lanternfall.api.request_log.wal import GATHER_S, Safeguard, WriteAheadLog
-from lanternfall.protocol.messages import KeepRecords, RecordsKept, RecordsStored
 from lanternfall.protocol.node import Node
+from lanternfall.protocol.peers import KeepRecords, RecordsKept, RecordsStored
 
 ADOPT_S = 2.0
 _ANSWER_S = (

@@ -17,13 +17,13 @@ from contextlib import suppress
 from dataclasses import replace
 
 from lanternfall.api.errors import DEADLINE, ApiError
-from lanternfall.api.ids import FleetClock, RequestId
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.api.request_log.records import decisive
 from lanternfall.api.request_log.writer import WatermarkReporter
-from lanternfall.protocol.messages import AskWitness, Witnessed
+from lanternfall.api.resume.ids import FleetClock, RequestId
+from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.request import ANY_OTHER
+from lanternfall.protocol.peers import AskWitness, Witnessed
 from lanternfall.runtime.store import StoreAway
 
 _ASK_S = 0.5

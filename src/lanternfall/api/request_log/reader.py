@@ -30,8 +30,8 @@ from typing import Any
 import msgspec
 
 from lanternfall.api.errors import ApiError
-from lanternfall.api.ids import FleetClock, RequestId
-from lanternfall.api.output import OutputProcessor
+from lanternfall.api.reply.delivery import OutputProcessor
+from lanternfall.api.reply.writer import usage
 from lanternfall.api.request_log.archive import RETENTION_S, Archive
 from lanternfall.api.request_log.records import (
     ENDINGS,
@@ -56,11 +56,11 @@ from lanternfall.api.request_log.records import (
     with_open_rivals,
 )
 from lanternfall.api.request_log.writer import WatermarkReader
-from lanternfall.api.stream import usage
-from lanternfall.api.tenants import CpuBudget
-from lanternfall.protocol.messages import AskOutcome, TellOutcome
+from lanternfall.api.resume.ids import FleetClock, RequestId
+from lanternfall.api.tenants.quotas import CpuBudget
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.request import Placement
+from lanternfall.protocol.peers import AskOutcome, TellOutcome
+from lanternfall.protocol.placement import Placement
 from lanternfall.runtime.process import CrashNote
 from lanternfall.runtime.store import StoreAway
 

@@ -26,7 +26,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.protocol.request import Placement
+from lanternfall.protocol.placement import Placement
 
 # `measured` corrects the plan of the `moved` before it, once the pod has said what it had cached.
 Event = Literal[

@@ -19,8 +19,8 @@ import numpy as np
 from lanternfall.api.request_log import copies
 from lanternfall.api.request_log.records import is_from, split
 from lanternfall.api.request_log.wal import Segment, WriteAheadLog
-from lanternfall.protocol.messages import AskForCopies, KeepRecords, RecordsKept
 from lanternfall.protocol.node import Node
+from lanternfall.protocol.peers import AskForCopies, KeepRecords, RecordsKept
 
 _GATHER_S = 0.05  # So that the copies which endings wait for have most of a link's quota.
 _ASK_S = 0.5

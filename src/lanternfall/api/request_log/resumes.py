@@ -17,9 +17,9 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from lanternfall.api.ids import RequestId
 from lanternfall.api.request_log.records import ENDINGS, Record
 from lanternfall.api.request_log.writer import Writer
+from lanternfall.api.resume.ids import RequestId
 
 MAX_RECORDED_BYTES = 64 * 1024  # For one request: some 200 connections.
 _APART_FRACTION, _MERGED_FRACTION = 3 / 8, 1 / 2  # Of a tenant's reserve, that may be in use.

@@ -23,10 +23,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.api.calls import Calls
-from lanternfall.api.ids import FleetClock
-from lanternfall.api.metrics import Metrics
-from lanternfall.api.replies import CompletedReplies
+from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed, Pages
 from lanternfall.api.request_log.copies import CopyHolder, CopySender, FarCopySender
 from lanternfall.api.request_log.records import (
@@ -43,9 +40,13 @@ from lanternfall.api.request_log.refill import Refills
 from lanternfall.api.request_log.shown import ShownCompletions
 from lanternfall.api.request_log.traces import Receipts, ResumeTraces
 from lanternfall.api.request_log.wal import HOLD_S, SPARE, Safeguard, SpareLog, WriteAheadLog, read
-from lanternfall.config.fleet import Fleet, LinkQuotas
-from lanternfall.protocol.messages import KeepReply, RecordsKept
+from lanternfall.api.resume.calls import Calls
+from lanternfall.api.resume.ids import FleetClock
+from lanternfall.api.resume.kept import CompletedReplies
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.node import Node, starting_nodes
+from lanternfall.protocol.peers import KeepReply, RecordsKept
 from lanternfall.runtime.process import CrashNote, DiskThread, rest, write_atomically
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 

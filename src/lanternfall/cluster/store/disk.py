@@ -30,7 +30,7 @@ from typing import NamedTuple
 import msgspec
 
 from lanternfall.cluster.store import s2
-from lanternfall.config.fleet import InputError
+from lanternfall.config.errors import InputError
 from lanternfall.native.highway import highway_hash
 from lanternfall.runtime.process import read_if_present, write_atomically
 from lanternfall.runtime.store import MIN_FREE_BYTES

@@ -24,13 +24,13 @@ from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
+from lanternfall.cluster.local.supervisor import die_with
 from lanternfall.cluster.store import disk, eras, salvage
 from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out, superseded_from
 from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, until_level
 from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
 from lanternfall.cluster.store.roster import Roster, read_roster
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads, lifelines
-from lanternfall.cluster.supervisor import die_with
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import DISK_SIZES, StoreAway
 from lanternfall.runtime.tls import key_for

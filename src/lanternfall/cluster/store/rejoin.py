@@ -36,7 +36,7 @@ import msgspec
 from nats.errors import Error as NatsError
 
 from lanternfall.api.request_log.archive import MIN_RETAINED_BYTES, SLACK_BYTES_PER_SHARD
-from lanternfall.cluster.layout import bind_host_for, lock, saying_why_it_cannot_run
+from lanternfall.cluster.local.layout import bind_host_for, lock, saying_why_it_cannot_run
 from lanternfall.cluster.store import disk, eras, keeper, room, salvage
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition, require_capacity, wait_for_room
 from lanternfall.cluster.store.eras import era_of
@@ -82,7 +82,8 @@ from lanternfall.cluster.store.server import (
     was_run_by_older_release,
 )
 from lanternfall.cluster.store.watchdog import watch_this_process
-from lanternfall.config.fleet import STORE_COUNTS, Fleet, InputError
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import STORE_COUNTS, Fleet
 from lanternfall.runtime.process import log_to, rest
 from lanternfall.runtime.store import TIMEOUT_S, StoreAway, StoreConnection
 from lanternfall.runtime.tls import Tls, key_for

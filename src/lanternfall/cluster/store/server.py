@@ -27,13 +27,15 @@ import msgspec
 from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.layout import LOOPBACK, FreePorts, Setup, Spec
+from lanternfall.cluster.local.layout import LOOPBACK, FreePorts, Setup, Spec
+from lanternfall.cluster.local.supervisor import die_with
 from lanternfall.cluster.store import monitor
 from lanternfall.cluster.store.disk import terms_kept
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
-from lanternfall.cluster.supervisor import die_with
-from lanternfall.config.fleet import Fleet, InputError, LinkQuotas
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.node import store_regions
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import rest, write_atomically

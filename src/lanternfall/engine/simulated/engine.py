@@ -17,9 +17,9 @@ from lanternfall.engine.simulated.executor import CopyChannel, DecodeBatch, Lane
 from lanternfall.engine.simulated.kv_cache_manager import Allocation, KvCacheManager
 from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
 from lanternfall.engine.simulated.prefix_cache import Lru, RadixNode
-from lanternfall.protocol.messages import DeclineReason, Keep, KvChunk, Offer, Reply
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request import (
+from lanternfall.protocol.serving import DeclineReason, Keep, KvChunk, Offer, Reply
+from lanternfall.protocol.tokens import (
     BLOCK_TOKENS,
     GOES_ON,
     HASH_BYTES,

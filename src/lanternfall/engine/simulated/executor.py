@@ -14,10 +14,10 @@ import numpy as np
 from lanternfall.config.cost_model import Profile
 from lanternfall.native import decoding
 from lanternfall.native.decoding import ATTEMPT, CONTEXT, OWNER, ROOM, Endings, Frames
-from lanternfall.protocol.messages import Reply
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.reference import MASK, Tokens, mix, stops_naturally, term
-from lanternfall.protocol.request import AT_LENGTH, GOES_ON, STOPPED, grown
+from lanternfall.protocol.serving import Reply
+from lanternfall.protocol.tokens import AT_LENGTH, GOES_ON, STOPPED, grown
 
 
 @dataclass(slots=True, eq=False)

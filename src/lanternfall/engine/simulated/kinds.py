@@ -14,9 +14,9 @@ from lanternfall.engine.simulated.engine import SimulatedEngine, SimulatedSequen
 from lanternfall.engine.simulated.kv_cache_manager import Allocation
 from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
 from lanternfall.engine.simulated.prefix_cache import LearnedEviction, Lru, RadixNode
-from lanternfall.protocol.messages import DeclineReason, Keep, KvChunk
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, blocks_for, reusable_blocks
+from lanternfall.protocol.serving import DeclineReason, Keep, KvChunk
+from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, blocks_for, reusable_blocks
 
 _SUBMIT_S = 0.001  # The agent sees a batch end only when its requests return, so the lane idles for a moment.
 

@@ -11,7 +11,7 @@ from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Profile
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated.executor import CopyChannel
 from lanternfall.engine.simulated.prefix_cache import Lru, PrefixCache, RadixNode
-from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS
+from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS
 
 
 @dataclass(slots=True)

@@ -15,8 +15,8 @@ from lanternfall.engine.simulated.executor import Copy
 from lanternfall.native.mixing import MASK, Words
 from lanternfall.native.mixing import compute as compute
 from lanternfall.native.mixing import state_from as state_from
-from lanternfall.protocol.messages import KvChunk
-from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS
+from lanternfall.protocol.serving import KvChunk
+from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS
 
 ROW_WORDS = 1 + LAYER_GROUPS
 ROW_BYTES = 8 * ROW_WORDS

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from lanternfall.config.cost_model import Profile
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
-from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, shared_blocks
+from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, shared_blocks
 
 
 class RadixNode:

@@ -24,7 +24,7 @@ import msgspec
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import device_in, step_tokens_in
+from lanternfall.config.engines import device_in, step_tokens_in
 from lanternfall.engine.vllm.errors import (
     SLOT_METRICS,
     EngineAway,
@@ -37,17 +37,9 @@ from lanternfall.engine.vllm.errors import (
     looks_like_cpu,
 )
 from lanternfall.engine.vllm.leases import Handoff, Leases
-from lanternfall.protocol.request import (
-    AT_LENGTH,
-    BLOCK_TOKENS,
-    GOES_ON,
-    STOPPED,
-    TOKEN_BYTES,
-    Delta,
-    EngineFailure,
-    Passthrough,
-    Sampling,
-)
+from lanternfall.protocol.reply import Delta, EngineFailure
+from lanternfall.protocol.sampling import Passthrough, Sampling
+from lanternfall.protocol.tokens import AT_LENGTH, BLOCK_TOKENS, GOES_ON, STOPPED, TOKEN_BYTES
 
 log = logging.getLogger(__name__)
 

@@ -20,7 +20,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import endpoints_in
+from lanternfall.config.engines import endpoints_in
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, PrefillChunk, Progress
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.vllm.client import Generation, Output, VllmClient, may_have_grammar
@@ -46,7 +46,11 @@ from lanternfall.engine.vllm.sequence import (
     sampling_of,
     window_failure,
 )
-from lanternfall.protocol.messages import (
+from lanternfall.protocol.identity import EngineModel
+from lanternfall.protocol.node import ClusterConfig, NodeIO
+from lanternfall.protocol.reply import ENGINE_DIED, Delta
+from lanternfall.protocol.sampling import Passthrough
+from lanternfall.protocol.serving import (
     CacheHit,
     DeclineReason,
     Keep,
@@ -57,17 +61,12 @@ from lanternfall.protocol.messages import (
     Reply,
     Working,
 )
-from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request import (
+from lanternfall.protocol.tokens import (
     BLOCK_BYTES,
     BLOCK_TOKENS,
-    ENGINE_DIED,
     GOES_ON,
     HASH_BYTES,
     TOKEN_BYTES,
-    Delta,
-    EngineModel,
-    Passthrough,
     PrefixHasher,
     blocks_for,
     reusable_blocks,

@@ -12,7 +12,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec import Struct
 
-from lanternfall.protocol.request import EngineFailure
+from lanternfall.protocol.reply import EngineFailure
 
 _REQUEST_AT_FAULT = (400, 413, 422)
 _FROM_A_PROXY = (502, 503, 504)  # Unless the body is in vLLM's own form.

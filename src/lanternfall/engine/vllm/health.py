@@ -40,8 +40,8 @@ from lanternfall.engine.vllm.identity import (
     with_long_prompts,
 )
 from lanternfall.engine.vllm.lease_meter import SHORTEST_S, LeaseMeter
+from lanternfall.protocol.identity import EngineModel
 from lanternfall.protocol.reference import Tokens
-from lanternfall.protocol.request import EngineModel
 
 log = logging.getLogger(__name__)
 

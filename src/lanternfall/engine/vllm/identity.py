@@ -21,8 +21,9 @@ from msgspec.structs import replace
 
 from lanternfall.engine.vllm.client import COMPLETIONS, PROBE_SALT, VllmClient
 from lanternfall.engine.vllm.errors import EngineError
+from lanternfall.protocol.identity import MOST_NOISE, EngineModel
 from lanternfall.protocol.reference import Tokens
-from lanternfall.protocol.request import MOST_NOISE, EngineModel, SamplingDefaults
+from lanternfall.protocol.sampling import SamplingDefaults
 
 T = TypeVar("T")
 

@@ -19,10 +19,10 @@ import zmq.asyncio
 from msgspec import Struct
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import EngineEndpoints
+from lanternfall.config.engines import EngineEndpoints
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.vllm.health import CacheMetrics
-from lanternfall.protocol.request import BLOCK_BYTES, BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
+from lanternfall.protocol.tokens import BLOCK_BYTES, BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
 
 log = logging.getLogger(__name__)
 

@@ -24,9 +24,10 @@ from msgspec import Struct
 from lanternfall.config.cost_model import MAX_TOKENIZED_TOKENS
 from lanternfall.engine.vllm.client import CHAT_COMPLETIONS, VllmClient
 from lanternfall.engine.vllm.errors import EngineError
-from lanternfall.protocol.messages import Render, Rendered
 from lanternfall.protocol.node import NodeIO
-from lanternfall.protocol.request import EngineFailure, RenderedPrompt
+from lanternfall.protocol.reply import EngineFailure
+from lanternfall.protocol.request import RenderedPrompt
+from lanternfall.protocol.serving import Render, Rendered
 
 log = logging.getLogger(__name__)
 

@@ -19,18 +19,10 @@ from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.engine.vllm.kv_cache import Reservation
 from lanternfall.engine.vllm.leases import Handoff
 from lanternfall.native.events import digest_of
-from lanternfall.protocol.messages import DeclineReason, Offer, PassthroughDeltas, Reply, passthrough_messages
-from lanternfall.protocol.request import (
-    BLOCK_BYTES,
-    DIVERGED,
-    GOES_ON,
-    ROW_TOKENS,
-    TOKEN_BYTES,
-    Delta,
-    EngineFailure,
-    Sampling,
-    pack_row,
-)
+from lanternfall.protocol.reply import DIVERGED, Delta, EngineFailure
+from lanternfall.protocol.sampling import Sampling
+from lanternfall.protocol.serving import DeclineReason, Offer, PassthroughDeltas, Reply, passthrough_messages
+from lanternfall.protocol.tokens import BLOCK_BYTES, GOES_ON, ROW_TOKENS, TOKEN_BYTES, pack_row
 
 _RUN_BYTES = ROW_TOKENS * TOKEN_BYTES
 

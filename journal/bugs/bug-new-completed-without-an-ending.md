@@ -1,0 +1,19 @@
+# New: A reply was `completed` though its ending was never sent
+
+**Status:** open
+
+**Found by:** an independent tester of the core
+
+**How it showed.** A scheduler was killed as the last token of a stream that could not be resumed arrived. The client had all 80 tokens and then a broken connection, and the final record said `completed`.
+That happened once by chance, and in 3 of 4 staged runs. The usage was that of the tokens delivered. That an unstreamed reply has the same window was read, and not run.
+
+**Cause.** An ending [waits until its record is safe](../../docs/guarantees.md), and the scheduler can die between the two.
+
+**Fix.** None is possible. No step both writes to a client and saves a record, so a crash can always fall between them, and whoever reads the record cannot tell on which side of the write it fell.
+The other order loses the bill of a reply that its client saw complete, which is worse.
+
+**Test.** `tests/api/test_record_safety.py::test_a_reply_whose_scheduler_dies_before_it_sends_the_ending_is_not_completed` is expected to fail.
+
+**Cost.** None.
+
+**Known issue.** If a scheduler dies, or a connection breaks, between a completion's record and its ending (some milliseconds, or up to 0.25 s beside a silent peer or disk), the reply is `completed` and billed though its client saw no ending, or if it is not streamed no reply, so use a client that resumes, as ours does.

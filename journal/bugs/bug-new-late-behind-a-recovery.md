@@ -1,0 +1,21 @@
+# New: After a link fell, requests were accepted and then late
+
+**Status:** partly fixed
+
+**Found by:** an independent tester of the core
+
+**How it showed.** In one live run on the `herding` fleet, two urgent requests that came after the fall waited 3.9 and 2.8 s for a first token, against 1.5 s.
+
+**Cause.** `flex` work was being recomputed then, but the simulator shows it with none. Both shared the prefix of a request whose transfer had been
+revoked. A job waits for a recovery's prefill even if that makes it late, and a pod that only supplies the blocks has no task of its own, so nothing compared
+that wait with the due time. The second was accepted only after 0.46 s, so it was probably admitted late on purpose, as best effort.
+
+**Fix.** A source declines new work whose blocks would be ready after they are due. [Admitting late](../collapsed-links.md#herding-at-twice-its-load) is unchanged,
+since to stop it would refuse requests that are now served in every overload. Of 38 late requests traced at three and four times the load, 36 were admitted so.
+The other two were accepted as on time, and were late by 0.4 and 1.3 s.
+
+**Test.** `tests/link/transports/test_herding.py::test_requests_that_share_the_prefix_of_one_that_is_being_recomputed_are_on_time_or_refused`. The one after it is expected to fail.
+
+**Cost.** Such requests are refused, or served late as best effort.
+
+**Known issue.** After a link collapses, a request that cannot be on time may be served late and not refused (in simulation none at twice the `herding` load, and about 1 in 16 at four times, by up to 14 s), so set the SDK's `timeout` if a late first token is of no use.

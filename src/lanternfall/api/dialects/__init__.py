@@ -1,0 +1,1 @@
+"""The APIs that clients speak: how each reads a request's body."""

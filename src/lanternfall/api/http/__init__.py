@@ -1,0 +1,1 @@
+"""HTTP/1.1 connections: parsing, framing and back-pressure."""

@@ -1,0 +1,728 @@
+"""HTTP/1.1, as little of it as serving needs, on httptools' parser.
+
+A stream is a transport that others write to: there is no task, future or timer for a connection or a request.
+Everything that a client can cause to grow has a bound here, and one sweep enforces all the time limits.
+
+A request is routed as soon as its headers are in, which picks the quota that pays for it (see `Quotas`). If it is
+refused at that point, its body is read and thrown away. A connection belongs to the quota of its latest request,
+and to the unauthenticated quota before its first. While that quota is out of CPU time, the connection is neither
+served nor read beyond a request's headers.
+"""
+
+import asyncio
+import logging
+import random
+import socket
+import struct
+import sys
+import time
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+from http import HTTPStatus
+from math import inf
+from typing import Protocol, cast
+
+import httptools
+
+from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
+from lanternfall.api.http.orphans import Orphans, unacked_bytes
+from lanternfall.api.tenants.quotas import PoolUsage, Quota, Quotas
+from lanternfall.runtime.inlet import read_at_s, unread_s
+
+log = logging.getLogger(__name__)
+
+MAX_HEAD_BYTES, MAX_HEADERS = 32 * 1024, 128
+MAX_BODY_BYTES = 4 * 1024 * 1024
+MAX_PIPELINED = 16
+_FREE_HEAD_BYTES = 4096
+_HEADER_OVERHEAD_BYTES = 128  # Of the Python objects around a header's name and value.
+CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
+KERNEL_BUFFER_BYTES = 128 * 1024  # Each way. Enough for a burst of events, which would otherwise be merged.
+_TCP_ESTABLISHED = 1
+REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
+MAX_WAIT_FOR_CPU_S = 5.0
+_NEXT_TRY_S = 0.5  # The longest that the shipped client pauses between tries.
+_MIN_LAST_CALL_S = 0.1  # A resume that comes late may still be owed the end of a reply that completed.
+# Each chunk of a body is a call from the parser, and one read of one-byte chunks would hold 40,000 of them.
+_FREE_CHUNKS, _MIN_MEAN_CHUNK_BYTES = 2048, 128
+_CHUNKS_ON_CREDIT = 64  # For a quota that is out of CPU time, since a connection's first read cannot wait.
+# What a system call and its copy cost, roughly. They happen outside the code that is timed.
+_CALL_S, _COPY_S_PER_BYTE = 20e-6, 0.5e-9
+_SPOILED_CONNECTION_S = 0.002  # The same for accepting and closing one, with slack for a starved process.
+
+# A comment, torn inside a character. A proxy that can only close passes a break on as a clean end. OpenAI's Python
+# SDK takes it for one, unless it cannot decode the last line. Other clients get none: some decode each read alone.
+_TEAR, _MEND = b":\xc2", b"\xb7\n"
+
+_STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
+_JSON_AT_ONCE = b"Content-Type: application/json\r\nX-Accel-Buffering: no\r\n"
+_MALFORMED = ApiError(400, "malformed_http", "This is not a well-formed HTTP/1.1 request.")
+TOO_SLOW = ApiError(408, "request_timeout", f"The request did not arrive within {REQUEST_S:.0f} s.")
+_BODY_TOO_LARGE = ApiError(413, "body_too_large", f"The body is over {MAX_BODY_BYTES} bytes.")
+_HEAD_TOO_LARGE = ApiError(
+    431, "headers_too_large", f"There are over {MAX_HEADERS} headers, or {MAX_HEAD_BYTES} bytes of them."
+)
+_CHUNKS_TOO_SMALL = ApiError(400, "malformed_http", "The body comes in too many small pieces.")
+
+
+@dataclass(slots=True)
+class HttpRequest:
+    arrived_s: float  # At this machine, which may be long before a frozen process reads it.
+    method: bytes = b""
+    target: bytes = b""
+    headers: dict[bytes, bytes] = field(default_factory=dict)  # Names in lower case, and no trailers.
+    body: bytearray = field(default_factory=bytearray)
+    keep_alive: bool = False
+    chunked: bool = True  # Whether the client can read a chunked response.
+    head_bytes: int = 0
+
+    @property
+    def head_held_bytes(self) -> int:
+        return self.head_bytes + len(self.headers) * _HEADER_OVERHEAD_BYTES
+
+
+@dataclass(slots=True)
+class LastCall:
+    """When a resume that has not yet become a stream must be given an ending, whatever it is waiting for."""
+
+    at_s: float
+    error: ApiError
+
+    @property
+    def left_s(self) -> float:
+        return max(self.at_s - time.monotonic(), _MIN_LAST_CALL_S)
+
+
+@dataclass(slots=True)
+class Routed:
+    """What is to be done with a request, decided from its headers alone."""
+
+    quota: Quota
+    serve: Callable[["HttpConnection", HttpRequest], None] | ApiError
+    keeps_body: bool = False
+    # A health check costs less than a connection does, so it never waits for CPU time. If it is served ahead of
+    # its quota, a connection that has been used before is then closed.
+    is_urgent: bool = False
+    # Told if the request is refused before it has a responder, and whether it had been served by then.
+    on_refused: Callable[[ApiError, bool], None] | None = None
+    last_call: LastCall | None = None
+
+
+def _mend_for(request: HttpRequest) -> bytes:
+    """What completes a torn comment, or nothing if this request's stream is not to be torn.
+
+    A blank line keeps the comment apart from the next event, for a gateway that skips whatever begins as one.
+    After an event id, though, the SDK would take that for an empty event.
+    """
+    headers = request.headers
+    if request.chunked or b"OpenAI/Python" not in headers.get(b"user-agent", b""):
+        return b""
+    if b"x-resumable" in headers or b"x-resumable-whole" in headers:
+        return b""
+    return _MEND if b"last-event-id" in headers else _MEND + b"\n"
+
+
+def _no_room_for(routed: Routed) -> ApiError:
+    """A resume is not new work, so it never gets 429. Its client tries other schedulers while it has time."""
+    if not (last_call := routed.last_call):
+        return replace(OVER_QUOTA)
+    return replace(CROWDED if last_call.left_s > _NEXT_TRY_S else last_call.error)
+
+
+def _unsent_bytes(transport: asyncio.Transport) -> int:
+    """The kernel's part counts too: it soon gives up on a slow reader once we have closed the socket."""
+    if (size_bytes := transport.get_write_buffer_size()) or transport.is_closing():
+        return size_bytes
+    return unacked_bytes(transport.get_extra_info("socket").fileno())
+
+
+def limit_buffers(transport: asyncio.Transport) -> None:
+    """The kernel would let each grow to megabytes, which count against a container's memory."""
+    transport.set_write_buffer_limits(CONGESTED_BYTES)
+    if not transport.is_closing():
+        set_option = transport.get_extra_info("socket").setsockopt
+        set_option(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_BUFFER_BYTES)
+        for option in socket.SO_SNDBUF, socket.SO_RCVBUF:  # Linux doubles what it is told.
+            set_option(socket.SOL_SOCKET, option, KERNEL_BUFFER_BYTES // 2)
+
+
+def drop(transport: asyncio.Transport) -> None:
+    """After a mere close the kernel would go on holding what is unread, for a connection that nobody counts."""
+    if _unsent_bytes(transport):
+        reset_on_close(transport)
+    transport.abort()
+
+
+def reset_on_close(transport: asyncio.BaseTransport, resets: bool = True) -> None:
+    """Has the kernel reset the connection, not close it, if this process dies or drops it.
+
+    HTTP/1.0, which nginx speaks to its upstreams by default, ends a stream by closing the connection. So does
+    the kernel for a process that is killed, and the proxy would pass half a reply on as a whole one.
+    """
+    if not transport.is_closing():
+        linger = struct.pack("ii", resets, 0)
+        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+
+
+class Responder(Protocol):
+    """Whoever owes the current response, if it is not given at once."""
+
+    def on_flow(self) -> None:
+        """`HttpConnection.congested` has changed. Called from inside a write when it becomes true."""
+
+    def on_disconnect(self) -> None: ...
+
+
+@dataclass
+class Listener:
+    """What the connections of one server share."""
+
+    route: Callable[[HttpRequest], Routed]
+    count_response: Callable[[int], None]
+    quotas: Quotas
+    connections: set["HttpConnection"] = field(default_factory=set)
+    # The one that has been silent longest comes first.
+    unauthenticated: dict["HttpConnection", None] = field(default_factory=dict)
+    # Those that have finished a response, oldest first. Any may be busy again.
+    served: dict[Quota, dict["HttpConnection", None]] = field(default_factory=dict)
+    orphans: Orphans = field(default_factory=Orphans)
+    draining: bool = False
+    # Called when a request must wait for CPU time.
+    on_queued: Callable[["HttpConnection", HttpRequest], None] = lambda *_: None
+
+    def sweep(self, now_s: float) -> None:
+        for connection in [c for c in self.connections if c.expires_s < now_s and not c.busy]:
+            connection.expire()
+
+    def close_one_idle(self, quota: Quota) -> bool:
+        served = self.served.get(quota, {})
+        while served:
+            del served[connection := next(iter(served))]
+            if connection.is_idle:
+                connection.transport.close()
+                return True
+        return False
+
+    def add_unauthenticated(self, connection: "HttpConnection") -> None:
+        """At the limit the oldest is dropped, since a new connection may be about to send a key."""
+        if len(self.unauthenticated) >= self.quotas.max_unauthenticated_connections:
+            oldest = next(iter(self.unauthenticated))
+            del self.unauthenticated[oldest]
+            drop(oldest.transport)
+        self.unauthenticated[connection] = None
+
+
+class HttpConnection(asyncio.Protocol):
+    """One client's connection. It parses requests, queues them for their quota, and answers them in order."""
+
+    transport: asyncio.Transport
+    _incoming: HttpRequest
+
+    def __init__(self, listener: Listener) -> None:
+        self.responder: Responder | None = None
+        self.busy = self.congested = self.closing = self.is_unheard = self._is_full = False
+        self.chunked = True
+        self.responses = 0  # How many responses have been started.
+        self.expires_s = time.monotonic() + IDLE_S
+        self.head_held_bytes = 0  # Of the request that is being served.
+        self.owed_until_s = 0.0  # The deadline of its latest reply, until which that may be read.
+        self.quota = listener.quotas.unauthenticated
+        self._listener = listener
+        self._parser = httptools.HttpRequestParser(self)
+        self._routed: Routed | None = None  # Of the incoming request, once its headers are in.
+        self._serving: Routed | None = None
+        self._last_call_timer: asyncio.TimerHandle | None = None
+        self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
+        self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
+        self._is_new = True
+        self._is_torn = self._is_padded = False
+        self._mend = b""
+        self._came_s = inf  # When the kernel got the bytes that are being read, if they begin a request.
+        self._unparsed_bytes = self._gathered_bytes = self._headers = self._body_bytes = self._chunks = 0
+        self._unread: tuple[PoolUsage, int] | None = None  # A whole answer that the kernel had no room for.
+        self._heads: tuple[PoolUsage, int] | None = None
+
+    def has_hung_up(self) -> bool:
+        """Asks the kernel, since a process that was frozen or busy has not yet seen the close."""
+        if self.transport.is_closing():
+            return True
+        if sys.platform != "linux":
+            return False
+        info = self.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
+        return bool(info[0] != _TCP_ESTABLISHED)
+
+    def check_path(self) -> bool:
+        """Counts it as congested while the client's machine acknowledges nothing. True if that has changed.
+
+        A slow reader's machine still answers the kernel's probes. And a path may come back, so nothing is closed.
+        """
+        if sys.platform != "linux" or self.transport.is_closing():
+            return False
+        info = self.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
+        _, _, retransmits, unanswered_probes = info
+        was_unheard, self.is_unheard = self.is_unheard, retransmits > 0 or unanswered_probes > 1
+        self.congested = self._is_full or self.is_unheard
+        return self.is_unheard is not was_unheard
+
+    @property
+    def is_all_acknowledged(self) -> bool:
+        return not _unsent_bytes(self.transport)
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self.busy or self._receiving or self._waiting or self.congested or self.is_owed)
+
+    @property
+    def last_call(self) -> LastCall | None:
+        """Of the request that is being served."""
+        return self._serving.last_call if self._serving else None
+
+    def treat_as_resume(self, last_call: LastCall | None) -> None:
+        """For the request that is being served, whose headers did not show that it is one."""
+        if self._serving:
+            self._serving.last_call, self._serving.on_refused = last_call, None
+
+    @property
+    def is_owed(self) -> bool:
+        """Whether part of a reply has still to reach a client that has time left to read it."""
+        return time.monotonic() < self.owed_until_s and _unsent_bytes(self.transport) > 0
+
+    def reserve_unread(self, size_bytes: int) -> bool:
+        """Nobody knows whether an answer will be read, so it is charged before it is written."""
+        self._release_unread()
+        if size_bytes <= CONGESTED_BYTES:
+            return True
+        if (usage := self.quota.unread_bytes).has_room(size_bytes):
+            self._unread = usage, size_bytes
+            usage.add(size_bytes)
+        return self._unread is not None
+
+    # Responding.
+
+    def respond(
+        self,
+        status: int,
+        body: bytes,
+        request_id: str = "",
+        headers: bytes = b"",
+        content_type: bytes = b"application/json",
+    ) -> None:
+        """A reply, which has a `request_id`, is on record by now, and must have reserved its room."""
+        if not (request_id or self.reserve_unread(len(body))):
+            self.refuse(OVER_QUOTA)
+            return
+        if self._is_padded:
+            self._end_padded(status, body)
+            return
+        headers += b"Content-Type: %b\r\nContent-Length: %d\r\n" % (content_type, len(body))
+        self._write(self._head(status, request_id, headers) + (b"" if self._head_only else body))
+        self._finish()
+
+    def pad(self, request_id: str, headers: bytes) -> None:
+        """Keeps a proxy that speaks HTTP/1.0 waiting for a JSON reply, with a `200` and then spaces."""
+        head = b"" if self._is_padded else self._head(200, request_id, headers + _JSON_AT_ONCE)
+        if head:
+            reset_on_close(self.transport)
+        self._is_padded = True
+        self._write(head + b" ")
+
+    def _end_padded(self, status: int, body: bytes) -> None:
+        """It is too late for another status, so an error is a broken reply, which is not JSON either."""
+        if status == 200:
+            self.end_events(body)
+        else:
+            self._write(b"HTTP %d %b" % (status, body))
+            self.transport.abort()
+
+    def refuse(self, error: ApiError, request_id: str = "") -> None:
+        if (routed := self._serving) and routed.on_refused and not self.responder:
+            routed.on_refused(error, not isinstance(routed.serve, ApiError))
+        if error.ends_stream_of:
+            self.begin_events(error.ends_stream_of, b"", b"")
+            self.end_events(b"data: %b\n\n" % error.body)
+        else:
+            self.respond(error.status, error.body, request_id, error.headers)
+
+    def begin_events(self, request_id: str, headers: bytes, data: bytes) -> None:
+        headers += b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
+        head = self._head(200, request_id, headers + b"Transfer-Encoding: chunked\r\n" * self.chunked)
+        if not self.chunked:
+            reset_on_close(self.transport)
+        if data or self._mend:
+            self.send(data, head)
+        else:
+            self._write(head)
+
+    def send(self, data: bytes, head: bytes = b"") -> None:
+        if self._mend:
+            data, self._is_torn = self._mend * self._is_torn + data + _TEAR, True
+        self._write(b"%b%x\r\n%b\r\n" % (head, len(data), data) if self.chunked else head + data)
+
+    def end_events(self, data: bytes) -> None:
+        self._write(
+            b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data)
+            if self.chunked
+            else self._mend * self._is_torn + data
+        )
+        if not (self.chunked or self.transport.get_write_buffer_size()):
+            reset_on_close(self.transport, False)  # The kernel has the ending, which a reset would discard.
+        self._finish()
+
+    def expire(self) -> None:
+        if self.is_owed:
+            self.expires_s = min(time.monotonic() + CLOSING_S, self.owed_until_s)
+        elif self.closing or self.congested:
+            drop(self.transport)
+        elif self._waiting:  # It has waited too long for CPU time.
+            request, routed = self._waiting[0]
+            _refuse_instead(request, routed, _no_room_for(routed))
+            self._serve_next(in_turn=True)
+        elif self._receiving:
+            self._give_up(TOO_SLOW)
+        else:
+            self._close()
+
+    def _make_last_call(self, error: ApiError) -> None:
+        """The resume is still being read, or waits for CPU time."""
+        if self._waiting:
+            _refuse_instead(*self._waiting[0], error)
+        elif self._routed:
+            chunked = self._incoming.chunked
+            self._waiting.append((HttpRequest(0.0, chunked=chunked), Routed(self.quota, error)))
+            self._give_up(None)
+        self._serve_next(in_turn=True)
+
+    def _cancel_last_call(self) -> None:
+        if self._last_call_timer:
+            self._last_call_timer.cancel()
+            self._last_call_timer = None
+
+    def _head(self, status: int, request_id: str, headers: bytes) -> bytes:
+        self._listener.count_response(status)
+        self.responses += 1
+        self._keep_alive &= not self._listener.draining
+        name = request_id.encode() or b"%032x" % random.getrandbits(128)
+        close = b"" if self._keep_alive else b"Connection: close\r\n"
+        return b"%bX-Request-Id: %b\r\n%b%b\r\n" % (_STATUS_LINES[status], name, headers, close)
+
+    def _write(self, data: bytes) -> None:
+        if not self.closing:
+            self.transport.write(data)
+
+    def _finish(self) -> None:
+        self.is_unheard, self.congested = False, self._is_full
+        self.busy, self.responder, self._serving = False, None, None
+        if self._unread and self.transport.get_write_buffer_size():
+            self.transport.set_write_buffer_limits(0)  # All of it is held until its last byte has gone.
+        else:
+            self._release_unread()
+        if self.quota.connections:
+            self._listener.served.setdefault(self.quota, {})[self] = None
+        self.expires_s = time.monotonic() + IDLE_S
+        if not self._keep_alive:
+            self._close()
+        elif self._waiting:  # Not at once: the caller may be in the middle of a delivery.
+            asyncio.get_running_loop().call_soon(self._serve_next)
+
+    def _close(self) -> None:
+        if self.closing:
+            return
+        self.closing, self.expires_s = True, time.monotonic() + CLOSING_S
+        if self.transport.can_write_eof():
+            self.transport.write_eof()  # Closing on a client that is still sending would reset the answer.
+        else:
+            self.transport.close()
+
+    def _serve_next(self, in_turn: bool = False) -> None:
+        if self.busy or self.congested or self.closing or not self._waiting:
+            return
+        request, routed = self._waiting[0]
+        if routed.quota is not self.quota:
+            self._switch_quota(request, routed)
+            in_turn = False
+        cpu, started_s = self.quota.cpu, time.monotonic()
+        if not (in_turn or cpu.is_free(started_s)):
+            if not routed.is_urgent:
+                self.expires_s = min(self.expires_s, started_s + MAX_WAIT_FOR_CPU_S)
+                cpu.wait(self._take_turn)
+                self._listener.on_queued(self, request)
+                return
+            request.keep_alive &= self._is_new
+        self._waiting.popleft()
+        self._cancel_last_call()
+        routed.quota.buffered_bytes.add(-len(request.body))
+        if self._heads:
+            self._charge_heads()
+        self.busy, self._is_new, cpu_s = True, False, time.thread_time()
+        self._keep_alive, self.chunked = request.keep_alive, request.chunked
+        self._mend = _mend_for(request)
+        self._head_only = request.method == b"HEAD"
+        self._serving, self.head_held_bytes = routed, request.head_held_bytes
+        try:
+            if isinstance(routed.serve, ApiError):
+                self.refuse(routed.serve)
+            else:
+                routed.serve(self, request)
+        except ApiError as error:
+            self.refuse(error)
+        except Exception:
+            log.exception("a request could not be handled")
+            self._keep_alive = False
+            self.refuse(BUG)
+        # No caller can make a probe long. If a garbage collection does, the next scrape must not be refused.
+        is_probe = routed.quota is self._listener.quotas.probes
+        cpu.charge(started_s, _CALL_S, cpu_s=0.0 if is_probe else time.thread_time() - cpu_s)
+
+    def _take_turn(self) -> None:
+        self._resume_reading()
+        self._serve_next(in_turn=True)
+
+    def _resume_reading(self) -> None:
+        if self._paused and not self.transport.is_closing():
+            self._paused = False
+            self.transport.resume_reading()
+            self.quota.cpu.charge(time.monotonic(), _CALL_S)
+
+    def _switch_quota(self, request: HttpRequest, routed: Routed) -> None:
+        """Charges the connection to the request's quota.
+
+        If that has no room, the request is refused and the connection goes to the unauthenticated quota. A
+        resume first takes the place of an idle connection.
+        """
+        self._leave_quota()
+        self._resume_reading()
+        is_full = (held := routed.quota.connections) and not held.has_room()
+        if is_full and not (routed.last_call and self._listener.close_one_idle(routed.quota)):
+            _refuse_instead(request, routed, _no_room_for(routed))
+            request.keep_alive, routed.quota = False, self._listener.quotas.unauthenticated
+        self.quota = routed.quota
+        if held := self.quota.connections:
+            held.add(1)
+        else:
+            self._listener.add_unauthenticated(self)
+
+    def _leave_quota(self) -> None:
+        self.quota.cpu.waiting.pop(self._take_turn, None)
+        self._listener.served.get(self.quota, {}).pop(self, None)
+        if held := self.quota.connections:
+            held.add(-1)
+        else:
+            self._listener.unauthenticated.pop(self, None)
+
+    def _give_up(self, error: ApiError | None) -> None:
+        """Reads nothing more. Requests that came whole are answered first."""
+        if error and not self._ignores_input:
+            self.quota.cpu.charge(time.monotonic(), _SPOILED_CONNECTION_S)
+            self._waiting.append((HttpRequest(0.0), Routed(self.quota, error)))
+        self._ignores_input, self._unparsed_bytes = True, 0
+        self._parser = httptools.HttpRequestParser(self)  # The old one holds an unfinished header.
+        self._drop_incoming()
+        self._serve_next()
+
+    def _drop_incoming(self) -> None:
+        if self._routed:
+            self._routed.quota.buffered_bytes.add(-len(self._incoming.body))
+        self._incoming, self._routed = HttpRequest(0.0), None
+
+    def _charge_heads(self) -> None:
+        """Connections without a key are few enough to go uncharged, and so cannot keep out one that has a key."""
+        if self._heads:
+            (usage, size_bytes), self._heads = self._heads, None
+            usage.add(-size_bytes)
+        if self.transport.is_closing() or not self.quota.connections:
+            return
+        size_bytes = sum([request.head_held_bytes for request, _ in self._waiting])
+        if self._receiving and not self._ignores_input:
+            size_bytes += self._incoming.head_held_bytes + self._gathered_bytes
+        if size_bytes <= _FREE_HEAD_BYTES:
+            return
+        if (usage := self.quota.head_bytes).has_room(size_bytes):
+            self._heads = usage, size_bytes
+            usage.add(size_bytes)
+        else:
+            self.transport.abort()
+
+    def _release_unread(self) -> None:
+        if self._unread:
+            (usage, size_bytes), self._unread = self._unread, None
+            usage.add(-size_bytes)
+
+    def _ignore_upgrade(self, rest: bytes) -> None:
+        """Some clients offer HTTP/2 with every request. The parser then skips the body, so we parse it again."""
+        request, _ = self._waiting[-1]
+        if request.headers.pop(b"upgrade", None) is None or not request.chunked:  # CONNECT, or HTTP/1.0.
+            self._give_up(None)
+            return
+        self._waiting.pop()
+        request.headers.pop(b"expect", None)  # It has been answered.
+        fields = b"".join(b"%b: %b\r\n" % field for field in request.headers.items())
+        self._cancel_last_call()
+        self._parser = httptools.HttpRequestParser(self)
+        self._parse(b"%b %b HTTP/1.1\r\n%b\r\n%b" % (request.method, request.target, fields, rest))
+
+    # What the event loop calls.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        limit_buffers(self.transport)
+        self._listener.connections.add(self)
+        self._listener.add_unauthenticated(self)
+
+    def before_read(self) -> None:
+        self._came_s = inf if self._receiving else time.monotonic() - unread_s(self.transport)
+
+    def data_received(self, data: bytes) -> None:
+        started_s = read_at_s(self.transport)
+        if not (self._ignores_input or self.closing):
+            self._parse(data)
+        self.quota.cpu.charge(started_s, _CALL_S + len(data) * _COPY_S_PER_BYTE)
+        # A lone, whole request leaves nothing more to read, and reading on is how a disconnect is seen.
+        is_sending = self._routed or self._ignores_input or self.closing or len(self._waiting) + self.busy > 1
+        self._serve_next()
+        if self._receiving or self._waiting or self._heads:
+            self._charge_heads()
+        if is_sending and not (self.quota.cpu.is_free(started_s) or self.transport.is_closing()):
+            self._paused = True
+            self.transport.pause_reading()
+            self.quota.cpu.wait(self._take_turn)
+            if self._routed and not self.busy:
+                self._listener.on_queued(self, self._incoming)
+
+    def _parse(self, data: bytes) -> None:
+        self._unparsed_bytes += len(data)  # The parser gathers a header for as long as it goes on.
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserUpgrade as upgrade:
+            self._ignore_upgrade(data[upgrade.args[0] :])
+        except httptools.HttpParserError as error:
+            # Its traceback leads to this frame, so in a variable it would be a cycle that holds the body.
+            self._give_up(
+                replace(error.__context__) if isinstance(error.__context__, ApiError) else _MALFORMED
+            )
+        if self._unparsed_bytes:
+            self._gathered_bytes += len(data)
+        else:  # A header may have begun anywhere in this read, unless that ended inside a plain body.
+            is_body = self._routed and b"transfer-encoding" not in self._incoming.headers
+            self._gathered_bytes = 0 if is_body or not self._receiving else len(data)
+        if self._unparsed_bytes > MAX_HEAD_BYTES:
+            self._give_up(_HEAD_TOO_LARGE)
+
+    def pause_writing(self) -> None:
+        self.congested = self._is_full = True
+        if self.responder:
+            self.responder.on_flow()
+
+    def resume_writing(self) -> None:
+        self.congested, self._is_full = self.is_unheard, False
+        if self._unread and not self.busy:  # Otherwise it has still to be written.
+            self._release_unread()
+            self.transport.set_write_buffer_limits(CONGESTED_BYTES)
+        asyncio.get_running_loop().call_soon(self._on_writable)  # uvloop may be inside one of our writes.
+
+    def _on_writable(self) -> None:
+        if self.responder:
+            self.responder.on_flow()
+        self._serve_next()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.closing = True
+        self._listener.connections.discard(self)
+        self._listener.orphans.adopt(self.transport)
+        self._leave_quota()
+        for request, routed in self._waiting:
+            routed.quota.buffered_bytes.add(-len(request.body))
+        self._waiting.clear()
+        self._cancel_last_call()
+        self._drop_incoming()
+        self._release_unread()
+        self._receiving = False
+        self._charge_heads()
+        del self._parser  # It points back here, and the garbage collector seldom runs.
+        responder, self.responder, self._serving = self.responder, None, None
+        if responder:
+            responder.on_disconnect()
+
+    # What the parser calls.
+
+    def on_message_begin(self) -> None:
+        if self._waiting and (
+            len(self._waiting) >= MAX_PIPELINED
+            or sum([request.head_held_bytes for request, _ in self._waiting]) > MAX_HEAD_BYTES
+        ):
+            raise ApiError(429, "too_many_pipelined", "Too many requests are waiting on this connection.")
+        now_s = time.monotonic()
+        self._incoming, self._receiving = HttpRequest(min(now_s, self._came_s)), True
+        self._headers = self._body_bytes = self._chunks = 0
+        if not self._waiting:
+            self.expires_s = now_s + REQUEST_S
+
+    def on_url(self, part: bytes) -> None:
+        self._incoming.target += part
+        self._incoming.head_bytes += len(part)
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        request = self._incoming
+        request.head_bytes += len(name) + len(value) + 4
+        self._headers += 1
+        if request.head_bytes > MAX_HEAD_BYTES or self._headers > MAX_HEADERS:
+            raise replace(_HEAD_TOO_LARGE)
+        # A trailer comes after a proxy has checked the headers, and may not replace them.
+        if not self._routed:
+            request.headers[name.lower()] = value
+
+    def on_headers_complete(self) -> None:
+        request, parser = self._incoming, self._parser
+        request.method, request.chunked = parser.get_method(), parser.get_http_version() == "1.1"
+        request.keep_alive = request.chunked and parser.should_keep_alive() and not parser.should_upgrade()
+        self._unparsed_bytes = 0
+        if request.head_bytes > MAX_HEAD_BYTES:
+            raise replace(_HEAD_TOO_LARGE)
+        routed = self._routed = self._listener.route(request)
+        if self.busy or self._waiting:
+            return
+        if last_call := routed.last_call:
+            loop = asyncio.get_running_loop()
+            self._last_call_timer = loop.call_later(last_call.left_s, self._make_last_call, last_call.error)
+        # Each request also moves an unauthenticated connection to the back of the queue for being dropped.
+        if routed.quota is not self.quota or not self.quota.connections:
+            self._switch_quota(request, routed)
+        if request.headers.get(b"expect", b"").lower() == b"100-continue":
+            if isinstance(routed.serve, ApiError):
+                raise replace(routed.serve)
+            self._write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+    def on_body(self, part: bytes) -> None:
+        request, routed = self._incoming, cast(Routed, self._routed)
+        self._unparsed_bytes = 0
+        self._body_bytes += len(part)
+        self._chunks += 1
+        if self._body_bytes > MAX_BODY_BYTES:
+            raise replace(_BODY_TOO_LARGE)
+        if (tiny_chunks := self._chunks - self._body_bytes // _MIN_MEAN_CHUNK_BYTES) > _FREE_CHUNKS:
+            raise replace(_CHUNKS_TOO_SMALL)
+        if tiny_chunks > _CHUNKS_ON_CREDIT and not routed.quota.cpu.is_free(time.monotonic()):
+            error = _no_room_for(routed)
+            if routed.on_refused:
+                routed.on_refused(error, False)
+            raise replace(error)
+        if not routed.keeps_body:
+            return
+        if routed.quota.buffered_bytes.has_room(len(part)):
+            routed.quota.buffered_bytes.add(len(part))
+            request.body += part
+        else:
+            _refuse_instead(request, routed, _no_room_for(routed))
+
+    def on_message_complete(self) -> None:
+        self._waiting.append((self._incoming, cast(Routed, self._routed)))
+        self._receiving, self._routed = False, None
+        del self._incoming  # An open stream must not keep its body.
+
+
+def _refuse_instead(request: HttpRequest, routed: Routed, error: ApiError) -> None:
+    """Frees the body. A request that was to be refused anyway keeps its own reason."""
+    routed.quota.buffered_bytes.add(-len(request.body))
+    request.body, routed.keeps_body = bytearray(), False
+    if not isinstance(routed.serve, ApiError):
+        routed.serve = error

@@ -1,0 +1,494 @@
+"""From an HTTP request to a `Request` for the core, or to an error that names what is wrong."""
+
+import asyncio
+import time
+import zlib
+from array import array
+from base64 import b64decode
+from collections.abc import Callable, Collection, Iterator
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from hashlib import blake2s, sha256
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+from jinja2 import TemplateError
+from msgspec import Meta
+
+from lanternfall.api.dialects.openai import (
+    ChatMessage,
+    RequestOptions,
+    body_to_render,
+    convert,
+    passthrough_for,
+    read_options,
+    sampling_for,
+)
+from lanternfall.api.errors import ApiError, invalid
+from lanternfall.api.http.connection import HttpRequest
+from lanternfall.api.prompt.template import Moment, template_for, template_inputs
+from lanternfall.api.prompt.tokenizer import Tokenizer
+from lanternfall.api.request_log.archive import Pages
+from lanternfall.api.resume.calls import call_key, tries_before
+from lanternfall.api.resume.ids import IdSigner, RequestId, ResumeToken
+from lanternfall.api.tenants.quotas import BAD_KEY, Account, cache_domains
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, MAX_TOKENIZED_TOKENS
+from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.node import ClusterConfig
+from lanternfall.protocol.request import RenderedPrompt, Request, Resume, deadline_margin_s
+from lanternfall.protocol.tokens import TOKEN_BYTES, PrefixHasher
+from lanternfall.runtime.process import return_free_memory
+
+T = TypeVar("T")
+
+DEFAULT_DEADLINE_MS = 600_000
+# Small enough for messages to pods to carry. A deadline this far off is reported as none.
+MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000
+_MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
+_USUAL_EXTRA_BYTES = 1024
+_VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
+
+
+@dataclass(slots=True)
+class ParsedRequest:
+    """A request that has passed every check, and how its reply is wanted."""
+
+    request: Request
+    account: Account
+    authorization: bytes  # The key may be revoked before the request is accepted.
+    signed_id: RequestId
+    resume_token: ResumeToken | None
+    fingerprint: bytes  # A hash of all that decides the reply.
+    stops: list[str]
+    chat: bool
+    streamed: bool
+    with_token_ids: bool
+    with_usage: bool
+    with_running_usage: bool
+    traceparent: bytes
+    is_resumable: bool  # Whether its events have ids. Common SSE clients cannot parse them.
+    call_key: bytes = b""
+    tries_before: int = 0
+    may_be_hedged: bool = False  # Its proxy will send it elsewhere too, if no status line comes.
+    role: str = (
+        ""  # Of a chat's reply, if it goes on with the last message and so has that one's, as in vLLM.
+    )
+
+    @property
+    def has_events(self) -> bool:
+        """A reply that is not streamed can be resumed only if it is sent as the last of some events."""
+        return self.streamed or self.is_resumable
+
+    @property
+    def held_bytes(self) -> int:
+        """What its stream keeps of the request, beyond the few kilobytes that any stream takes."""
+        passthrough = self.request.sampling and self.request.sampling.passthrough
+        more_bytes = len(self.authorization) + len(self.traceparent) + 4 * sum(map(len, self.stops))
+        more_bytes += len(passthrough.fields) if passthrough else 0
+        return len(self.request.tokens) + max(more_bytes - _USUAL_EXTRA_BYTES, 0)
+
+
+class Preprocessor:
+    """Validates a request, tokenises and hashes its prompt, and issues its id or verifies its resume token."""
+
+    def __init__(
+        self,
+        config: ClusterConfig,
+        tokenizer: Tokenizer,
+        id_signer: IdSigner,
+        wall_s: Callable[[], float] = time.time,
+        window_tokens: Callable[[], int] = lambda: MAX_CONTEXT_TOKENS,
+        pages: Pages | None = None,
+    ) -> None:
+        self._wall_s, self._window_tokens = wall_s, window_tokens
+        self._has_real_engines = config.fleet.has_real_engines
+        self._adapters, self._parses_reasoning = config.fleet.adapters, config.fleet.engines_parse_reasoning
+        self._model, self._tokenizer, self._id_signer = config.fleet.model, tokenizer, id_signer
+        self._encoders = tokenizer.encoders_for(config.fleet)
+        self._templates = {
+            domain: template_for(config.fleet, encoder) for domain, encoder in self._encoders.items()
+        }
+        self._hasher = PrefixHasher(config.secret)
+        self._pages = pages or Pages(config.fleet)
+        self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
+
+    async def add_cache_domains(self, fleet: Fleet) -> None:
+        """Must be done before any key of a new domain is honoured. Streams flow meanwhile."""
+        if new := [domain for domain in cache_domains(fleet) if domain not in self._encoders]:
+            built = await asyncio.to_thread(self._tokenizer.new_encoders, len(new))
+            encoders = dict(zip(new, built, strict=True))
+            self._templates |= {domain: template_for(fleet, encoder) for domain, encoder in encoders.items()}
+            self._encoders |= encoders
+
+    async def drop_other_cache_domains(self, fleet: Fleet) -> None:
+        """Must be done only once their keys are refused."""
+        if unused := self._encoders.keys() - cache_domains(fleet):
+            for domain in unused:
+                del self._encoders[domain], self._templates[domain]
+            await asyncio.to_thread(return_free_memory)
+
+    def to_render(self, http: HttpRequest, chat: bool | None, cache_domain: str) -> bytes | None:
+        """What a real engine must render, if the prompt is text. Refuses what an engine should never be sent.
+
+        `chat` is `None` for `/tokenize`, which takes both kinds.
+        """
+        options = read_options(http.body, has_real_engines=True)
+        self._check_model(options)
+        if chat is not None:
+            _refuse_other_routes_fields(options, chat)
+        if chat or options.messages is not None:
+            _messages(options), template_inputs(options)
+        elif not isinstance(_one_prompt(options.prompt), str):
+            return None
+        body = body_to_render(options)
+        # An engine would spend seconds on finding that out, on the one thread that renders everybody's prompts.
+        if len(body) > MAX_TOKENIZED_TOKENS:
+            tokens = _of_domain(self._encoders, cache_domain).encode(body.decode())
+            if len(tokens) > MAX_TOKENIZED_TOKENS * TOKEN_BYTES:
+                field = "prompt" if options.messages is None else "messages"
+                raise invalid(field, "is far too long", "context_length_exceeded")
+        return body
+
+    def time_left_s(self, http: HttpRequest, account: Account) -> float:
+        """Until the request would be given up."""
+        if signed_id := self.resumed_id(http, account):
+            allowed_s = (signed_id.deadline_ms - signed_id.arrived_ms) / 1000
+            return signed_id.deadline_ms / 1000 - deadline_margin_s(allowed_s) - self._wall_s()
+        allowed_s = _allowed_ms(http.headers.get(b"x-deadline-ms")) / 1000
+        return http.arrived_s + allowed_s - deadline_margin_s(allowed_s) - time.monotonic()
+
+    def most_renderings(self, http: HttpRequest, account: Account) -> int:
+        """A resume may have to be tried in other time zones."""
+        if not (resumed := self.resumed_id(http, account)):
+            return 1
+        template = _of_domain(self._templates, account.cache_domain)
+        return 1 + len(template.clocks_elsewhere(resumed.arrived_ms / 1000))
+
+    def parse(
+        self,
+        http: HttpRequest,
+        account: Account,
+        chat: bool,
+        read_elsewhere: Collection[str] = (),
+        rendered: RenderedPrompt | None = None,
+        *,
+        is_guess: bool = False,
+    ) -> ParsedRequest:
+        options = read_options(
+            http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
+        )
+        allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
+        arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
+        # A template may print the date, and a resume after midnight must still get the same prompt.
+        resumed = self.resumed_id(http, account)
+        first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
+        tokens = (
+            rendered.tokens
+            if rendered
+            else self._tokenize(options, chat, account.cache_domain, first_arrived_s)
+        )
+        _refuse_other_routes_fields(options, chat)
+        max_tokens = self._token_limit(
+            options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
+        )
+        if rendered and rendered.max_tokens:
+            max_tokens = min(max_tokens, rendered.max_tokens)
+        ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
+        adapter = options.model if options.model and options.model in self._adapters else ""
+        root = self._hasher.root(account.cache_domain, options.cache_salt, adapter)
+        hashes = self._hasher.chain(root, tokens)
+        ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
+        asked = passthrough = None
+        if self._has_real_engines:
+            parses_reasoning = self._parses_reasoning or bool(rendered and rendered.parses_reasoning)
+            options.needs_relay |= self._tokenizer.leaves_text_to_engine(tokens)
+            passthrough = passthrough_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
+            asked = sampling_for(options, max_tokens, "", passthrough)
+        # Not the block hashes: they depend on the tenant's cache domain, which may change while a stream is open.
+        facts = (chat, options.cache_salt, adapter, sha256(tokens).digest(), ending, asked)
+        fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
+        resume_token = resume = None
+        # Both headers. Gain: a reply outlives its scheduler. Live, through the shipped client, a killed one meant
+        # a p99 pause of 0.46 s. Why off: `vllm bench serve` fails on the `id:` lines. Turn on: in any client that
+        # resumes, as the shipped one does. See journal/a-drop-in-front.md and journal/leaving-a-bad-scheduler.md.
+        is_resumable = _asks_for_ids(http, "X-Resumable" if options.stream else "X-Resumable-Whole")
+        if event_id := http.headers.get(b"last-event-id"):
+            if not (options.stream or is_resumable):
+                raise invalid("stream", "must be true to resume with Last-Event-ID")
+            try:
+                resume_token = self._id_signer.read_resume_token(account.name, fingerprint, event_id)
+            except ApiError:
+                if chat and not is_guess:
+                    with suppress(ApiError):  # Our template may not take this chat.
+                        for guess in self._other_prompts(options, account, first_arrived_s, tokens, rendered):
+                            with suppress(ApiError):
+                                return self.parse(http, account, chat, read_elsewhere, guess, is_guess=True)
+                raise
+            if not options.stream and (resume_token.position or resume_token.end):
+                raise invalid("stream", "must be true to resume a reply that was streamed")
+            signed_id, is_resumable = resume_token.signed_id, True
+            allowed_ms = resume_token.allowed_ms(arrived_ms)
+            spent_s = (signed_id.deadline_ms - signed_id.arrived_ms - allowed_ms) / 1000
+            digest_key = self._id_signer.digest_key(signed_id.id)
+            resume = Resume(
+                resume_token.position, resume_token.digest, digest_key, resume_token.plan.decode_pod, spent_s
+            )
+            delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, account)
+            if resume.matches(delivered):
+                resume = replace(resume, tokens=delivered)
+            # Gain: on engines that do not repeat themselves, a stream can outlive its pod and its scheduler; not
+            # measured. Why off: only the client knows that it has no later event. Turn on: in a client that
+            # resumes from its last, as the shipped one does.
+            # See journal/bugs/bug-new-resume-from-an-earlier-event.md.
+            if http.headers.get(b"x-is-latest") == b"1":
+                resume = replace(resume, is_sure=True)
+        elif b"x-is-resume" in http.headers or options.delivered_text:
+            raise invalid("Last-Event-ID", "is missing from a resume. A proxy may have dropped it")
+        else:
+            page = self._pages.next(account.name, time.monotonic())
+            has_call_key = b"x-call-key" in http.headers
+            signed_id = self._id_signer.issue(account.name, page, arrived_ms, allowed_ms, has_call_key)
+        request = Request(
+            id=signed_id.id,
+            tenant=account.name,
+            tokens=tokens,
+            root=root,
+            hashes=hashes,
+            max_tokens=min(max_tokens * options.n, MAX_CONTEXT_TOKENS - len(tokens) // TOKEN_BYTES),
+            arrived_s=http.arrived_s,
+            deadline_s=http.arrived_s + allowed_ms / 1000,
+            ignore_eos=ignore_eos,
+            sim_output_tokens=options.sim_output_tokens,
+            flex=options.service_tier == "flex",
+            resume=resume,
+            # Gain: a cut-off region with no room refuses at once, so the request can be on time elsewhere. Not
+            # measured alone: simulated, a client that follows all hints and leaves sooner had 13 requests not
+            # good in a partition, against 6,989. Why off: it helps only a client that goes elsewhere. Turn on: on
+            # such a client's first try, as the shipped one does. See journal/leaving-a-bad-scheduler.md.
+            follows_hints=b"x-follows-hints" in http.headers,
+            sampling=asked and sampling_for(options, max_tokens, signed_id.id, passthrough),
+            adapter=adapter,
+            may_resume=is_resumable,
+            names_a_sample=options.has_seed,
+            may_defer=http.headers.get(b"x-may-defer") == b"1",
+            margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
+        )
+        with_usage = bool(options.stream_options.include_usage)
+        with_running_usage = with_usage and bool(options.stream_options.continuous_usage_stats)
+        reply_options = options.stream, options.return_token_ids, with_usage, with_running_usage
+        traceparent = http.headers.get(b"traceparent", b"")
+        stops = [] if passthrough else options.stops  # For a passthrough, the engine matches them.
+        caller = account, http.headers.get(b"authorization", b"")
+        return ParsedRequest(
+            request,
+            *caller,
+            signed_id,
+            resume_token,
+            fingerprint,
+            stops,
+            chat,
+            *reply_options,
+            traceparent,
+            is_resumable,
+            b"" if resume else call_key(account.name, http),
+            tries_before(http),
+            options.stream and not resume and b"x-proxy-takes-heartbeats" in http.headers,
+            options.messages[-1].role if options.messages and not options.add_generation_prompt else "",
+        )
+
+    def _other_prompts(
+        self,
+        options: RequestOptions,
+        account: Account,
+        arrived_s: float,
+        tried: bytes,
+        rendered: RenderedPrompt | None,
+    ) -> Iterator[RenderedPrompt]:
+        """What a resume's chat may have been made into at first: by another clock, or by an engine.
+
+        An engine prints today's date, but what else it says of a prompt holds for yesterday's too.
+        """
+        said = [rendered or RenderedPrompt(b"")]
+        if self._has_real_engines and not rendered:
+            said.append(RenderedPrompt(b"", parses_reasoning=True))
+        template = _of_domain(self._templates, account.cache_domain)
+        clocks: list[Moment] = [arrived_s, *template.clocks_elsewhere(arrived_s)]
+        for clock in clocks:
+            is_tried = clock == arrived_s and not rendered
+            tokens = tried if is_tried else self._conversation(options, account.cache_domain, clock)
+            for each in said[is_tried:]:
+                yield msgspec.structs.replace(each, tokens=tokens)
+
+    def _delivered(self, header: bytes, options: RequestOptions, account: Account) -> bytes:
+        """The tokens of the text that the client says it has. They only save time, so a bad header is no error."""
+        if not (header or options.delivered_text):
+            return b""
+        try:
+            packed = zlib.decompressobj().decompress(b64decode(header), _MAX_DELIVERED_TEXT_BYTES)
+            encoder = _of_domain(self._encoders, account.cache_domain)
+            return encoder.encode(options.delivered_text or packed.decode())
+        except (ValueError, zlib.error):
+            return b""
+
+    def preview(self, http: HttpRequest, cache_domain: str, rendered: RenderedPrompt | None = None) -> bytes:
+        """The answer to `/tokenize`."""
+        options = read_options(http.body, has_real_engines=self._has_real_engines)
+        chat = options.messages is not None
+        packed = rendered.tokens if rendered else self._tokenize(options, chat, cache_domain, self._wall_s())
+        tokens = memoryview(packed).cast("I")
+        if chat and options.prompt is not None:
+            raise invalid("prompt", "cannot be given with `messages`", "unsupported_parameter")
+        if len(tokens) > MAX_TOKENIZED_TOKENS:
+            raise invalid("messages" if chat else "prompt", "is far too long", "context_length_exceeded")
+        texts = [self._tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
+        sizes = {"count": len(tokens), "max_model_len": self._window_tokens()}
+        return msgspec.json.encode({**sizes, "tokens": tokens.tolist(), "token_strs": texts})
+
+    def _token_limit(self, options: RequestOptions, prompt_tokens: int, chat: bool, is_resume: bool) -> int:
+        """The same at every scheduler, whatever each has heard of the engines, because a resume depends on it."""
+        field = "messages" if chat else "prompt"
+        if not self._has_real_engines:
+            return _max_tokens(options, prompt_tokens, field)
+        asked = options.max_completion_tokens or options.max_tokens
+        window_tokens = MAX_CONTEXT_TOKENS if is_resume else self._window_tokens()
+        _check_prompt_length(prompt_tokens, field, window_tokens)
+        if asked and asked > window_tokens:
+            problem = f"is above the model's context window of {window_tokens} tokens"
+            raise invalid(_limit_field(options), problem, "context_length_exceeded")
+        # As in vLLM, a smaller limit is allowed even if the window will end the reply first.
+        room = MAX_CONTEXT_TOKENS - prompt_tokens
+        return min(asked or (room if chat else _VLLM_COMPLETION_TOKENS), room)
+
+    def resumed_id(self, http: HttpRequest, account: Account) -> RequestId | None:
+        request_id = http.headers.get(b"last-event-id", b"").strip().partition(b".")[0]
+        return (
+            self._id_signer.read_request_id(account.name, request_id.decode(errors="replace"))
+            if request_id
+            else None
+        )
+
+    def _check_model(self, options: RequestOptions) -> None:
+        if options.model not in (None, self._model, *self._adapters):
+            names = " or ".join((self._model, *self._adapters))
+            raise ApiError(
+                404, "model_not_found", f"`model` must be {names}. A fleet serves one base model.", "model"
+            )
+
+    def _tokenize(self, options: RequestOptions, chat: bool, cache_domain: str, now: Moment) -> bytes:
+        self._check_model(options)
+        if chat:
+            return self._conversation(options, cache_domain, now)
+        return self._prompt(options.prompt, cache_domain, options.add_special_tokens is not False)
+
+    def _conversation(self, options: RequestOptions, cache_domain: str, now: Moment) -> bytes:
+        try:
+            return _of_domain(self._templates, cache_domain).encode_chat(
+                _messages(options),
+                options.add_generation_prompt,
+                bool(options.add_special_tokens),
+                now,
+                template_inputs(options),
+            )
+        except TemplateError as error:
+            raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None
+
+    def _prompt(self, prompt: Any, cache_domain: str, add_special_tokens: bool) -> bytes:
+        prompt = _one_prompt(prompt)
+        if isinstance(prompt, str):
+            return _of_domain(self._encoders, cache_domain).encode(
+                prompt, add_special_tokens=add_special_tokens
+            )
+        return array("I", convert(prompt, self._token_ids, "prompt")).tobytes()
+
+
+def _messages(options: RequestOptions) -> list[ChatMessage]:
+    if options.messages is None:
+        raise invalid("messages", "is required", "missing_parameter")
+    for number, message in enumerate(options.messages):
+        if message.content is None and message.role != "assistant":
+            raise invalid(f"messages[{number}].content", "is required", "missing_parameter")
+    return options.messages
+
+
+def _one_prompt(prompt: Any) -> Any:
+    if prompt is None:
+        raise invalid("prompt", "is required", "missing_parameter")
+    if isinstance(prompt, list) and prompt and isinstance(prompt[0], str | list):
+        if len(prompt) > 1:
+            raise invalid("prompt", "must be one prompt, not a batch", "unsupported_parameter")
+        return prompt[0]
+    return prompt
+
+
+def _asks_for_ids(http: HttpRequest, header: str) -> bool:
+    value = http.headers.get(header.lower().encode(), b"0").strip()
+    if value not in (b"0", b"1"):
+        raise invalid(header, "must be 1 or 0")
+    return value == b"1"
+
+
+def _of_domain(parts: dict[str, T], cache_domain: str) -> T:
+    """A tenant may be removed while its large body waits for a thread."""
+    if (part := parts.get(cache_domain)) is None:
+        raise replace(BAD_KEY)
+    return part
+
+
+def _allowed_ms(header: bytes | None) -> int:
+    try:
+        allowed_ms = float(DEFAULT_DEADLINE_MS if header is None else header)
+    except ValueError:
+        allowed_ms = 0
+    if not 1 <= allowed_ms < float("inf"):
+        raise invalid("X-Deadline-Ms", "must be a number of milliseconds, at least 1")
+    return int(min(allowed_ms, MAX_DEADLINE_MS))
+
+
+def _refuse_other_routes_fields(options: RequestOptions, chat: bool) -> None:
+    for field, is_stray, route in (
+        ("prompt", chat and options.prompt is not None, "/v1/completions"),
+        ("messages", not chat and options.messages is not None, "/v1/chat/completions"),
+        ("add_generation_prompt", not chat and not options.add_generation_prompt, "/v1/chat/completions"),
+        (options.chat_field or "", not chat and options.chat_field is not None, "/v1/chat/completions"),
+        ("return_token_strs", options.return_token_strs, "/tokenize"),
+    ):
+        if is_stray:
+            raise invalid(field, f"belongs to {route}, and would do nothing here", "unsupported_parameter")
+
+
+def _max_tokens(options: RequestOptions, prompt_tokens: int, prompt_field: str) -> int:
+    _check_prompt_length(prompt_tokens, prompt_field, MAX_CONTEXT_TOKENS)
+    room = MAX_CONTEXT_TOKENS - prompt_tokens
+    limit = options.max_completion_tokens or options.max_tokens or room
+    if limit > room:
+        problem = f"is too large for this `{prompt_field}`: {_window_rule(prompt_tokens, MAX_CONTEXT_TOKENS)}"
+        raise invalid(_limit_field(options), problem, "context_length_exceeded")
+    return limit
+
+
+def _check_prompt_length(prompt_tokens: int, field: str, window_tokens: int) -> None:
+    if not prompt_tokens:
+        raise invalid(field, "is empty")
+    if prompt_tokens >= window_tokens:
+        raise invalid(
+            field, f"is too long: {_window_rule(prompt_tokens, window_tokens)}", "context_length_exceeded"
+        )
+
+
+def _window_rule(prompt_tokens: int, window_tokens: int) -> str:
+    return f"prompt and reply together may have {window_tokens} tokens, and the prompt has {prompt_tokens}"
+
+
+def _limit_field(options: RequestOptions) -> str:
+    return "max_completion_tokens" if options.max_completion_tokens else "max_tokens"
+
+
+def _ignores_eos(options: RequestOptions, max_tokens: int) -> bool:
+    """Benchmarks fix a reply's length with `min_tokens`. A simulated engine can honour only that use of it."""
+    if options.min_tokens <= 1:
+        return options.ignore_eos
+    reachable = min(options.sim_output_tokens or max_tokens, max_tokens) >= options.min_tokens
+    if reachable and not options.stops and (options.ignore_eos or options.min_tokens == max_tokens):
+        return True
+    problem = "is supported only with `ignore_eos` or when equal to the token limit, and without `stop`"
+    raise invalid("min_tokens", problem, "unsupported_parameter")

@@ -1,0 +1,1 @@
+"""What an API server tells operators: metrics, traces and the stats snapshot."""

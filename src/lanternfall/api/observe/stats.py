@@ -1,0 +1,172 @@
+"""A scheduler's stats snapshot, for `status` and the dashboard: its counters and its view of the cluster.
+
+The scheduler keeps all of these anyway, and they are read only when an operator asks.
+"""
+
+import time
+from typing import TYPE_CHECKING, Literal
+
+from msgspec import Struct
+
+from lanternfall.api.observe.metrics import Metrics
+from lanternfall.api.request_log.records import Status, summarize, unpack
+from lanternfall.api.request_log.writer import Writer
+from lanternfall.api.tenants.quotas import Account, Keyring, TenantTotals
+from lanternfall.protocol.links import LinkState
+from lanternfall.protocol.placement import ReportedTransport
+from lanternfall.scheduler.state.pods import PodState
+
+if TYPE_CHECKING:
+    from lanternfall.scheduler.scheduler import Scheduler
+
+_LISTED_REQUESTS = 6
+_FIRST_WRITE_S = 10.0  # A new scheduler may take this long to find out whether the store takes writes.
+
+
+class StatsQuery(Struct, frozen=True):
+    regions: list[str]  # The regions whose pods and links are wanted.
+    probed: list[str] = []  # Pods that the scheduler is to try to reach.
+
+
+class PodStats(Struct, frozen=True, array_like=True, gc=False):
+    name: str
+    decodes: bool
+    answering: bool
+    open: bool
+    busy_fraction: float  # Of its lanes. Above 1 when work is queued.
+    memory_fraction: float
+    streams: int
+    fault: str = ""  # Why its engine cannot serve.
+    host_fraction: float | None = None  # Of its host memory, if it has any.
+    waiting: int = 0  # Requests in its prefill queue.
+    is_prefilling: bool = False
+    slowdown: float = 1.0  # Its engine's measured time over its profile's.
+
+
+class RegionStats(Struct, frozen=True):
+    pods: list[PodStats]
+    links: list[LinkState]  # Outbound.
+
+
+class RequestStats(Struct, frozen=True, gc=False):
+    id: str
+    at_s: float
+    scheduler: str
+    status: Status | Literal["unknown"]  # Of its connections to this scheduler.
+    prompt_tokens: int
+    cached_tokens: int | None
+    transport: ReportedTransport | None
+    moved: bool  # Whether it changed pod or scheduler after it was accepted.
+
+
+class TenantStats(Struct, frozen=True, gc=False):
+    totals: TenantTotals
+    streams: int
+    weight: float
+    max_requests_per_s: float | None  # At each scheduler.
+    max_streams: int | None  # At each scheduler.
+
+
+class StatsSnapshot(Struct, frozen=True):
+    """All counts run from the scheduler's start."""
+
+    incarnation: int
+    uptime_s: float
+    streams: int
+    counts: dict[str, float]
+    transports: dict[str, float]
+    first_tokens: dict[str, float]  # The TTFT histogram: cumulative counts, by their bound in seconds.
+    regions: dict[str, RegionStats]
+    requests: list[RequestStats]
+    store_writable: bool | None = None
+    unspooled_records: int = 0  # Records held in memory, because the write-ahead log's disk refused them.
+    token_times: dict[str, float] = {}  # The histogram of each reply's mean TPOT.
+    tenants: dict[str, TenantStats] = {}  # Removed tenants are left out.
+    tpot_objective_ms: float | None = None
+    unreached: list[str] = []  # The probed pods that have yet to answer.
+
+
+def stats(
+    scheduler: "Scheduler", metrics: Metrics, request_log: Writer, keyring: Keyring, ask: StatsQuery
+) -> StatsSnapshot:
+    counters, cluster_state = scheduler.counters, scheduler.cluster_state
+    is_starting = scheduler.io.now_s() < scheduler.started_s + _FIRST_WRITE_S
+    counts: dict[str, float] = {
+        "offered": counters.offered,
+        "refused": counters.refused,
+        "forwarded": counters.forwarded,
+        "failovers": counters.failovers,
+        "prompt_tokens": metrics.cache_queries,  # Of the requests whose cache hit is known.
+        "cached_tokens": metrics.cache_hits,
+        "host_queries": metrics.host_queries,
+        "host_tokens": metrics.host_hits,
+        "late": scheduler.sequencer.late,
+        "output_tokens": scheduler.sequencer.output_tokens,
+    }
+    counts["completed"], counts["unfinished"] = metrics.endings()
+    regions = {
+        name: RegionStats(
+            [_pod(pod) for pod in cluster_state.pods.values() if pod.region is region],
+            list(region.links.values()),
+        )
+        for name, region in cluster_state.regions.items()
+        if name in ask.regions
+    }
+    started_ms = 1000 * (time.time() - (scheduler.io.now_s() - scheduler.started_s))
+    return StatsSnapshot(
+        scheduler.io.me.incarnation,
+        scheduler.io.now_s() - scheduler.started_s,
+        scheduler.open_streams,
+        counts,
+        {**metrics.transports},
+        metrics.first_token_s.buckets(),
+        regions,
+        [_request(packed, started_ms) for packed in request_log.newest(_LISTED_REQUESTS)],
+        metrics.store_writable() or (None if is_starting else False),
+        metrics.unlogged_records(),
+        metrics.token_s.buckets(),
+        {tenant.name: _tenant(keyring.accounts[tenant.name]) for tenant in cluster_state.fleet.tenants},
+        cluster_state.fleet.objectives.tpot_ms,
+        scheduler.dispatcher.reachability.probe(ask.probed),
+    )
+
+
+def _tenant(account: Account) -> TenantStats:
+    tenant = account.tenant
+    limits = tenant.weight, tenant.max_requests_per_s, tenant.max_streams
+    return TenantStats(account.totals, account.open_streams, *limits)
+
+
+def _pod(pod: PodState) -> PodStats:
+    load = pod.load
+    busy_fraction = load.decode_fill + load.busy_lanes / pod.profile.lanes
+    return PodStats(
+        pod.name,
+        load.decodes,
+        pod.up,
+        load.open,
+        busy_fraction,
+        load.memory_fill,
+        load.streams,
+        load.fault,
+        load.host_fill if pod.profile.host_memory_bytes else None,
+        load.waiting,
+        bool(load.busy_lanes or load.waiting),
+        load.slowdown,
+    )
+
+
+def _request(packed: bytes, started_ms: float) -> RequestStats:
+    records = unpack(packed)
+    first, last = records[0], summarize(records) or records[0]
+    was_cut_short = last.status == "running" and last.at_ms < started_ms  # By a crash.
+    return RequestStats(
+        first.id,
+        first.at_ms / 1000,
+        first.scheduler,
+        "unknown" if was_cut_short else last.status,
+        last.prompt_tokens,
+        last.cached_tokens,
+        next((record.placement.transport for record in records if record.placement), None),
+        any(record.event in ("moved", "resumed") for record in records),
+    )

@@ -1,0 +1,349 @@
+"""Request handling that is too slow for one turn of the event loop.
+
+The loop that reads requests also writes every stream's tokens, so any wait on it shows as inter-token latency.
+Look-ups, large bodies and prompts that an engine must render therefore run as tasks, each charged to its
+caller's quota.
+"""
+
+import asyncio
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext, suppress
+from dataclasses import dataclass, replace
+from functools import partial
+from hashlib import blake2s
+from typing import TYPE_CHECKING, TypeVar
+
+from lanternfall.api import errors
+from lanternfall.api.errors import BUG, CROWDED, ApiError
+from lanternfall.api.http.connection import MAX_WAIT_FOR_CPU_S, HttpConnection, HttpRequest
+from lanternfall.api.intake import ParsedRequest, Preprocessor
+from lanternfall.api.tenants.quotas import UNAUTHENTICATED, Account, PoolUsage, Quota
+from lanternfall.protocol.request import RenderedPrompt
+from lanternfall.protocol.serving import Render, Rendered
+
+if TYPE_CHECKING:
+    from lanternfall.scheduler.scheduler import Scheduler
+    from lanternfall.scheduler.state.pods import PodState
+
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+# Tokenising one endless word of this size took 52 ms, and one of 4 MiB 3.3 s, which no stream may wait for.
+INLINE_BODY_BYTES = 256 * 1024
+_MAX_WAIT_FOR_THREAD_S = 20.0
+_MIN_TASK_BYTES = 8192  # About what a task and its frames take.
+_COSTLY_CPU_SHARE = 0.2
+
+
+def weigh_body(http: HttpRequest, renderings: int) -> int:
+    """The size that it counts as: one that may be read many times goes to a thread sooner."""
+    return max(len(http.body), min(len(http.body) * renderings, INLINE_BODY_BYTES + 1))
+
+
+class _Worker:
+    """A thread that sleeps after each job for long enough to keep to its quota's share of a core.
+
+    Resumes go first: all other work has to pass `_queue`, so only one such job is ever ahead of them.
+    """
+
+    def __init__(self) -> None:
+        self._thread, self._turn, self._queue = ThreadPoolExecutor(1), asyncio.Lock(), asyncio.Lock()
+        self._rested_s = 0.0
+
+    async def run(self, connection: HttpConnection, quota: Quota, work: Callable[[], T]) -> T:
+        def timed() -> T:
+            started_s = time.thread_time()
+            try:
+                return work()
+            finally:
+                rest_s = (time.thread_time() - started_s) * (1 / quota.cpu.share - 1)
+                self._rested_s = time.monotonic() + rest_s
+
+        give_up_s = time.monotonic() + _MAX_WAIT_FOR_THREAD_S
+        async with nullcontext() if connection.last_call else self._queue, self._turn:
+            await asyncio.wrap_future(
+                self._thread.submit(int)
+            )  # A job that was given up may still be running.
+            if connection.closing or max(self._rested_s, time.monotonic()) > give_up_s:
+                raise replace(CROWDED)
+            await asyncio.sleep(self._rested_s - time.monotonic())
+            return await asyncio.wrap_future(self._thread.submit(timed))
+
+
+class TaskPool:
+    """Runs those tasks. Each owes a connection its response, and is charged to a quota until it has sent it.
+
+    Each quota has a thread of its own for large bodies. Tokenising cannot be interrupted, so on a shared thread
+    one caller's worst case would be everybody's wait.
+    """
+
+    def __init__(self) -> None:
+        self.tasks: set[asyncio.Task[None]] = set()
+        self._workers: defaultdict[Quota, _Worker] = defaultdict(_Worker)
+        self._turns: defaultdict[Quota, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    def start(
+        self, connection: HttpConnection, usage: PoolUsage, amount: int, handle: Callable[[], Awaitable[None]]
+    ) -> None:
+        if not usage.has_room(amount):
+            raise replace(CROWDED)
+        usage.add(amount)
+        task = asyncio.create_task(_answer(connection, handle))
+        self.tasks.add(task)
+        task.add_done_callback(self.tasks.discard)
+        task.add_done_callback(lambda _: usage.add(-amount))
+
+    async def in_turn(
+        self,
+        connection: HttpConnection,
+        work: Callable[[], Awaitable[T]],
+        clock: Callable[[], float] = time.thread_time,
+    ) -> T:
+        """For work on the event loop that its caller can make costly: one at a time, with a pause after each."""
+        quota, give_up_s = connection.quota, time.monotonic() + MAX_WAIT_FOR_CPU_S
+        async with self._turns[quota]:
+            if connection.closing or time.monotonic() > give_up_s:
+                raise replace(CROWDED)
+            started_s = clock()
+            try:
+                return await work()
+            finally:
+                # That includes what the loop did for others meanwhile, which only makes the pause longer.
+                await asyncio.sleep((clock() - started_s) * (1 / _COSTLY_CPU_SHARE - 1))
+
+    async def work(self, connection: HttpConnection, size_bytes: int, work: Callable[[], T]) -> T:
+        """As `read`, for a task that has already started."""
+        quota, started_s, cpu_s = connection.quota, time.monotonic(), time.thread_time()
+        if size_bytes > INLINE_BODY_BYTES:
+            return await self._workers[quota].run(connection, quota, work)
+        try:
+            return work()
+        finally:
+            quota.cpu.charge(started_s, cpu_s=time.thread_time() - cpu_s)
+
+    def finish(
+        self,
+        connection: HttpConnection,
+        size_bytes: int,
+        work: Callable[[], Awaitable[T]],
+        then: Callable[[T], None],
+    ) -> None:
+        """Holds a body of that size while `work` runs, and goes on only if the client is still there."""
+
+        async def handle() -> None:
+            last_call = connection.last_call
+            try:
+                async with asyncio.timeout(last_call.left_s if last_call else None):
+                    result = await work()
+            except TimeoutError:
+                if last_call is None:
+                    raise
+                raise replace(last_call.error) from None
+            if not connection.closing:
+                then(result)
+
+        held_bytes = max(size_bytes, _MIN_TASK_BYTES) + connection.head_held_bytes
+        self.start(connection, connection.quota.buffered_bytes, held_bytes, handle)
+
+    def read(
+        self, connection: HttpConnection, size_bytes: int, work: Callable[[], T], then: Callable[[T], None]
+    ) -> None:
+        """Works on a body at once if it is small, and otherwise on a thread: the tokenizer releases the GIL."""
+        if size_bytes <= INLINE_BODY_BYTES:
+            then(work())
+        else:
+            self.finish(connection, size_bytes, partial(self.work, connection, size_bytes, work), then)
+
+
+async def _answer(connection: HttpConnection, handle: Callable[[], Awaitable[None]]) -> None:
+    try:
+        await handle()
+    except ApiError as error:
+        connection.refuse(error)
+    except Exception:
+        log.exception("a request could not be handled")
+        connection.refuse(BUG)
+
+
+_FIRST_TIMEOUT_S = 0.5  # Then another pod is asked as well, and the wait doubles.
+_MAX_TIMEOUT_S = 4.0
+_MAX_WAIT_S = 20.0
+_MIN_RESUME_WAIT_S = 0.1  # One that comes late may still be owed the end of a reply that completed.
+_AWAIT_PODS_S, _POLL_S = 1.0, 0.05
+_MAX_FAILURES = 4
+_RENDER_S_PER_BYTE = 5e-6  # Twice what the costliest text took. A pod is given that much longer to answer.
+_LONG_BODY_BYTES, _LONG_POLL_S = 16 * 1024, 0.01
+MAX_UNAUTHENTICATED_RENDER_BYTES = 64 * 1024
+_NEEDS_KEY = ApiError(
+    413, "body_too_large", f"A body of over {MAX_UNAUTHENTICATED_RENDER_BYTES} bytes needs a key here."
+)
+
+
+@dataclass(slots=True)
+class _Job:
+    """A body that an engine is taken to be working on. It cannot be withdrawn, so it outlasts its request."""
+
+    quota: Quota
+    pod: str
+    is_long: bool
+    until_s: float
+
+
+class EngineRendering:
+    """Has a real engine render and tokenise every prompt that comes as text.
+
+    vLLM reshapes a conversation before its template sees it, by rules that depend on its version, its flags and
+    even the words of a message. No copy of those rules stays right, so a scheduler asks any pod, which asks its
+    engine. The answer is then routed, chunked and handed off as token ids, like any other prompt.
+
+    An engine renders on one thread, and in order. So if there are several tenants, one's long bodies may occupy
+    only half of the pods, the same half for every scheduler. Everybody's next body goes to a pod that is not known
+    to have a long one.
+    """
+
+    def __init__(self, scheduler: "Scheduler", preprocessor: Preprocessor, task_pool: TaskPool) -> None:
+        self._scheduler, self._preprocessor, self._task_pool = scheduler, preprocessor, task_pool
+        self._answers: dict[int, asyncio.Queue[Rendered]] = {}
+        self._jobs: dict[tuple[int, str], _Job] = {}  # By the id of the `Render`, and the pod.
+        scheduler.handlers[Rendered] = self._on_rendered
+
+    async def parse(
+        self, connection: HttpConnection, http: HttpRequest, account: Account, chat: bool
+    ) -> ParsedRequest:
+        work = self._worker(connection, http, self._preprocessor.most_renderings(http, account))
+        parsed = partial(self._preprocessor.parse, http, account, chat)
+        body = await work(partial(self._preprocessor.to_render, http, chat, account.cache_domain))
+        if body is None:
+            return await work(parsed)
+        if resumed := self._preprocessor.resumed_id(http, account):
+            # An event id is signed over its prompt, so it proves our own rendering right. That needs no engine
+            # to be alive, and keeps the date that a template printed before midnight.
+            with suppress(ApiError):
+                return await work(parsed)
+        left_s = self._preprocessor.time_left_s(http, account)
+        wait_s = max(left_s, _MIN_RESUME_WAIT_S) if resumed else min(left_s, _MAX_WAIT_S)
+        resumed_id = resumed.id if resumed else ""
+        rendered = await self._render(
+            connection, account.name, body, wait_s, is_for_chat_route=chat, resumed_id=resumed_id
+        )
+        return await work(partial(parsed, rendered=rendered))
+
+    async def preview(self, connection: HttpConnection, http: HttpRequest, account: Account | None) -> bytes:
+        work, rendered = self._worker(connection, http), None
+        cache_domain = account.cache_domain if account else UNAUTHENTICATED
+        if not account and len(http.body) > MAX_UNAUTHENTICATED_RENDER_BYTES:
+            raise replace(_NEEDS_KEY)
+        if body := await work(partial(self._preprocessor.to_render, http, None, cache_domain)):
+            render = partial(self._render, connection, account.name if account else "", body, _MAX_WAIT_S)
+            # A caller with no key may keep only a small share of one engine's renderer busy.
+            rendered = await (
+                render() if account else self._task_pool.in_turn(connection, render, time.monotonic)
+            )
+        return await work(partial(self._preprocessor.preview, http, cache_domain, rendered))
+
+    def _worker(
+        self, connection: HttpConnection, http: HttpRequest, renderings: int = 1
+    ) -> Callable[[Callable[[], T]], Awaitable[T]]:
+        return partial(self._task_pool.work, connection, weigh_body(http, renderings))
+
+    async def _render(
+        self,
+        connection: HttpConnection,
+        tenant: str,
+        body: bytes,
+        wait_s: float,
+        *,
+        is_for_chat_route: bool = False,
+        resumed_id: str = "",
+    ) -> RenderedPrompt:
+        ask = Render(self._scheduler.io.rng.getrandbits(63), body, is_for_chat_route)
+        self._answers[ask.id] = asyncio.Queue()
+        try:
+            async with asyncio.timeout(wait_s):
+                await (renders := connection.quota.renders).acquire()
+                try:
+                    return await self._ask_pods(connection, tenant, ask, is_resume=bool(resumed_id))
+                finally:
+                    self._release_when_done(ask.id, renders)
+        except TimeoutError:
+            error = errors.DEADLINE.for_a_resume() if resumed_id else errors.BUSY
+            raise replace(error, ends_stream_of=resumed_id) from None
+        finally:
+            del self._answers[ask.id]
+
+    def _release_when_done(self, ask_id: int, renders: asyncio.Semaphore) -> None:
+        """Otherwise a caller with a deadline of a millisecond could queue any amount at the engines."""
+        if ends_s := [job.until_s for (job_id, _), job in self._jobs.items() if job_id == ask_id]:
+            asyncio.get_running_loop().call_later(max(ends_s) - time.monotonic(), renders.release)
+        else:
+            renders.release()
+
+    def _long_jobs(self) -> list[_Job]:
+        now_s = time.monotonic()
+        self._jobs = {key: job for key, job in self._jobs.items() if job.until_s > now_s}
+        return [job for job in self._jobs.values() if job.is_long]
+
+    def _has_half_of_pods(self, quota: Quota) -> bool:
+        held = sum([job.quota is quota for job in self._long_jobs()])
+        return held > 0 and quota.cpu.share < 1 and 2 * (held + 1) > len(self._usable_pods())
+
+    async def _ask_pods(
+        self, connection: HttpConnection, tenant: str, ask: Render, is_resume: bool
+    ) -> RenderedPrompt:
+        asked: list[str] = []
+        timeout_s, failures, had_pod_s = _FIRST_TIMEOUT_S, 0, time.monotonic()
+        quota, is_long = connection.quota, len(ask.body) > _LONG_BODY_BYTES
+        while not connection.closing:
+            if is_long and self._has_half_of_pods(quota):
+                await asyncio.sleep(_LONG_POLL_S)
+                continue
+            pods = self._usable_pods()
+            if is_long and quota.cpu.share < 1:
+                pods.sort(key=lambda each: blake2s(f"{tenant}\0{each.name}".encode()).digest())
+                del pods[max(len(pods) // 2, 1) :]
+            if (pod := self._choose_pod(pods, asked)) is None:
+                if not is_resume and time.monotonic() - had_pod_s > _AWAIT_PODS_S:
+                    raise replace(errors.NO_PODS)
+                await asyncio.sleep(_POLL_S)
+                continue
+            asked.append(pod)
+            wait_s = timeout_s + len(ask.body) * _RENDER_S_PER_BYTE
+            self._jobs[ask.id, pod] = _Job(quota, pod, is_long, time.monotonic() + wait_s)
+            self._scheduler.io.send(pod, ask)
+            try:
+                answer = await asyncio.wait_for(self._answers[ask.id].get(), wait_s)
+            except TimeoutError:
+                timeout_s = min(2 * timeout_s, _MAX_TIMEOUT_S)
+            else:
+                if answer.prompt:
+                    return answer.prompt
+                failures += 1
+                if (failure := answer.failure) and (failure.is_permanent or failures >= _MAX_FAILURES):
+                    raise ApiError(failure.status, failure.code, failure.message, failure.param)
+                await asyncio.sleep(_POLL_S * failures)
+            had_pod_s = time.monotonic()
+        raise replace(errors.HUNG_UP)
+
+    def _usable_pods(self) -> list["PodState"]:
+        """A draining pod will do."""
+        return [pod for pod in self._scheduler.cluster_state.pods.values() if pod.up and not pod.load.fault]
+
+    def _choose_pod(self, pods: list["PodState"], asked: list[str]) -> str | None:
+        """One of the nearest, among those that have been asked least and are not busy."""
+        rng, busy = self._scheduler.io.rng, {job.pod for job in self._long_jobs()}
+        ranked = [
+            (asked.count(pod.name), pod.name in busy, pod.region.rtt_s, rng.random(), pod.name)
+            for pod in pods
+        ]
+        return min(ranked)[-1] if ranked else None
+
+    def _on_rendered(self, pod: str, answer: Rendered) -> None:
+        self._jobs.pop((answer.id, pod), None)
+        if answers := self._answers.get(answer.id):
+            answers.put_nowait(answer)

@@ -1,0 +1,1 @@
+"""Continuing a reply on another connection."""

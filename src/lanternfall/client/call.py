@@ -1,0 +1,699 @@
+"""One request of the shipped client, across however many connections it takes.
+
+The SDK is handed only whole events, and only up to one with an id, so it cannot tell where one connection ended
+and the next began. A request has one deadline, however many schedulers and SDK retries it takes, and the SDK
+raises before that passes even if no scheduler is left to say so.
+
+Once a `200` has come, the call is only ever resumed, and never sent as a new request. A reply that is not streamed
+is therefore asked for in events too, and the SDK is handed the JSON of the last.
+"""
+
+import json
+import math
+import random
+import re
+import secrets
+import threading
+from collections import deque
+from collections.abc import Callable, Generator, Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+from time import monotonic
+from urllib.parse import quote, urlsplit
+
+import httpx2
+
+from lanternfall.client.endpoints import (
+    ANY_OTHER,
+    DEFAULT_DEADLINE_S,
+    HINT_LASTS_S,
+    MAX_REDIRECTS,
+    PROBE_TIMEOUT_S,
+    ClientTimeouts,
+    Endpoint,
+    Endpoints,
+    Hint,
+    ProbeT,
+    Search,
+    delivered_text_header,
+    is_running,
+    is_worth_moving,
+    last_try_s,
+    with_delivered_text,
+)
+from lanternfall.client.wire import Sending, Wire
+
+PIECE_BYTES = 2**13  # A socket that has room takes this much without blocking.
+_SLOW_UPLOAD_S = 0.3  # One that still makes progress after this long is held up by the link.
+_BUSY_FOR_S = 1.0  # How long the link counts as full after such progress.
+_MAX_CROWDED_OUT_S = 10.0  # On a full link, TCP can leave one connection idle for seconds.
+_MIN_LOOK_GAP_S, _MAX_LOOK_GAP_S = 0.001, 0.05
+_PROXY_ROUNDS = 12  # Each may be given to a dead machine, perhaps every second one.
+_FIRST_SDK_BACKOFF_S, _MAX_SDK_BACKOFF_S = 0.5, 8.0
+_MAX_EVENTS_KEPT = 1024  # Then only their text is.
+_RAISING_S, _RAISING_SHARE = 0.05, 0.025  # The end of a deadline is kept for raising in.
+_NEARLY_DUE_S = 3.0
+_WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
+_MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would have given up even sooner.
+_MAX_HELD_BACK_S = 3600.0
+_SHORT_TRIES = 4
+_DEFERRABLE_DEADLINE_S, _DEFERRED_WAIT_S = 900.0, 60.0
+_MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
+# These describe the bytes of one connection, and the SDK is handed others.
+_FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
+_ASK_FOR_HEARTBEATS = "keep-alive, heartbeat"
+_HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
+# The client knows only what it has received. A scheduler may have sent the whole reply.
+_DEADLINE = {
+    "message": "The whole reply did not arrive within `X-Deadline-Ms`.",
+    "code": "deadline_exceeded",
+    "request_status": "unknown",
+}
+
+
+@dataclass
+class _Call:
+    """What outlasts the SDK's own retries. It builds a new request for each, in the same thread or task."""
+
+    began_s: float
+    key: str = field(default_factory=lambda: secrets.token_hex(16))
+    retries: int = 0
+    unanswered: int = 0  # Tries that may have been accepted. Each resume counts too.
+    headers: httpx2.Headers | None = None  # Of its first `200`.
+    event_id: bytes = b""
+
+
+_call: ContextVar[_Call] = ContextVar("call")
+
+
+@dataclass
+class ClientState:
+    """What the journeys of one client share, beside the schedulers."""
+
+    is_closed: bool = False
+    _due_s: deque[float] = field(default_factory=deque)
+    _busy_s: float = 0.0
+    _acked_s: float = -math.inf
+
+    @property
+    def is_link_full(self) -> bool:
+        return monotonic() - self._acked_s < _BUSY_FOR_S
+
+    @property
+    def quiet_s(self) -> float:
+        """A clock that stands still while uploads fill the link, since silence then says little of a scheduler."""
+        return monotonic() - self._busy_s
+
+    def note_slow_progress(self) -> None:
+        now_s = monotonic()
+        gap_s, self._acked_s = now_s - self._acked_s, now_s
+        if 0 < gap_s < _BUSY_FOR_S:
+            self._busy_s += gap_s
+
+    def work_ahead_s(self, deadline_s: float) -> float:
+        """Streams that break just before their deadlines raise one at a time, so each is given a slot."""
+        with suppress(IndexError):
+            while self._due_s[0] < monotonic():
+                self._due_s.popleft()
+        self._due_s.append(deadline_s)
+        return _WORK_S * len(self._due_s)
+
+
+class Journey:
+    """One request, across however many connections it takes."""
+
+    def __init__(
+        self,
+        request: httpx2.Request,
+        endpoints: Endpoints,
+        timeouts: ClientTimeouts,
+        client: ClientState,
+    ) -> None:
+        self.over = self.fell_silent = self._is_spoiled = self._was_closed = self._has_slot = False
+        self._client = client
+        # The deadline runs from here, since a long body takes a while to parse.
+        self._call, self._allowed_s = _call_of(request), _allowed_s(request)
+        options = _options_of(request)
+        self.streamed = options.get("stream") is True
+        self._may_be_deferred = (
+            options.get("service_tier") == "flex" and _allowed_s(request) >= _DEFERRABLE_DEADLINE_S
+        )
+        self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
+        self._waits_for_reply = request.url.path.endswith("/completions") and not self.streamed
+        is_silent_for_long = self._waits_for_reply or self._may_be_deferred
+        if is_silent_for_long and self.endpoint and self.endpoint.sends_early_heartbeats is None:
+            self.endpoint = None  # Only a probe can say whether silence there would mean anything.
+        self.silence_s = timeouts.between_bytes_s(None)
+        self._request, self._endpoints, self._timeouts = request, endpoints, timeouts
+        path = request.url.raw_path
+        roots = [root for root in map(_root_of, endpoints.all) if path.startswith(root + b"/")]
+        self._path = path.removeprefix(max(roots, key=len, default=b""))
+        self._deadline_s = self._call.began_s + self._allowed_s
+        self._raise_by_s = self._deadline_s - min(_RAISING_S, _RAISING_SHARE * self._allowed_s)
+        # The SDK's `timeout`. As with the stock SDK, it limits a wait for an answer, or for a stream's next bytes.
+        self._patience_s: float = request.extensions.get("timeout", {}).get("read") or math.inf
+        self._patient_until_s = monotonic() + self._patience_s
+        self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
+        self._failures = self._timeouts_seen = self._redirects = self._mute_connections = 0
+        self._failing_since_s, self._short_tries = 0.0, 0  # That time and the next are by the quiet clock.
+        self._began_s, self._has_proxy_failed = client.quiet_s, False
+        self._heard_if_open_s = math.inf  # A longer try has had `102` lines, or a slow upload.
+        self._lone_silences = 0  # While its scheduler's other streams flowed, as on a full downlink.
+        self._upload_s = 0.0  # How long the kernel last took to accept a whole body.
+        self._moves: threading.Semaphore | None = None
+        self._partial = self._unconfirmed = b""
+        self._resumed_from = b""  # Until the first event has shown that this connection goes on from there.
+        self._text, self._delivered = "", list[bytes]()  # All that was passed on. Only a resume reads them.
+        self._has_text_in_body = self._is_text_refused = self._has_finish_reason = False
+        self._timeout: dict[str, float | None] = {}
+
+    @property
+    def begun(self) -> bool:
+        return self._call.headers is not None
+
+    @property
+    def left_s(self) -> float:
+        return self._raise_by_s - monotonic()
+
+    @property
+    def wait_s(self) -> float:
+        """The longest that anything may now be waited for."""
+        return min(self._raise_by_s, self._patient_until_s) - monotonic()
+
+    @property
+    def last_try_s(self) -> float:
+        return min(last_try_s(self._deadline_s, self._allowed_s, accepted=self.begun), self._raise_by_s)
+
+    @property
+    def is_closed(self) -> bool:
+        return self._was_closed or self._client.is_closed
+
+    @property
+    def reads_on(self) -> bool:
+        """After an ending, the rest of the response is read so that its connection can be used again."""
+        return not (self.is_closed or self._is_spoiled) and (self.over or self.wait_s > 0)
+
+    @property
+    def _can_move(self) -> bool:
+        return self._timeouts.follows_hints and len(self._endpoints.all) > 1
+
+    @property
+    def _may_ask_proxy_again(self) -> bool:
+        """It may choose another scheduler next time. The call's key keeps all the tries one request."""
+        return (
+            self._has_proxy_failed
+            and self._failures < _PROXY_ROUNDS * len(self._endpoints.all)
+            and self._client.quiet_s - self._began_s < self._timeouts.outage_s / 4
+        )
+
+    def may_try(self) -> bool:
+        """If not, `no_answer` is the answer. Raises where the stock SDK's transport would."""
+        if self.is_closed:
+            raise httpx2.ReadError("the stream or its client was closed")
+        now_s = monotonic()
+        if now_s >= self.last_try_s or (self.begun and not self._call.event_id):
+            return False
+        if now_s + (_MIN_TRY_S if self._failures else 0.0) >= self._patient_until_s:
+            raise httpx2.ReadTimeout("the SDK's timeout has passed")
+        return True
+
+    @contextmanager
+    def forbidding_a_late_retry(self) -> Iterator[None]:
+        """The SDK sleeps before it retries, perhaps through the deadline. An error of its own it never retries."""
+        try:
+            yield
+        except httpx2.TransportError as error:
+            backoff_s = min(_FIRST_SDK_BACKOFF_S * 2 ** min(self._call.retries, 10), _MAX_SDK_BACKOFF_S)
+            if self.left_s > backoff_s or "x-stainless-retry-count" not in self._request.headers:
+                raise
+            import openai  # It is slow to import, but has made this request.
+
+            kind = (
+                openai.APITimeoutError
+                if isinstance(error, httpx2.TimeoutException)
+                else openai.APIConnectionError
+            )
+            raise kind(request=self._request) from error
+
+    def may_send(self, has_turn: bool) -> bool:
+        """A resume whose turn has not come in time gives up. To send them all at once would make them all late."""
+        if self.begun and not has_turn:
+            if self._patient_until_s < self._raise_by_s:
+                self._patient_until_s = monotonic()
+            else:
+                self._raise_by_s = monotonic()
+        return not self.is_closed and self.wait_s > 0
+
+    def close(self) -> None:
+        """The application has closed the stream, perhaps from another thread. Its reader raises."""
+        self._was_closed = True
+        self.end_move()
+
+    def no_answer(self) -> httpx2.Response:
+        if self.begun and not self._call.event_id and self.left_s > 0:
+            return httpx2.Response(502, text="it has no event ids, which a proxy may have dropped")
+        return _answer(504, json.dumps({"error": _DEADLINE}).encode())
+
+    def may_follow_hint(self, moves: threading.Semaphore) -> bool:
+        """A stream that still flows leaves in its turn, which it keeps until `end_move`. Meanwhile it reads on."""
+        hint, now_s = self.hint, monotonic()
+        if hint and hint.move_to == ANY_OTHER:
+            if now_s - hint.given_s > HINT_LASTS_S or not self._endpoints.is_worth_leaving(hint.giver):
+                self.hint = None
+            elif moves.acquire(blocking=False):
+                self.hint, self._moves = Hint(ANY_OTHER, hint.giver, now_s), moves
+            return self._moves is not None
+        return hint is not None
+
+    def end_move(self) -> None:
+        moves, self._moves = self._moves, None
+        if moves:
+            moves.release()
+
+    def search(self, probe: Callable[[Endpoint], ProbeT]) -> Search[ProbeT]:
+        until_s = min(self.last_try_s, self._patient_until_s)
+        return Search(self._endpoints, self._timeouts, probe, until_s, self.hint)
+
+    def follow_hint(self, found: Endpoint | None) -> bool:
+        """Takes the outcome of the search that a hint began. If it found nobody, the request stays where it is."""
+        hint, self.hint = self.hint, None
+        if hint and found:
+            hint.note_followed(monotonic())
+            self.endpoint = found
+        else:
+            self.end_move()
+        return found is not None
+
+    def next_request(self, endpoint: Endpoint) -> httpx2.Request:
+        first, url, limit_s = self._request, httpx2.URL(endpoint.url), max(self.wait_s, 0.001)
+        self._partial = self._unconfirmed = b""
+        headers = first.headers.copy()
+        del headers["host"]
+        wait_s = self._timeouts.first_byte_s(0 if self._short_tries else self._timeouts_seen, self.left_s)
+        wait_s = max(wait_s, min(self._upload_s, self.left_s / 2))  # It may need as long again to send it.
+        limits = {**first.extensions.get("timeout", {}), "connect": max(wait_s, self.silence_s)}
+        if self.streamed or self._waits_for_reply:
+            # A proxy that compresses events holds them back, and the heartbeats with them.
+            headers["Accept-Encoding"] = "identity"
+            headers["X-Resumable" if self.streamed else "X-Resumable-Whole"] = "1"
+            headers["X-Call-Key"] = self._call.key
+            if self._call.unanswered:
+                headers["X-Sent-Before"] = str(self._call.unanswered)
+            self._call.unanswered += self.begun  # So that the request log can tell which resume came last.
+        if self.streamed or (self._waits_for_reply and (endpoint.sends_early_heartbeats or self.begun)):
+            limits |= {"connect": wait_s, "read": wait_s, "write": wait_s}
+            # A proxy passes on no `102`, and each new try counts against the rate limit and joins the queue anew.
+            if self._may_be_deferred and not (self.begun or endpoint.sends_early_heartbeats):
+                limits["read"] = _DEFERRED_WAIT_S * 2.0 ** min(self._timeouts_seen, 10)
+            headers["Connection"] = _ASK_FOR_HEARTBEATS
+            if limit_s < math.inf:  # Each renews the read timeout.
+                headers["X-Heartbeats-For-Ms"] = str(int(max(limit_s - wait_s, 0.0) * 1000))
+        if limit_s < math.inf:
+            limits |= {
+                step: min(limits.get(step) or limit_s, limit_s) for step in ("connect", "read", "write")
+            }
+        if self._deadline_s < math.inf:
+            headers["X-Deadline-Ms"] = str(max(math.ceil((self._deadline_s - monotonic()) * 1000), 1))
+        if self._may_be_deferred:  # What is left of its deadline may no longer show that.
+            headers["X-May-Defer"] = "1"
+        if self._can_move and not self._redirects:
+            headers["X-Follows-Hints"] = "1"
+        # A caller that gave an event id itself may have had later events.
+        if (self.begun or "X-Sent-Before" in headers) and "last-event-id" not in first.headers:
+            headers["X-Is-Latest"] = "1"
+        content = self._ask_to_resume(headers) if self.begun else first.content
+        self._timeout = limits
+        has_heartbeats = endpoint.sends_early_heartbeats and "X-Call-Key" in headers and not self.begun
+        self._heard_if_open_s = monotonic() + 3 * wait_s if has_heartbeats else math.inf
+        return httpx2.Request(
+            first.method,
+            first.url.copy_with(
+                scheme=url.scheme, netloc=url.netloc, raw_path=_root_of(endpoint) + self._path
+            ),
+            headers=headers,
+            content=content,
+            extensions={**first.extensions, "timeout": limits},
+        )
+
+    def in_pieces(self, body: bytes, wire: Wire) -> Iterator[bytes | float]:
+        """The pieces to write, and between them the seconds to sleep.
+
+        A write's timeout would set a slow upload no limit if it blocks, and under asyncio would cut it off.
+        """
+        began_s, end, sending = monotonic(), 0, None
+        while end < len(body):
+            sending = yield from self._while_sending(wire, began_s, sending, is_last=False)
+            if self.wait_s <= 0:
+                raise httpx2.WriteTimeout("time ran out while the request was being sent")
+            # As much as fits, since under asyncio each write costs a turn of the loop.
+            start, end = end, end + max(sending.room_bytes if sending else 0, PIECE_BYTES)
+            handed_s = monotonic()
+            yield body[start:end]
+            self._patient_until_s += monotonic() - handed_s  # As in the stock SDK, progress is not a wait.
+        self._upload_s = monotonic() - began_s
+        yield from self._while_sending(wire, began_s, sending, is_last=True)
+        if self.wait_s < (self._timeout.get("read") or math.inf):
+            self._timeout["read"] = max(self.wait_s, 0.001)
+
+    def _while_sending(
+        self, wire: Wire, began_s: float, earlier: Sending | None, *, is_last: bool
+    ) -> Generator[float, None, Sending | None]:
+        """Waits for room for a piece, or for the last to arrive. Only time with no progress is silence."""
+        endpoint, limit_s = self.endpoint, self._timeout.get("write") or math.inf
+        sending, moved_s = wire.sending(), monotonic()
+        if sending and earlier and not earlier.has_room and sending.acked_bytes == earlier.acked_bytes:
+            return earlier  # The wait for this stall has run out already.
+        while endpoint and sending and not (sending.is_all_acked if is_last else sending.has_room):
+            heard_s = moved_s
+            if not sending.is_peer_full:  # If that machine takes other uploads, this one is only crowded out.
+                heard_s = max(moved_s, min(endpoint.acked_s, moved_s + _MAX_CROWDED_OUT_S))
+            until_s = heard_s + limit_s
+            if sending.is_peer_full and sending.has_answer:
+                until_s = min(until_s, moved_s + self._timeouts.admission_s)
+            if (wait_s := min(until_s - monotonic(), self.wait_s)) <= 0 or self.is_closed:
+                if sending.has_answer and not self.is_closed:  # Perhaps a refusal, which needs no more of it.
+                    break
+                raise httpx2.WriteTimeout("no more of the request was taken")
+            yield min(max((monotonic() - began_s) / 8, _MIN_LOOK_GAP_S), _MAX_LOOK_GAP_S, wait_s)
+            before, sending, now_s = sending, wire.sending(), monotonic()
+            if sending and sending.acked_bytes > before.acked_bytes:
+                self._patient_until_s += now_s - moved_s
+                moved_s = now_s
+                if now_s - began_s > _SLOW_UPLOAD_S:
+                    endpoint.acked_s = now_s
+                    self._client.note_slow_progress()
+        return sending
+
+    def _ask_to_resume(self, headers: httpx2.Headers) -> bytes:
+        """Adds to the headers, and returns the body."""
+        self._resumed_from, text = self._call.event_id, self._delivered_text()
+        headers["Last-Event-ID"], headers["X-Is-Resume"] = self._resumed_from.decode(), "1"
+        if header := delivered_text_header(text):
+            headers["X-Delivered-Text"] = header
+        self._has_text_in_body = bool(text) and not (header or self._is_text_refused)
+        if not self._has_text_in_body:
+            return self._request.content
+        headers.pop("content-length", None)
+        return with_delivered_text(self._request.content, text)
+
+    def _delivered_text(self) -> str:
+        self._text, self._delivered = self._text + _text_of(self._delivered), []
+        return self._text
+
+    def takes(self, response: httpx2.Response) -> bool:
+        """Whether this is the answer, or another scheduler should be asked."""
+        status, move_to = response.status_code, response.headers.get("x-move-to")
+        self._call.unanswered += status >= 500 and not _is_from_scheduler(response)
+        if move_to and self.endpoint and self._can_move:
+            if status == 200:
+                Hint(move_to, self.endpoint, monotonic()).note_followed(monotonic())
+            elif not self.begun and self._redirects < MAX_REDIRECTS:
+                self._redirects += 1
+                self.hint = Hint(move_to, self.endpoint, monotonic(), is_refusal=True)
+                return False
+        if self._has_text_in_body and status in (400, 413):  # The text only saves time.
+            self._is_text_refused = True
+            return False
+        if self.begun and (status in (408, 429) or status >= 500):
+            return False
+        is_proxys = status in (502, 504) and not _is_from_scheduler(response)
+        self._has_proxy_failed |= is_proxys and (self.streamed or self._waits_for_reply)
+        if _is_unavailable(response) and self._failures + 1 < len(self._endpoints.all):
+            return False
+        if is_proxys and self._may_ask_proxy_again:
+            return False
+        if status >= 400 and self.left_s < _MAX_SDK_BACKOFF_S:
+            retry_after_s = _seconds(response.headers.get("retry-after-ms")) or _MAX_SDK_BACKOFF_S
+            if monotonic() + retry_after_s >= self.last_try_s:  # The SDK would sleep through the deadline.
+                response.headers["X-Should-Retry"] = "false"
+        has_events = self._waits_for_reply and "event-stream" in response.headers.get("content-type", "")
+        if status == 200 and (self.streamed or self.begun or has_events):
+            self._begin(response.headers)
+        return True
+
+    def _begin(self, headers: httpx2.Headers) -> None:
+        if not self.begun:
+            kept = [(name, value) for name, value in headers.multi_items() if name not in _FRAMING]
+            self._call.headers = httpx2.Headers(kept)
+            self._call.event_id = headers.get("x-resume-from", "").encode()
+        self._short_tries = 0
+        if self.streamed:
+            self._patient_until_s = math.inf
+        # If only headers come, a proxy may be holding the events back.
+        silence_s = self._timeouts.between_bytes_s(_seconds(headers.get("x-heartbeat-ms")))
+        is_direct = self.endpoint and self.endpoint.sends_early_heartbeats
+        if self._mute_connections and not (self.streamed or is_direct):  # A whole reply can wait for its end.
+            silence_s = max(silence_s, min(self.left_s, _MAX_HELD_BACK_S))
+        # Each resume would fill that link further. Most of the time left is still kept for another scheduler.
+        spare_s = min(self.left_s, self._patience_s) / 3
+        silence_s = max(silence_s, min(silence_s * 4.0 ** min(self._lone_silences, 3), spare_s))
+        self.silence_s = min(silence_s * 2.0 ** min(self._mute_connections, 10), self._patience_s)
+        self._mute_connections += 1
+        self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.
+
+    def stream_of(self, events: httpx2.SyncByteStream | httpx2.AsyncByteStream) -> httpx2.Response:
+        return httpx2.Response(200, headers=self._call.headers, stream=events)
+
+    def whole_of(self, events: bytes) -> httpx2.Response:
+        """The answer to a call that is not streamed. The last event with a status has it."""
+        fields = next((each for each in map(_fields, events.split(b"\n\n")[::-1]) if _ends_whole(each)), None)
+        fields = fields or _fields(_refusal("it ended with no reply"))
+        return _answer(int(fields.get(b"status", 504)), fields[b"data"], self._call.headers)
+
+    def leave_reads_untimed(self) -> None:
+        """For a transport that keeps to `silence_s` by itself."""
+        self._timeout["read"] = None
+
+    def move_on(self, error: Exception | None = None, *, was_paused: bool = False) -> float:
+        """Leaves the scheduler, and says how long to wait before trying again. Raises if it is time to give up."""
+        if self.is_closed:
+            return 0.0
+        count, now_s = len(self._endpoints.all), monotonic()
+        if self.fell_silent and not was_paused and self.endpoint and self.endpoint.is_flowing(now_s):
+            # Behind a proxy, those that flow may be another scheduler's.
+            self._lone_silences += self.endpoint.sends_early_heartbeats is True
+        silent_s = self.silence_s if self.fell_silent else 0.0
+        self._patient_until_s = min(self._patient_until_s, now_s - silent_s + self._patience_s)
+        if not self.begun and now_s > self._heard_if_open_s:
+            self._failures, self._heard_if_open_s = 0, math.inf
+        if not self._failures:
+            self._failing_since_s = self._client.quiet_s
+        failing_s = self._client.quiet_s - self._failing_since_s
+        is_crowded_out = self._client.is_link_full and not self.endpoint  # A full link loses probes too.
+        gets_another_round = is_crowded_out or self._may_ask_proxy_again
+        # A search that found nobody has tried them all.
+        self._failures += 1 if self.endpoint else count - self._failures % count
+        if isinstance(error, httpx2.TimeoutException):
+            self._note_timeout()
+        if error and not isinstance(error, httpx2.ConnectError | httpx2.ConnectTimeout):
+            self._call.unanswered += 1
+        is_timeout, self.fell_silent = self.fell_silent or isinstance(error, httpx2.TimeoutException), False
+        if self.endpoint and (self.wait_s if self.begun else self.left_s) > 0:
+            if not is_timeout:
+                self.endpoint.eject(now_s)
+            elif not was_paused:
+                self.endpoint.note_timeout(now_s)
+        if self.left_s < _NEARLY_DUE_S and not self._has_slot:
+            self._has_slot, work_s = True, self._client.work_ahead_s(self._deadline_s)
+            self._raise_by_s -= min(work_s, _MAX_WORK_S, _MAX_WORK_SHARE * self._allowed_s)
+        max_silent_s = self._max_silent_s()
+        self.endpoint = self.hint = None
+        if self.begun:
+            gives_up = failing_s > self._timeouts.outage_s
+        elif (self.streamed or self._waits_for_reply) and isinstance(error, httpx2.TimeoutException):
+            gives_up = failing_s > max_silent_s
+        elif gets_another_round:
+            gives_up = False
+        else:  # It gets one round, since the SDK has its own retries, unless those could outlast the deadline.
+            gives_up = self._failures >= count and self.left_s > _MAX_SDK_BACKOFF_S
+        if gives_up:
+            if isinstance(error, httpx2.TransportError):
+                raise error
+            raise httpx2.ReadError("no scheduler would take the request") from error
+        has_waited = self._short_tries and isinstance(error, httpx2.TimeoutException)
+        if self._failures % count or self._failures == 1 or has_waited:
+            return 0.0
+        return max(min(random.uniform(0.1, 0.5), self.wait_s / 8), 0.0)
+
+    def _note_timeout(self) -> None:
+        """A proxy may give try after try to a frozen scheduler, so a resume makes short ones between the long."""
+        if self._short_tries:
+            self._short_tries -= 1
+            return
+        self._timeouts_seen += 1
+        if self.begun and self.endpoint and not self.endpoint.sends_early_heartbeats:
+            self._short_tries = _SHORT_TRIES
+
+    def _max_silent_s(self) -> float:
+        """How long a new request goes on trying while it hears nothing.
+
+        A proxy passes on no `102`, so behind one a request that waits its turn at admission is just as silent as
+        one at a frozen scheduler. It then has as long as it would have with the stock SDK.
+        """
+        frozen_s = self._timeouts.outage_s / 4
+        if self.endpoint and self.endpoint.sends_early_heartbeats:
+            return frozen_s
+        return max(frozen_s, self._patience_s)
+
+    def sift(self, data: bytes) -> bytes:
+        """What can be passed on, of all that has arrived. An ending is passed on whole or not at all."""
+        self._mute_connections = 0
+        if self.endpoint:
+            self.endpoint.heard_s = monotonic()
+        hint = self._can_move and self._call.event_id and _HINT.search(data)
+        if self.endpoint and hint and is_worth_moving(self.left_s):
+            self.hint = Hint(hint[1].decode(), self.endpoint, monotonic())
+        *events, self._partial = (self._partial + data).replace(b"\r\n", b"\n").split(b"\n\n")
+        confirmed = b""
+        for event in events:
+            fields = _fields(event)
+            said, event_id = fields.get(b"data", b""), fields.get(b"id", b"")
+            failed = _is_error(said)
+            if failed and b'"scheduler_draining"' in said:
+                break  # The response ends here, and so looks like any other that was cut short.
+            if self._resumed_from and said and not failed:
+                if _place_of(event_id) != _place_of(self._resumed_from):
+                    self.over = self._is_spoiled = True
+                    return _refusal(
+                        "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped"
+                    )
+                self._resumed_from = b""
+            if not event_id and self._has_finish_reason and _finishes(said):
+                continue  # A resume is told again, for a client that keeps nothing but the id.
+            self._has_finish_reason |= _is_last(event_id) and _finishes(said)
+            self._unconfirmed += event + b"\n\n"
+            self.over = self.over or failed or said == b"[DONE]"
+            if self.over or event_id or not self._call.event_id:  # With no id, nothing will be sent again.
+                confirmed, self._unconfirmed = confirmed + self._unconfirmed, b""
+                self._call.event_id, self._failures = event_id or self._call.event_id, 0
+        if confirmed and self.streamed:
+            self._delivered.append(confirmed)
+            if len(self._delivered) > _MAX_EVENTS_KEPT:
+                self._delivered_text()
+        if self.over:
+            self.hint = None
+        return confirmed
+
+
+def _root_of(endpoint: Endpoint) -> bytes:
+    """The path that a gateway serves it under."""
+    return quote(urlsplit(endpoint.url).path.rstrip("/").removesuffix("/v1"), safe="/%:@!$&'()*+,;=").encode()
+
+
+def probe_request(endpoint: Endpoint) -> httpx2.Request:
+    timeout = httpx2.Timeout(PROBE_TIMEOUT_S).as_dict()
+    url = httpx2.URL(endpoint.url).copy_with(raw_path=_root_of(endpoint) + b"/health")
+    return httpx2.Request(
+        "GET", url, headers={"Connection": _ASK_FOR_HEARTBEATS}, extensions={"timeout": timeout}
+    )
+
+
+def note_probe(endpoint: Endpoint, response: httpx2.Response) -> bool:
+    """A proxy that passes on only `/v1` answers 404, which must not put its schedulers out of reach."""
+    endpoint.sends_early_heartbeats = "x-early-heartbeats" in response.headers
+    hint, region = response.headers.get("x-move-to"), response.headers.get("x-lanternfall-region", "")
+    answered = is_running(response.status_code, hint)
+    return endpoint.note_probe(
+        monotonic(), answered=answered, hint=hint, region=region, can_serve=response.status_code < 500
+    )
+
+
+def _options_of(request: httpx2.Request) -> dict[str, object]:
+    with suppress(ValueError):
+        if request.url.path.endswith("/completions") and isinstance(
+            body := json.loads(request.content), dict
+        ):
+            return body
+    return {}
+
+
+def _is_from_scheduler(response: httpx2.Response) -> bool:
+    return "x-request-id" in response.headers and "json" in response.headers.get("content-type", "")
+
+
+def _is_unavailable(response: httpx2.Response) -> bool:
+    """A scheduler's own 502 or 504 is about the request. A proxy's is about the schedulers behind it."""
+    status = response.status_code
+    return status == 503 or (status in (502, 504) and not _is_from_scheduler(response))
+
+
+def _fields(event: bytes) -> dict[bytes, bytes]:
+    lines = [line.partition(b":") for line in event.split(b"\n")]
+    return {name: value.removeprefix(b" ") for name, _, value in lines}
+
+
+def _is_error(data: bytes) -> bool:
+    return data.startswith(b'{"error"')
+
+
+def _ends_whole(fields: dict[bytes, bytes]) -> bool:
+    return b"status" in fields or _is_error(fields.get(b"data", b""))
+
+
+def _place_of(event_id: bytes) -> list[bytes]:
+    """The request that an id belongs to, and how many of its tokens it covers."""
+    parts = event_id.split(b".")
+    return parts[:1] + parts[-4:-3]
+
+
+def _is_last(event_id: bytes) -> bool:
+    return event_id.split(b".")[-2:-1] not in ([], [b"0"])
+
+
+def _finishes(data: bytes) -> bool:
+    choices = json.loads(data).get("choices", ()) if data.startswith(b"{") else ()
+    return any(choice.get("finish_reason") for choice in choices)
+
+
+def _text_of(events: list[bytes]) -> str:
+    lines = [line for line in b"".join(events).split(b"\n") if line.startswith(b"data: {")]
+    choices = [choice for line in lines for choice in json.loads(line[6:]).get("choices", ())]
+    return "".join([each.get("text") or each.get("delta", {}).get("content") or "" for each in choices])
+
+
+def _seconds(milliseconds: str | None) -> float | None:
+    with suppress(ValueError):
+        if milliseconds and 1 <= float(milliseconds) < math.inf:
+            return float(milliseconds) / 1000
+    return None
+
+
+def _allowed_s(request: httpx2.Request) -> float:
+    """There is no limit on other routes, or if the header is invalid, which is for the scheduler to refuse."""
+    if not request.url.path.endswith("/completions"):
+        return math.inf
+    header = request.headers.get("x-deadline-ms")
+    return DEFAULT_DEADLINE_S if header is None else _seconds(header) or math.inf
+
+
+def _call_of(request: httpx2.Request) -> _Call:
+    call = _call.get(None)
+    if call and request.headers.get("x-stainless-retry-count") == str(call.retries + 1):
+        call.retries += 1
+    else:
+        _call.set(call := _Call(monotonic()))
+    return call
+
+
+def _answer(status: int, body: bytes, headers: httpx2.Headers | None = None) -> httpx2.Response:
+    """As a scheduler would have given it. A retry by the SDK would be a second request."""
+    headers = httpx2.Headers(headers)
+    headers.update({"Content-Type": "application/json", "X-Should-Retry": "false"})
+    return httpx2.Response(status, headers=headers, content=body)
+
+
+def _refusal(why: str) -> bytes:
+    message = f"The stream could not be resumed: {why}"
+    return _error_event(502, {"message": message, "code": "resume_refused", "request_status": "unknown"})
+
+
+def _error_event(status: int, error: dict[str, str]) -> bytes:
+    return b"status: %d\ndata: %b\n\n" % (status, json.dumps({"error": error}).encode())
+
+
+def error_event(response: httpx2.Response, body: bytes) -> bytes:
+    """Whatever refused a resume, perhaps a proxy, the SDK must raise rather than see a short reply."""
+    if response.status_code == 504:
+        return _error_event(504, _DEADLINE)
+    return _refusal(body.decode(errors="replace")[:500])

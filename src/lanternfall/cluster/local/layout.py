@@ -1,0 +1,408 @@
+"""Where everything in a cluster is: each node's machine, ports and files, and the route between any two regions.
+
+A layout follows from the fleet, the machines and the first port alone. So every machine works out the same
+one for itself, and none has to be up for another to start.
+
+A node keeps its ports across restarts, so clients can keep its URL.
+"""
+
+import fcntl
+import hashlib
+import ipaddress
+import os
+import secrets
+import socket
+import sys
+import zlib
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import combinations
+from math import comb
+from pathlib import Path
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.settings import digest, model_digest
+from lanternfall.protocol.node import ClusterConfig, Role, starting_nodes, store_regions
+from lanternfall.protocol.reference import Tokens
+from lanternfall.protocol.sizing import CLOUD_NODE, PodRole
+from lanternfall.runtime.cores import Cores
+from lanternfall.runtime.node import Site
+from lanternfall.runtime.process import write_atomically
+from lanternfall.runtime.tls import Tls, key_for
+
+DASHBOARD_NODE = "dashboard"
+
+
+LOOPBACK = "127.0.0.1"
+_MIN_SECRET_BYTES = 16
+
+
+class FreePorts:
+    """Ports that the system picks.
+
+    On Linux each stays bound here without listening. Its node can still listen on it, callers are refused
+    while the node is down, and no outgoing connection can take it meanwhile.
+    """
+
+    def __init__(self, host: str) -> None:
+        self._host = host
+        self._held: dict[int, socket.socket] = {}
+
+    def take(self, preferred: int = 0) -> int:
+        while True:
+            sock = socket.socket()
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            try:
+                sock.bind((self._host, 0 if preferred in self._held else preferred))
+            except OSError:
+                sock.bind((self._host, 0))
+            port: int = sock.getsockname()[1]
+            if port in self._held or sys.platform != "linux":
+                sock.close()
+            if port not in self._held:
+                self._held[port] = sock
+                return port
+
+    def give_back(self, port: int) -> None:
+        self._held.pop(port).close()
+
+
+class CountedPorts:
+    """Ports counted up from a base, which every machine can work out and a firewall can be told of."""
+
+    def __init__(self, base: int) -> None:
+        self._ports: Iterator[int] = iter(range(base, 65536))
+        self._returned: list[int] = []
+
+    def take(self) -> int:
+        port = self._returned.pop(0) if self._returned else next(self._ports, None)
+        if port is None:
+            raise InputError("--base-port leaves too few ports for this fleet")
+        return port
+
+    def give_back(self, port: int) -> None:
+        self._returned.append(port)
+
+    def keep_share(self, machine: int, machines: int) -> None:
+        """From now on each machine counts different ports, in case two of them are one host."""
+        self._ports = iter(range(self.take() + machine, 65536, machines))
+
+
+class Spec(Struct, frozen=True):
+    """One process."""
+
+    name: str
+    role: Role
+    region: str
+    machine: int
+    port: int  # For other nodes. On a store node, for NATS clients.
+    http_port: int
+    route_port: int = 0  # On a store node, for the other store nodes.
+    # Set only for a link emulator (a `wire-` node), which carries both directions between `region` and this one.
+    far_region: str | None = None
+
+
+class PodOrder(Struct, frozen=True):
+    """A pod that the emulated cloud wants a machine to run."""
+
+    name: str
+    role: PodRole
+    region: str
+
+
+class Forward(Struct, frozen=True):
+    """A link emulator's port that leads to one fixed address, since NATS cannot name its destination to one."""
+
+    source: str
+    port: int
+    target: str
+
+
+class Layout(Struct, frozen=True, dict=True):
+    fleet: Fleet
+    hosts: tuple[str, ...]  # One for each machine.
+    supervisor_ports: tuple[int, ...]
+    nodes: tuple[Spec, ...]
+    forwards: dict[str, list[Forward]]  # By link emulator.
+    # This many hosts, at the end, run the link emulators, and the store too if there are enough.
+    wire_machines: int = 0
+
+    @cached_property
+    def stores(self) -> list[Spec]:
+        return [spec for spec in self.nodes if spec.role == "store"]
+
+    @cached_property
+    def link_emulators(self) -> list[Spec]:
+        return [spec for spec in self.nodes if spec.far_region]
+
+    @cached_property
+    def world(self) -> Spec:
+        """The emulated cloud's node."""
+        return next(spec for spec in self.nodes if spec.name == CLOUD_NODE)
+
+    @cached_property
+    def dashboard(self) -> Spec:
+        return next(spec for spec in self.nodes if spec.name == DASHBOARD_NODE)
+
+    @cached_property
+    def settings_basis(self) -> str:
+        """As in `Settings`. Only a layout that `up` made has nodes."""
+        return digest(self.fleet) if self.nodes else ""
+
+    def address(self, spec: Spec, port: int | None = None) -> str:
+        return f"{self.hosts[spec.machine]}:{port or spec.port}"
+
+    def emulator_between(self, one: str, other: str) -> Spec:
+        return next(
+            emulator
+            for emulator in self.link_emulators
+            if {emulator.region, emulator.far_region} == {one, other}
+        )
+
+    def via(self, region: str) -> dict[str, str]:
+        others = self.fleet.region_named.keys() - {region} if self.link_emulators else set()
+        return {other: self.address(self.emulator_between(region, other)) for other in others}
+
+    def route_to_store(self, region: str, store: Spec, port: int) -> str:
+        address = self.address(store, port)
+        if store.region == region:
+            return address
+        emulator = self.emulator_between(region, store.region)
+        ports = {(forward.source, forward.target): forward.port for forward in self.forwards[emulator.name]}
+        return self.address(emulator, ports[region, address])
+
+    def stores_from(self, region: str) -> list[str]:
+        """Nearest first."""
+        stores = sorted(self.stores, key=lambda store: self.fleet.rtt_s(region, store.region))
+        return [self.route_to_store(region, store, store.port) for store in stores]
+
+    def machine_of_pod(self, name: str, region: str) -> int:
+        if name in self._machine_of:
+            return self._machine_of[name]
+        machines = _machines_of(region, self.fleet, len(self.hosts) - self.wire_machines)
+        return machines[zlib.crc32(name.encode()) % len(machines)]
+
+    @cached_property
+    def _machine_of(self) -> dict[str, int]:
+        return {spec.name: spec.machine for spec in self.nodes}
+
+
+def lay_out(
+    fleet: Fleet, hosts: Sequence[str], next_port: Callable[[], int], wire_machines: int = 0
+) -> Layout:
+    """Each region has machines of its own if there are enough, and spreads its nodes over them in turn."""
+    placed: Counter[str] = Counter()
+    first_for_emulators = len(hosts) - wire_machines
+    machines_of = {region: _machines_of(region, fleet, first_for_emulators) for region in fleet.region_named}
+
+    for_emulators = list(range(first_for_emulators, len(hosts)))
+
+    # A store node is as busy as a scheduler, so stores take any of those machines that the link emulators leave.
+    stores_stand_apart = wire_machines >= comb(len(fleet.regions), 2) + fleet.stores
+
+    def place(name: str, role: Role, region: str, far_region: str | None = None) -> Spec:
+        is_apart = for_emulators and (far_region or (role == "store" and stores_stand_apart))
+        machines, group = (for_emulators, "") if is_apart else (machines_of[region], region)
+        machine = machines[placed[group] % len(machines)]
+        placed[group] += 1
+        route_port = next_port() if role == "store" else 0
+        return Spec(name, role, region, machine, next_port(), next_port(), route_port, far_region)
+
+    supervisor_ports = tuple(next_port() for _ in hosts)
+    # The emulated cloud, the link emulators and the dashboard all have the role `world`.
+    cloud = place(CLOUD_NODE, "world", fleet.regions[0].name)
+    stores = [place(f"store-{n}", "store", region) for n, region in enumerate(store_regions(fleet))]
+    link_emulators, forwards = [], dict[str, list[Forward]]()
+    for index, pair in enumerate(combinations(fleet.region_named, 2)):
+        one, other = pair if index % 2 == 0 else pair[::-1]
+        emulator = place(f"wire-{pair[0]}--{pair[1]}", "world", one, other)
+        link_emulators.append(emulator)
+        forwards[emulator.name] = [
+            Forward(source, next_port(), f"{hosts[store.machine]}:{port}")
+            for source, target in ((one, other), (other, one))
+            for store in stores
+            if store.region == target
+            for port in (store.port, store.route_port)
+        ]
+    cores = [place(*node) for node in starting_nodes(fleet)]
+    dashboard = place(DASHBOARD_NODE, "world", min(fleet.region_named, key=placed.__getitem__))
+    return Layout(
+        fleet,
+        tuple(hosts),
+        supervisor_ports,
+        (*cores, *stores, cloud, *link_emulators, dashboard),
+        forwards,
+        wire_machines,
+    )
+
+
+def _machines_of(region: str, fleet: Fleet, machines: int) -> list[int]:
+    """After one each, regions get machines in proportion to their schedulers, which take most of the CPU."""
+    owners = list(fleet.regions)
+    if machines <= len(owners):
+        return [list(fleet.region_named).index(region) % machines]
+    while len(owners) < machines:
+        owners.append(max(fleet.regions, key=lambda each: each.schedulers / (owners.count(each) + 1)))
+    return [machine for machine, owner in enumerate(owners) if owner.name == region]
+
+
+@dataclass(frozen=True)
+class Setup:
+    """What every process on one machine is told, and where it keeps its files.
+
+    STATE/cluster.json    who is running, for clients and operators
+    STATE/targets.json    the same, for Prometheus
+    STATE/secret          what all keys are derived from
+    STATE/disks/NAME/     each node's own disk, which a `wipe` erases
+    STATE/logs/NAME.log
+    STATE/settings/NAME   the tenants and objectives that a node last took up
+    STATE/tallies/NAME    the lab's counters for a node, which its faults cannot erase
+    STATE/world/          the state of the emulation, which is new at each `up` that does not follow a crash
+    """
+
+    layout: Layout
+    secret: bytes
+    alphabet: Tokens
+    cores: Cores
+    state: Path
+    machine: int
+    tls: Tls | None = None
+    outside_stores: Sequence[str] = ()  # For a layout that has none of its own.
+    is_dynamic: bool = False
+    settings_serial: int = 0  # As in `BootstrapConfig`.
+    text_digest: str = ""
+    is_founding: bool = False  # As in `ClusterConfig`.
+    min_incarnation: int = 0  # As in `Site`.
+
+    @cached_property
+    def config(self) -> ClusterConfig:
+        fleet = self.layout.fleet
+        model = model_digest(fleet, self.alphabet.tobytes(), self.text_digest)
+        serial = 0 if self.layout.nodes else self.settings_serial  # Under `up`, all nodes have one file.
+        return ClusterConfig(
+            with_cluster_key(fleet, self.secret), self.secret, self.alphabet, model, self.is_founding, serial
+        )
+
+    @property
+    def operator_key(self) -> str:
+        return key_for("operator", self.secret)
+
+    @property
+    def bind_host(self) -> str:
+        return bind_host_for(self.layout.hosts[self.machine])
+
+    def url(self, machine: int, port: int) -> str:
+        return f"{'https' if self.tls else 'http'}://{self.layout.hosts[machine]}:{port}"
+
+    def url_of(self, spec: Spec) -> str:
+        return self.url(spec.machine, spec.http_port)
+
+    @property
+    def supervisor_urls(self) -> list[str]:
+        return [self.url(machine, port) for machine, port in enumerate(self.layout.supervisor_ports)]
+
+    def directory(self, *names: str) -> Path:
+        path = self.state.joinpath(*names)
+        path.mkdir(parents=True, exist_ok=True)
+        return path
+
+    def site(self, spec: Spec) -> Site:
+        layout, region = self.layout, spec.region
+        return Site(
+            spec.name,
+            spec.role,
+            region,
+            layout.address(spec),
+            self.bind_host,
+            spec.http_port,
+            self.directory("disks", spec.name),
+            layout.stores_from(region) or self.outside_stores,
+            layout.via(region),
+            self.tls,
+            self.is_dynamic,
+            self.url_of(spec),
+            self.min_incarnation,
+        )
+
+
+def with_cluster_key(fleet: Fleet, secret: bytes) -> Fleet:
+    """The API key that is derived from the secret belongs to the first tenant, unless the fleet revokes it."""
+    first, *others = fleet.tenants
+    if first.has_cluster_key is False:
+        return fleet
+    digest = hashlib.sha256(key_for("api", secret).encode()).hexdigest()
+    return replace(fleet, tenants=(replace(first, key_sha256=(*first.key_sha256, digest)), *others))
+
+
+def bind_host_for(host: str) -> str:
+    """Only a machine that is known to others by a real name or address listens beyond loopback."""
+    try:
+        return host if ipaddress.ip_address(host).is_loopback else "0.0.0.0"
+    except ValueError:
+        return LOOPBACK if host == "localhost" else "0.0.0.0"
+
+
+def make_state_directory(state: Path) -> Path:
+    try:
+        state.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"--state {state}: {error.strerror}") from None
+    return state.resolve()
+
+
+def lock(path: Path, if_taken: str) -> int:
+    """Held until this process ends, or closes the descriptor that is returned."""
+    try:
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+    except OSError as error:
+        raise InputError(f"--state {path.parent}: {error.strerror}") from None
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        os.close(descriptor)
+        is_taken = isinstance(error, BlockingIOError)
+        raise InputError(if_taken if is_taken else f"--state {path.parent}: {error.strerror}") from None
+    return descriptor
+
+
+def lock_for_up(state: Path) -> int:
+    return lock(state / "up.lock", f"another cluster is running in {state}; choose another --state")
+
+
+@contextmanager
+def saying_why_it_cannot_run(name: str) -> Iterator[None]:
+    """Turns the first failure of a node's tasks into one line for the operator."""
+    cause: BaseException | None = None
+    try:
+        yield
+    except* (OSError, InputError) as errors:
+        cause = errors
+    while isinstance(cause, BaseExceptionGroup):
+        cause = cause.exceptions[0]
+    if cause:  # Python 3.11.2 would wrap it in a group if it were raised in the clause above.
+        raise InputError(f"{name} could not run: {cause}")
+
+
+def read_secret(path: Path) -> bytes:
+    try:
+        secret = path.read_bytes().strip()
+    except OSError as error:
+        raise InputError(f"--secret-file {path}: {error.strerror}") from None
+    if len(secret) < _MIN_SECRET_BYTES:
+        raise InputError(f"--secret-file {path} must hold at least {_MIN_SECRET_BYTES} characters")
+    return secret
+
+
+def own_secret(state: Path) -> bytes:
+    """Made once for each state directory, so keys and resume ids outlast a restart."""
+    path = state / "secret"
+    if not path.exists():
+        write_atomically(path, secrets.token_hex(32).encode(), durably=True)
+    return read_secret(path)

@@ -1,0 +1,284 @@
+"""Forks one machine's nodes, restarts those that exit, and injects the faults that an operator asks for.
+
+A fork starts in milliseconds and shares the imported libraries and the tokenizer's tables, where a new
+interpreter would spend seconds of CPU and its own copy of each. The price is that the supervisor must run no
+threads.
+
+Parent and child hold the two ends of a socket. The child reports on it, and each learns from its closing that
+the other has died.
+"""
+
+import asyncio
+import ctypes
+import dataclasses
+import gc
+import logging
+import os
+import resource
+import shutil
+import signal
+import socket
+import sys
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from time import monotonic
+from typing import Literal, NoReturn
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanternfall.cluster.local.layout import Setup, Spec
+from lanternfall.cluster.manifest import NodeEntry
+from lanternfall.config.errors import InputError
+from lanternfall.protocol.node import POD_ROLES
+from lanternfall.runtime.process import CrashNote
+
+log = logging.getLogger(__name__)
+
+HURRY = signal.SIGUSR1  # Like SIGTERM, but the whole machine is stopping, so there is nowhere to drain to.
+
+_PR_SET_PDEATHSIG = 1
+_PIPE_FD = 3
+_HANDLED = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP}
+
+
+_AFTER_FAILURE_S = 1.0  # A node that was killed restarts at once; one that failed might only fail again.
+
+
+class SupervisorPipe:
+    """The child's end of its socket to the supervisor. For a node that was started by hand, it does nothing."""
+
+    def __init__(self, sock: socket.socket | None = None) -> None:
+        self._sock = sock
+        self.crash_note: CrashNote | None = None
+
+    def report(self, kind: str, detail: str = "") -> None:
+        if self._sock:
+            with suppress(OSError):
+                self._sock.send(f"{kind} {detail}\n".encode())
+
+    def exit_when_closed(self) -> None:
+        if self._sock:
+            asyncio.get_running_loop().add_reader(self._sock, os._exit, 1)
+
+
+def fork(run: Callable[[SupervisorPipe], None], stderr: Path) -> tuple[int, socket.socket]:
+    """The child's pid, and the parent's end of the socket."""
+    ours, theirs = socket.socketpair()
+    parent = os.getpid()
+    # Until it has dropped our handlers, a signal for the child would be taken for one of ours.
+    signal.pthread_sigmask(signal.SIG_BLOCK, _HANDLED)
+    try:
+        pid = os.fork()
+        if pid == 0:
+            _run_child(run, theirs, parent, stderr)
+    finally:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED)
+        theirs.close()
+    ours.setblocking(False)
+    return pid, ours
+
+
+def _run_child(
+    run: Callable[[SupervisorPipe], None], end: socket.socket, parent: int, stderr: Path
+) -> NoReturn:
+    status = 1
+    try:
+        gc.freeze()  # The parent's objects must never be finalised here: they would close our descriptors.
+        die_with(parent)
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        for number in (signal.SIGINT, signal.SIGHUP):  # A terminal sends them to all; the supervisor acts.
+            signal.signal(number, signal.SIG_IGN)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED)
+        pipe = SupervisorPipe(_keep_only(end, stderr))
+        try:
+            run(pipe)
+            status = 0
+        except Exception as error:
+            log.exception("the node failed")
+            while isinstance(error, ExceptionGroup):
+                error = error.exceptions[0]
+            pipe.report("failed", (str(error) if isinstance(error, InputError) else repr(error))[:500])
+    finally:
+        os._exit(status)
+
+
+def die_with(parent: int) -> None:
+    """Has the kernel kill this process when its parent dies, even while it is paused or after an `exec`."""
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(1)
+
+
+def _keep_only(end: socket.socket, stderr: Path) -> socket.socket:
+    logging.root.handlers = []
+    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+    output = os.open(stderr, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+    os.dup2(output, 1)
+    os.dup2(output, 2)
+    os.dup2(end.fileno(), _PIPE_FD)
+    os.closerange(_PIPE_FD + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+    return socket.socket(fileno=_PIPE_FD)
+
+
+class Fault(Struct, frozen=True):
+    act: Literal["kill", "pause", "wipe", "drain"]  # `kill` sends SIGKILL, and `drain` SIGTERM.
+    names: list[str]
+    for_s: float
+
+
+@dataclass(eq=False)
+class Child:
+    spec: Spec
+    pid: int = 0
+    pipe: socket.socket | None = None  # None while it is down.
+    ready: bool = False
+    failure: str | None = None
+    wanted: bool = True
+    wipe: bool = False
+    down_until_s: float = 0.0
+    paused_until_s: float = 0.0
+    exited: asyncio.Event = field(default_factory=asyncio.Event)
+    crash_note: CrashNote = field(default_factory=CrashNote.shared_with_children)
+
+    def signal(self, number: int) -> None:
+        if self.pipe:  # Not yet reaped, so the pid is still its own.
+            os.kill(self.pid, number)
+
+
+class Supervisor:
+    """Keeps one machine's nodes running, and injects faults into them."""
+
+    def __init__(
+        self,
+        setup: Setup,
+        run_node: Callable[[Setup, Spec, SupervisorPipe], None],
+        on_change: Callable[[], None],
+    ) -> None:
+        self._setup, self._run_node, self._on_change = setup, run_node, on_change
+        self._loop = asyncio.get_running_loop()
+        # By node, over its processes that have exited.
+        self.spent_cpu_s: defaultdict[str, float] = defaultdict(float)
+        self.children: dict[str, Child] = {}
+
+    def entries(self) -> list[NodeEntry]:
+        def entry(child: Child) -> NodeEntry:
+            spec, url = child.spec, self._setup.url_of(child.spec)
+            return NodeEntry(
+                spec.name, spec.role, spec.region, child.pid, url, spec.machine, bool(child.pipe)
+            )
+
+        return [entry(child) for _, child in sorted(self.children.items()) if child.pid]
+
+    def start(self, spec: Spec) -> None:
+        child = self.children[spec.name] = Child(spec)
+        self._restart(child)
+
+    def end(self, name: str) -> None:
+        """Kills the node, erases its disk, and never restarts it."""
+        child = self.children.pop(name)
+        child.wanted, child.wipe = False, True
+        child.signal(signal.SIGKILL)
+        self._on_change()
+
+    def retire(self, name: str) -> None:
+        """The node is not started again once it has exited."""
+        if child := self.children.get(name):
+            child.wanted = False
+
+    def inject(self, fault: Fault) -> None:
+        until_s = monotonic() + fault.for_s
+        for child in filter(None, map(self.children.get, fault.names)):
+            log.info("fault", extra={"act": fault.act, "target": child.spec.name, "for_s": fault.for_s})
+            if fault.act == "pause":
+                child.paused_until_s = max(child.paused_until_s, until_s)
+                child.signal(signal.SIGSTOP)
+                self._loop.call_later(fault.for_s, self._wake, child, until_s)
+            else:
+                child.down_until_s = max(child.down_until_s, until_s)
+                child.wipe |= fault.act == "wipe"
+                child.signal(signal.SIGTERM if fault.act == "drain" else signal.SIGKILL)
+
+    async def stop(self, children: Iterable[Child], within_s: float) -> None:
+        """Signals the nodes to stop, and kills any that is still running after `within_s`."""
+        children = list(children)
+        for child in children:
+            child.wanted = False
+            child.signal(HURRY if child.spec.role in ("scheduler", *POD_ROLES) else signal.SIGTERM)
+            child.signal(signal.SIGCONT)
+        exits = [asyncio.create_task(child.exited.wait()) for child in children if child.pipe]
+        if exits:
+            await asyncio.wait(exits, timeout=within_s)
+            for child in children:
+                child.signal(signal.SIGKILL)
+            await asyncio.wait(exits)
+
+    def _wake(self, child: Child, until_s: float) -> None:
+        if child.paused_until_s == until_s:
+            child.signal(signal.SIGCONT)
+
+    def _restart(self, child: Child) -> None:
+        setup, spec = self._setup, child.spec
+        if not child.pid and spec.role in ("link", "controller") and len(setup.layout.hosts) == 1:
+            setup = dataclasses.replace(
+                setup, is_founding=True
+            )  # We have just started all of its rivals too.
+
+        def run(pipe: SupervisorPipe) -> None:
+            pipe.crash_note = child.crash_note
+            self._run_node(setup, spec, pipe)
+
+        if child.wipe:
+            child.wipe = False
+            shutil.rmtree(setup.directory("disks", spec.name), ignore_errors=True)
+        if not child.wanted:
+            self._on_change()
+            return
+        if (wait_s := child.down_until_s - monotonic()) > 0:
+            self._loop.call_later(wait_s, self._restart, child)
+        else:
+            try:
+                stderr = setup.directory("logs") / f"{spec.name}.stderr"
+                child.pid, child.pipe = fork(run, stderr)
+            except OSError as error:
+                log.error("could not start a node: %s", error, extra={"target": spec.name})
+                child.failure = repr(error)
+                self._loop.call_later(_AFTER_FAILURE_S, self._restart, child)
+                return
+            child.exited.clear()
+            self._loop.add_reader(child.pipe, self._on_report, child, child.pipe)
+        self._on_change()
+
+    def _on_report(self, child: Child, pipe: socket.socket) -> None:
+        reports = pipe.recv(65536)
+        if not reports:
+            self._reap(child, pipe)
+        for report in reports.decode(errors="replace").splitlines():
+            match report.split(" ", 1):
+                case ["ready", _]:
+                    child.ready = True
+                case ["role", "prefill" | "decode" as role]:
+                    child.spec = replace(child.spec, role=role)
+                    self._on_change()
+                case ["failed", why]:
+                    child.failure = why
+
+    def _reap(self, child: Child, pipe: socket.socket) -> None:
+        self._loop.remove_reader(pipe)
+        pipe.close()
+        _, status, spent = os.wait4(child.pid, 0)
+        self.spent_cpu_s[child.spec.name] += spent.ru_utime + spent.ru_stime
+        child.pipe = None
+        child.exited.set()
+        code = os.waitstatus_to_exitcode(status)
+        if child.wanted:
+            log.warning("a node exited", extra={"target": child.spec.name, "status": code})
+        if code > 0:
+            child.failure = child.failure or f"exit status {code}"
+            child.down_until_s = max(child.down_until_s, monotonic() + _AFTER_FAILURE_S)
+        self._restart(child)

@@ -1,0 +1,93 @@
+"""Divides each link's reserved share among the nodes that may send on it."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from lanternfall.config.fleet import (
+    Fleet,
+    Link,
+)
+
+_USUAL_FIXED_FRACTION = 0.15
+# Added to the senders' minimums. Without it, a large region's schedulers have too little to report on its pods.
+_MIN_SPARE_FRACTION = 0.05
+_MAX_FIXED_FRACTION = 0.75
+# The minimum sender quota is this many of the sender's largest messages: two for bursts, one for the steady rate.
+_MIN_MESSAGES = 3
+
+
+@dataclass(frozen=True)
+class _SenderKind:
+    largest_message_bytes: int
+    weight: float  # This kind's claim on what is left once every sender has its minimum.
+
+
+_KINDS = {
+    "scheduler": _SenderKind(600_000, 45),  # The longest prompt is 512 KB.
+    "pod": _SenderKind(128_000, 40),
+    "control": _SenderKind(32_000, 2),  # Gates, controllers and the cloud.
+    # Started by hand, in any role. It sends only while it holds a quota lease.
+    "guest": _SenderKind(600_000, 10),
+    "store": _SenderKind(300_000, 13),  # The store and its clients. Only copying and backlogs are paced.
+}
+_KIND_OF_ROLE = {
+    "scheduler": "scheduler",
+    "prefill": "pod",
+    "decode": "pod",
+    "guest": "guest",
+    "store": "store",
+}
+
+
+@dataclass(frozen=True)
+class SenderQuota:
+    bytes_per_s: float  # In any one second.
+    burst_bytes: float  # At one instant, and so the largest message.
+
+
+def senders_in(fleet: Fleet, name: str) -> dict[str, int]:
+    """How many of each kind could ever send from that region."""
+    region = fleet.region_named[name]
+    return {
+        "scheduler": region.schedulers,
+        "pod": region.quota_pods,
+        "control": region.gates + fleet.controllers + 1,
+        "guest": region.guests,
+        "store": 1,
+    }
+
+
+class LinkQuotas:
+    """How a link's reserved share is divided, by the fleet file alone.
+
+    A fixed part goes to everything that could ever send from the link's region, each with its own quota. That
+    needs no lease, so prompts and tokens flow with every gate and the store gone. The rest is the gate's to lease
+    out for KV cache. The parts add up to the share, so the link stays within it as long as every sender keeps to
+    its part.
+    """
+
+    def __init__(self, fleet: Fleet, link: Link, stated_counts: Iterable[tuple[int, ...]] = ()) -> None:
+        """Room is made for the most senders of each kind that any of `stated_counts` has, or the fleet file."""
+        self._senders = senders_in(fleet, link.source)
+        for counts in stated_counts:
+            for kind, count in zip(self._senders, counts, strict=False):
+                self._senders[kind] = max(self._senders[kind], count)
+        share = link.reserved_bytes_per_s
+        minimum = _MIN_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
+        self.min_reserved_bytes_per_s = minimum / _MAX_FIXED_FRACTION
+        wanted = max(minimum + share * _MIN_SPARE_FRACTION, share * _USUAL_FIXED_FRACTION)
+        self.fixed_bytes_per_s = min(wanted, share * _MAX_FIXED_FRACTION)
+        self.leased_bytes_per_s = share - self.fixed_bytes_per_s
+        self._squeeze = min(1.0, self.fixed_bytes_per_s / minimum)  # Below 1 only while counts change.
+        weights = sum(_KINDS[kind].weight for kind, senders in self._senders.items() if senders)
+        self._spare_per_weight = max(0.0, self.fixed_bytes_per_s - minimum) / weights
+
+    def sender_quota(self, role: str) -> SenderQuota:
+        """What one node of that role may send without a lease. Nothing, if the fleet file has none there."""
+        name = _KIND_OF_ROLE.get(role, "control")
+        kind, senders = _KINDS[name], self._senders[name]
+        if not senders:
+            return SenderQuota(0.0, 0.0)
+        largest_bytes = kind.largest_message_bytes * self._squeeze
+        spare = self._spare_per_weight * kind.weight / senders
+        return SenderQuota(_MIN_MESSAGES * largest_bytes + spare, largest_bytes + spare / 10)

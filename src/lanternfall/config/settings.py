@@ -1,0 +1,103 @@
+"""The live settings, and which other changes to a fleet file a running cluster can take up."""
+
+from collections.abc import Iterator
+from hashlib import blake2s
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.objectives import Objectives
+from lanternfall.config.tenants import Tenant
+
+LIVE_KEYS = ("tenants", "objectives")
+_FIXED_KEYS = (
+    "model",
+    "tokenizer",
+    "chat_template",
+    "stores",
+    "cache_shrink",
+    "adapters",
+    "engines_parse_reasoning",
+)
+
+
+class FileVersion(Struct, frozen=True):
+    written_at_ms: int = 0  # Or moved, or given another owner or mode. Never later than now.
+    identity: tuple[int, int] = (0, 0)  # Which only writing or replacing it changes.
+
+
+class Settings(Struct, frozen=True):
+    """The *live settings*, tenants and SLOs, which a running cluster takes up with no restart.
+
+    They only steer decisions, so nodes that briefly disagree about them still give right answers. Most other keys
+    of a fleet file size something at a node's start, such as its quota on a link. A few (`_FIXED_KEYS`) decide
+    what a token or a stored record means, and nodes that disagree about those must never run together.
+    """
+
+    serial: int  # Rises with each publication, so an old copy or a lagging replica never undoes a newer one.
+    # Under `up`, a digest of the fleet that it was started with. An `up` with another keeps only `revoked_sha256`.
+    basis: str
+    tenants: tuple[Tenant, ...]
+    objectives: Objectives
+    model_digest: str = ""  # A node that missed a change of model learns of it here, and stops.
+    revoked_sha256: frozenset[str] = frozenset()  # Under `up`, whose fleet file may list them still.
+    # Random ids of the latest publications that it is known to follow, and last its own. 0.2.0 kept none.
+    history: tuple[int, ...] = ()
+
+    def over(self, fleet: Fleet) -> Fleet:
+        return replace(fleet, tenants=self.tenants, objectives=self.objectives)
+
+
+class SettingsStatus(Struct, frozen=True):
+    """What one node says of its live settings."""
+
+    serial: int  # Of the settings in force.
+    refused_serial: int = 0
+    refusal: str = ""  # Why it could not take up newer ones.
+    is_saved: bool = True  # Whether those in force are on its disk.
+    is_busy: bool = False  # It is taking up newer ones, which is slow if they add many cache domains.
+    publication_id: int = 0  # The last of their `history`.
+
+
+def digest(fleet: Fleet) -> str:
+    return blake2s(msgspec.json.encode(fleet, order="sorted"), digest_size=8).hexdigest()
+
+
+def startup_digest(fleet: Fleet) -> str:
+    """Covers all that a node reads only as it starts."""
+    return digest(replace(fleet, tenants=(), objectives=Objectives()))
+
+
+def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:
+    """Covers what a token or a block of KV cache means, and which shard of the request log has a page.
+
+    A fleet that 0.2.0 published has no `text_digest`.
+    """
+    profile = fleet.default_profile
+    model = fleet.model, fleet.adapters, fleet.engines_parse_reasoning, fleet.has_real_engines
+    cache = fleet.cache_shrink, profile.kv_bytes_per_token, profile.layers
+    return (
+        blake2s(msgspec.json.encode([model, cache, fleet.stores]) + alphabet, digest_size=8).hexdigest()
+        + text_digest
+    )
+
+
+def models_agree(one: str, other: str) -> bool:
+    """Compares two of `model_digest`, as far as both go. A node of 0.2.0 has none."""
+    return one.startswith(other) or other.startswith(one)
+
+
+def changed_keys(old: Fleet, new: Fleet) -> list[str]:
+    return [key for key in Fleet.__struct_fields__ if getattr(old, key) != getattr(new, key)]
+
+
+def incompatibilities(old: Fleet, new: Fleet) -> Iterator[str]:
+    """Why a node of the new fleet could not run beside one of the old."""
+    yield from (f"`{key}`" for key in changed_keys(old, new) if key in _FIXED_KEYS)
+    for key in ("kv_bytes_per_token", "layers"):
+        if getattr(old.default_profile, key) != getattr(new.default_profile, key):
+            yield f"`profiles.default.{key}`"
+    if old.has_real_engines != new.has_real_engines:
+        yield "whether its engines are real"

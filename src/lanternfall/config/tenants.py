@@ -1,0 +1,27 @@
+"""A tenant, as the fleet file lists it."""
+
+from typing import Annotated
+
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+from lanternfall.config.cost_model import Count, Positive
+from lanternfall.config.fields import Name
+from lanternfall.config.objectives import TenantObjectives
+
+
+class Tenant(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    name: Name
+    key_sha256: tuple[Annotated[str, Meta(pattern="^[0-9a-f]{64}$")], ...] = ()  # Several, for rotation.
+    # False revokes the key that is derived from the secret. Unset, it is not encoded, so 0.2.0 can read the rest.
+    has_cluster_key: bool | UnsetType = UNSET
+    weight: Positive = 1.0  # Its share of capacity when there is not enough.
+    # Gain: hits on other tenants' prefixes; not measured. Why off: timing shows a tenant what others of its
+    # domain have sent. Turn on: for tenants that may know that of each other.
+    # See journal/a-tokenizer-for-each-domain.md.
+    cache_domain: str | None = None  # Tenants of one domain share prefixes. By default each has its own.
+    # Both limits. Gain: a hard cap on one tenant; not measured. Why off: no reason is recorded, but fair shares
+    # hold back a flood without them. Turn on: to cap a tenant even while there is room. Fair shares are in
+    # journal/charging-every-caller.md, and these limits in docs/api.md.
+    max_requests_per_s: Positive | None = None  # At each scheduler.
+    max_streams: Count | None = None  # At each scheduler.
+    objectives: TenantObjectives = TenantObjectives()

@@ -1,0 +1,128 @@
+"""What pods report to schedulers, and what schedulers tell each other.
+
+No request's correctness depends on any of these. A status report is a hint that is stale by the time it is read,
+and an offer checks it. Pods report to their own region's schedulers, and a scheduler hears of another region from
+one scheduler there.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct, field
+
+from lanternfall.protocol.identity import EngineModel
+from lanternfall.protocol.links import LinkState
+from lanternfall.protocol.message import Amount, Id, Message, Quantity
+
+MAX_SLACK_S = 100.0
+STATUS_INTERVAL_S = 0.2
+# A pod reports at least this often. The extra time lets it share a write with its frames.
+MAX_STATUS_GAP_S = 0.21
+
+
+class Load(Struct, frozen=True, array_like=True, gc=False):
+    pod: str
+    incarnation: Id
+    decodes: bool
+    open: bool  # False while it drains or changes role; it still supplies what it has cached.
+    prefill_lanes: Amount  # The lanes that decode leaves over.
+    busy_lanes: Amount  # How many of those are running an iteration.
+    next_lane_s: Quantity  # The time until one of them is free.
+    queued_s: Quantity  # Prefill work that has not started, in lane seconds.
+    decode_fill: Quantity  # The share of its lanes that its streams need, counting those still in prefill.
+    memory_fill: Quantity  # The share of GPU memory that cannot be evicted.
+    slowdown: Annotated[float, Meta(ge=1e-6, le=1e18)]  # Measured time over modelled time.
+    waiting: Amount  # Requests in the prefill queue.
+    queued_tokens: Amount  # The tokens that those requests have still to compute.
+    streams: Amount
+    context_tokens: Amount  # Summed over its streams.
+    transfers: bool = True  # Whether its engine can send and receive KV cache.
+    turned_away: Quantity = 0.0  # Prefill that it has lately declined, as a share of all its lanes' time.
+    crosses_links: bool = True  # Whether it can transfer KV cache to and from another region.
+    deferrable_s: Quantity = 0.0  # The part of `queued_s` that need not start within `URGENT_S`.
+    window_tokens: Amount = 0  # A real engine's context window, once it has told us.
+    fault: str = ""  # Why its engine cannot serve, if it cannot.
+    # With one lane: how long a new prefill could run ahead of all that waits.
+    slack_s: Quantity = MAX_SLACK_S
+    host_fill: Quantity = 0.0  # The share of its host memory that holds KV cache.
+    by_layer: bool = True  # Both this and `exports_at_once` are as in the engine's `Capabilities`.
+    exports_at_once: bool = True
+    fabric_fill: Quantity = 0.0  # The share of its fabric that receiving KV cache has lately taken.
+    replicates: bool = False  # Whether it can send and hold replicas of running contexts.
+    ejected: bool = False  # Set by a scheduler of its region, with `open` and `fault`, and never by the pod.
+    lent_s: Quantity = 0.0  # What its streams' slack adds to the spare time of each decode step.
+    # Set by a scheduler of its region: how long its stalls last, while it stands still for more time than it runs.
+    stall_s: Quantity = 0.0
+    model: EngineModel | None = None  # A real engine's, once it has shown it.
+    # Set by a scheduler of its region: it has only just woken from a long stall, and may be about to stall again.
+    is_waking: bool = False
+    # One of its replies needs quicker steps than it would keep beside other tenants' work.
+    is_hurried: bool = False
+    is_recovering: bool = False  # Recoveries share its decode steps, and may make them much longer.
+
+
+class KeyChanges(Struct, frozen=True, array_like=True, gc=False):
+    """Block hashes that one pod has added and removed, for one region's schedulers. Removals apply last."""
+
+    pod: str
+    subscribers: str
+    added: bytes
+    removed: bytes
+    on_host: bool = False  # Whether they are in host memory, and not GPU memory.
+
+
+class Status(Message):
+    number: Id  # Rises by one, so that a gap shows that key changes were lost.
+    load: Load
+    changes: list[KeyChanges]
+
+
+class Resync(Message):
+    """Asks a pod for every key that it has announced."""
+
+
+class AllKeys(Message):
+    incarnation: Id
+    keys: bytes
+    host_keys: bytes = b""
+
+
+class Follow(Message):
+    """Asks a scheduler of another region for summaries, for the next few seconds."""
+
+    if_over: tuple[int, int] | None = None  # Only if they would show more decoders than that, or else pods.
+
+
+class Summary(Message):
+    number: Id
+    loads: list[Load]  # Every pod of that region that is reporting.
+    changes: list[KeyChanges]
+    links: list[LinkState]  # That region's outbound links.
+
+
+class TenantUsage(Message):
+    """From each scheduler to every other, each second, in a fleet of several tenants."""
+
+    prefill_s: dict[str, Quantity]  # Lane time granted since the last report, to each tenant that has asked.
+    decode_lanes: dict[str, Quantity]  # What its running streams need, by the cost model.
+    short_prefill_s: dict[str, Quantity]  # The part of `prefill_s` that went to short prefills.
+    # The part that went to resumes, which counts as short too.
+    resumed_prefill_s: dict[str, Quantity] = field(default_factory=dict)
+    held_back: tuple[str, ...] = ()  # The tenants of resumes that have had to give way to other work.
+
+
+class Ping(Message):
+    """From one scheduler to another, to learn whether it can be reached, and whether it can serve."""
+
+
+class Pong(Message):
+    """The answer to a `Ping`."""
+
+    has_pods: bool = True
+
+
+class AskHealth(Message):
+    """From a scheduler whose timers run late, to its neighbours."""
+
+
+class TellHealth(Message):
+    stalled_share: Quantity  # The share of the last few seconds by which its timers were late.

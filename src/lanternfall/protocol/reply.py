@@ -1,0 +1,53 @@
+"""What a reply is made of besides its tokens, and the ways in which it can end."""
+
+from enum import Enum
+
+from msgspec import Struct
+
+
+class Delta(Struct, frozen=True, array_like=True, gc=False):
+    """One event of a passthrough reply. An unstreamed reply's deltas join into a line of JSON for each choice."""
+
+    tokens: bytes
+    choice: bytes  # The JSON of its one choice.
+    reasoning_tokens: int | None = None  # With the last: those of the whole reply, if the engine counts them.
+
+
+class EngineFailure(Struct, frozen=True, array_like=True, gc=False):
+    """Why an engine did not finish a request, in the terms that its client will be given."""
+
+    status: int
+    code: str
+    message: str
+    param: str | None = None
+
+    @property
+    def is_permanent(self) -> bool:
+        """Whether another attempt would fail in the same way."""
+        return self.status < 500
+
+
+DIVERGED = EngineFailure(
+    409,
+    "resume_mismatch",
+    "The engine was lost, and the reply that another made differs from what was delivered.",
+)
+ENGINE_DIED = EngineFailure(
+    502, "engine_error", "Engines died while they had this request, so it was not given to another."
+)
+
+
+class Refusal(Enum):
+    BUSY = "busy"  # 429
+    SHED = "shed"  # 429, to make room for cheaper requests.
+    NO_PODS = "no_pods"  # 503
+
+
+class Ending(Enum):
+    STOP = "stop"
+    LENGTH = "length"
+    DEADLINE = "deadline_exceeded"
+    MISMATCH = "resume_mismatch"
+
+
+CUT_OFF, TAKEN_OVER = "scheduler_cut_off", "superseded"

@@ -1,0 +1,20 @@
+"""The messages by which nodes pass live settings to each other."""
+
+from lanternfall.protocol.message import Id, Message
+
+
+class AskSettings(Message):
+    """To a few peers, in case the asker is cut off from the store, or the store has gone back."""
+
+    serial: Id  # Of the newest tenants and objectives that it has seen.
+    checksum: Id = 0  # Of those that it has a part of,
+    offset: Id = 0  # and how much.
+
+
+class TellSettings(Message):
+    """A piece of newer ones, as they were published. The whole might be more than a link lets through at once."""
+
+    piece: bytes
+    checksum: Id
+    offset: Id
+    size_bytes: Id

@@ -1,0 +1,148 @@
+"""The controller's messages: what pods and schedulers report to it, its prices, and its orders to the cloud."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from lanternfall.protocol.message import Amount, Id, Message, Quantity, Seconds
+
+FRESH_S = 4.0  # A node whose last report is older counts as silent.
+NOTICE_DRAIN_S = 30.0  # A pod takes new streams until this much of a preemption notice is left.
+NOTICE_MIGRATIONS_S = 12.0  # With this much left, it migrates the streams that are still running.
+_NOTICE_PREFILL_S = 6.0  # Enough to finish the prefills that it has taken, and to hand them on.
+
+
+def prefills_for_s(notice_s: float) -> float:
+    """How long a pod goes on prefilling for its neighbours after a notice. Prefills leave nothing to migrate.
+
+    Only a long notice is worth working through, since only that can cover its replacement's boot.
+    """
+    return notice_s - _NOTICE_PREFILL_S if notice_s > NOTICE_DRAIN_S else 0.0
+
+
+class Usage(Message):
+    """From each pod to every controller, each second. Totals run from the pod's start, so loss is harmless."""
+
+    incarnation: Id
+    role: Literal["prefill", "decode"]
+    draining: bool
+    uptime_s: Quantity
+    prefill_lane_s: Quantity  # Total lane time spent on prefill.
+    decode_lane_s: Quantity  # Total lane time that decode needed, were its lanes packed full.
+    queued_s: Quantity  # Prefill work waiting now, in lane seconds.
+    jobs: Amount  # Streams, prefills and transfers now. A draining pod with none can be ended.
+    held_fraction: Quantity  # Of memory, pinned or reserved now.
+    cached_fraction: Quantity  # Of memory, evictable now.
+    term: Id = 0  # It ignores a leader with a lower one.
+
+
+class Demand(Message):
+    """From each scheduler to every controller, each second. Totals run from the scheduler's start."""
+
+    incarnation: Id
+    uptime_s: Quantity
+    offered: Amount
+    refused: Amount
+    late: Amount  # Accepted, but missed the TTFT SLO.
+    forwarded: Amount  # Placed in another region.
+    prompt_tokens: Amount  # The token counts and `first_token_s` cover only accepted requests.
+    cached_tokens: Amount
+    output_tokens: Amount
+    first_token_s: Quantity  # The sum of their TTFTs.
+    ejected: tuple[str, ...] = ()  # The pods of its own region that it gives no work now.
+    waiting_s: Quantity = 0.0  # The cold prefill, in lane seconds, of the requests waiting for admission.
+    # For each pod in the last `Prices.unheard`: whether it is seen to serve. None if the sender watches no pods.
+    hears: dict[str, bool] | None = None
+    term: Id = 0  # As in `Usage`.
+
+
+class FlexLoad(Message):
+    """From a scheduler to every controller, each second in which it has deferred flex work running.
+
+    Pods report that load with the rest, and no pod should be rented for it. `Demand` leaves its requests out.
+    """
+
+    pods: dict[str, Quantity]  # By the region in which it runs: how many pods it keeps busy.
+
+
+class Prices(Message):
+    """From the leading controller to every scheduler."""
+
+    term: Id  # Of the leadership. Receivers ignore an older one.
+    factors: dict[str, Quantity]  # By region: dollars and queue price of a lane, as a multiple of base spot.
+    # From the latency debt: how many times its usual cost a second of delay has.
+    delay_factor: Quantity = 1.0
+    # What a lane second now costs, as a multiple of base spot. Delay, memory and forwarding are priced in those.
+    unit_factor: Quantity = 1.0
+    # Pods that should report to this scheduler, and are silent to the controller.
+    unheard: tuple[str, ...] = ()
+
+
+class Drain(Message):
+    """Take no new work, and migrate or finish what is running. Repeats are harmless.
+
+    A preemption notice is a `Drain` from the cloud, with term 0, which every pod obeys.
+    """
+
+    term: Id
+    within_s: Seconds
+    then_role: Literal["prefill", "decode"] | None = None  # Serve again in this role, once drained.
+
+
+CLOUD_NODE = "world"  # The node that answers for the emulated cloud.
+
+PodRole = Literal["prefill", "decode"]
+Ending = Literal["ended", "preempted", "stock-out", "quota", "boot-failure"]
+
+
+class LaunchOrder(Struct, frozen=True, array_like=True, gc=False):
+    """A pod to rent. Its name is the launch's id: a name is launched once, however often it is ordered.
+
+    Orders get no reply. Their outcome shows in the next `Listing`, which is the only truth about what is rented.
+    Every message to the cloud carries the leader's term, and the cloud ignores orders from a term older than any
+    it has seen.
+    """
+
+    name: str
+    region: str
+    role: PodRole
+    spot: bool
+
+
+class Instance(Struct, frozen=True, array_like=True, gc=False):
+    order: LaunchOrder
+    state: Literal["booting", "running", "noticed"]  # "noticed": the cloud will soon take it back.
+    age_s: Quantity
+
+
+class Quote(Struct, frozen=True, array_like=True, gc=False):
+    """For one pod of the region's decode profile. Unchecked: a price feed may say anything."""
+
+    spot_usd_per_hour: float
+    on_demand_usd_per_hour: float
+
+
+class AskListing(Message):
+    term: Id
+    number: Id
+
+
+class Launch(Message):
+    term: Id
+    order: LaunchOrder
+
+
+class Terminate(Message):
+    term: Id
+    name: str
+
+
+class Listing(Message):
+    number: Id  # That of the `AskListing` which this answers.
+    term: Id  # The highest that the cloud has seen.
+    instances: list[Instance]
+    endings: dict[str, Ending]  # By name: pods that lately ended, and orders that were lately refused.
+    quotes: dict[str, Quote]  # By region.
+    account: Id = 0  # A new account's pods are unrelated to earlier ones, whatever their names.
+    troubles: tuple[str, ...] = ()  # Problems to show to an operator.
+    unseen: tuple[str, ...] = ()  # Regions for which `instances` may be missing or out of date.

@@ -1,0 +1,1 @@
+"""Whether a new request is served now, later or not at all."""

@@ -1,0 +1,1 @@
+"""Which pods should serve a request."""

@@ -1,0 +1,515 @@
+"""Chooses a request's prefix source, prefill pod, decode pod and transport together, as the cheapest whole plan.
+
+Choosing them one after another would miss plans in which a slightly worse pod saves a transfer of KV cache.
+Candidates are few whatever the fleet's size: the prefix's holders, two lightly loaded pods in the local region,
+and two in one cheaper region. Only when none of those will do does it look at every region, and at transferring KV
+cache between them; it does that sooner where links are so cheap that a transfer beats recomputing. A long context
+that a server holds is not computed again for want of room while the request can still wait.
+
+The winner becomes a `Plan`, which records why it won and what lost. The plan becomes an offer to its pods, and
+their grant becomes the `Placement` that the request log shows. A long context is also given a neighbour that
+holds a replica of its KV cache.
+"""
+
+from bisect import bisect
+from collections.abc import Iterable
+from dataclasses import replace
+from itertools import accumulate, chain, islice
+from operator import attrgetter
+from random import Random
+
+import msgspec
+
+from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.placement import Alternative, Placement
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.serving import ChangeReplicaHolder, Granted, Hop, Offer, Reply, Urgency
+from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
+from lanternfall.scheduler.routing.scoring import (
+    Option,
+    OverlapScores,
+    PrefillOption,
+    Pricing,
+    Recovery,
+    name_of,
+)
+from lanternfall.scheduler.state.pods import ClusterState, CurrentRole, PodState, RegionState
+from lanternfall.scheduler.streams.stream import (
+    LONG_CONTEXT_TOKENS,
+    NEAR_DEADLINE_S,
+    PendingOffer,
+    Plan,
+    Planner,
+    RoutingRequest,
+    Stream,
+)
+
+_LOSERS_KEPT = 2
+
+
+def plan_from(
+    options: list[Option], context_tokens: int, local: RegionState, *, decode_keeps: bool = False
+) -> Plan:
+    """`options` are cheapest first. With `decode_keeps`, the decode pod is to be the KV owner."""
+    best = options[0]
+    pod, decode = best.prefill.pod, best.decode
+    return Plan(
+        route=_route(best, decode_keeps=decode_keeps),
+        first_block=best.prefill.cached_blocks,
+        kv_owner=(pod if pod.region is decode.region and not decode_keeps else decode).name,
+        predicted_s=best.predicted_s,
+        cost_usd=best.cost_usd,
+        reason=_reason(options, local),
+        alternatives=tuple([_loser(lost, context_tokens) for lost in options[1 : 1 + _LOSERS_KEPT]]),
+        prefill_s=best.prefill.work_s,
+    )
+
+
+def _route(option: Option, *, decode_keeps: bool) -> tuple[Hop, ...]:
+    prefill, pod, handoff = option.prefill, option.prefill.pod, option.handoff
+    route = [Hop(pod.name, True, prefill.own_blocks, handoff.layered, handoff.seconds, decode_keeps)]
+    if option.decode is not pod:
+        route.insert(0, Hop(option.decode.name, False, option.decode_blocks))
+    if source := prefill.source:
+        gives_up = source.region is pod.region
+        transfer_s = prefill.fetch.seconds - prefill.fetch.wait_s
+        route.append(Hop(source.name, False, prefill.cached_blocks, False, transfer_s, gives_up))
+    return tuple(route)
+
+
+def _loser(lost: Option, context_tokens: int) -> Alternative:
+    transport = lost.transport(context_tokens)
+    return Alternative(lost.prefill.pod.name, lost.decode.name, transport, lost.predicted_s, lost.cost_usd)
+
+
+def _reason(options: list[Option], local: RegionState) -> str:
+    """What set the winner apart from the next best."""
+    if len(options) == 1:
+        return "the only plan that could be on time"
+    best, second = options[0], options[1]
+    if best.prefill.cached_blocks > second.prefill.cached_blocks:
+        edge = "more of the prompt is cached there"
+    elif best.decode.region is not second.decode.region:
+        edge = (
+            "it stays in the client's region"
+            if best.decode.region is local
+            else "lanes are cheaper in that region"
+        )
+    elif best.prefill.own_blocks > second.prefill.own_blocks:
+        edge = "its prefill pod already holds the prefix"
+    elif best.prefill.pod is not second.prefill.pod:
+        edge = "its prefill pod is less busy"
+    elif best.prefill.pod is best.decode:
+        edge = "no cache has to move"
+    else:
+        edge = "its decode pod has more room, or more of the prefix"
+    return f"cheapest of {len(options)} plans: {edge}"
+
+
+_USUAL_DECODE_LANE_S = 0.1
+_ALTERNATE_CACHED_SHARE = 0.2
+_SLOW = 2.0
+# A large pool grows by several servers at once, or the one new server's fabric would be swamped.
+_POOL_SERVERS_PER_NEW_SERVER = 40
+
+
+class JointPlanner(Planner):
+    pricing_kind = Pricing
+
+    def __init__(self, cluster_state: ClusterState, rng: Random) -> None:
+        super().__init__(cluster_state, rng)
+        self.pricing = self.pricing_kind(cluster_state)
+        self._recovery = Recovery(rng)
+
+    def plan(self, routing: RoutingRequest) -> Plan | None:
+        overlap = OverlapScores(self.cluster_state, routing.hashes)
+        if (spared := self._spared(routing, overlap)) and (
+            plan := self._plan(replace(routing, avoid=routing.avoid | spared), overlap)
+        ):
+            return plan
+        return self._plan(routing, overlap)
+
+    def _spared(self, routing: RoutingRequest, overlap: OverlapScores) -> set[str]:
+        """Pods whose tight deadlines new work would break. They are left alone if that costs it no cache hit."""
+        hurried = [pod for region in self.cluster_state.regions.values() for pod in region.hurried]
+        if not hurried or routing.urgency < Urgency.NEW:
+            return set()
+        elsewhere = next((blocks for pod, blocks in overlap.blocks.items() if pod not in hurried), 0)
+        return {pod.name for pod in hurried if overlap.blocks.get(pod, 0) <= elsewhere}
+
+    def _plan(self, routing: RoutingRequest, overlap: OverlapScores) -> Plan | None:
+        cluster_state = self.cluster_state
+        pods = [*overlap.best_from(cluster_state.local), *self._some(cluster_state.local.light_pods)]
+        if remote := self._cheaper_region(routing, overlap):
+            pods += [*overlap.by_region.get(remote, ())[:1], *self._some(remote.light_pods)]
+        options = self._options(routing, overlap, pods, across=self.pricing.links_are_cheap)
+        if routing.can_wait and (holder := _holder_to_wait_for(overlap, options)):
+            near = holder.region.light_pods
+            options += self._options(routing, overlap, [*self._some(near), *self._some(near)], across=False)
+            if _holder_to_wait_for(overlap, options):
+                return None
+        if not options:
+            tried_in = {
+                cluster_state.pods[name].region for name in routing.avoid if name in cluster_state.pods
+            }
+            for region in cluster_state.regions.values():
+                untried = region.light_pods
+                if region in tried_in:  # Only then, since the list grows with the fleet.
+                    untried = [pod for pod in untried if pod.name not in routing.avoid]
+                if untried and all(_is_hindered(pod, routing.now_s) for pod in untried):  # So they look idle.
+                    untried = [pod for pod in region.pods if not _is_hindered(pod, routing.now_s)]
+                pods += self._some(untried or region.pods)
+            across = routing.may_pay_egress or self.pricing.links_are_cheap
+            options = self._options(routing, overlap, pods, across=across)
+        return self._choose(routing, overlap, options)
+
+    def plan_on(self, routing: RoutingRequest, pods: list[PodState]) -> Plan | None:
+        """The best plan that prefills on one of those pods."""
+        overlap = OverlapScores(self.cluster_state, routing.hashes)
+        return self._choose(routing, overlap, self._options(routing, overlap, pods, across=False))
+
+    def _choose(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> Plan | None:
+        if not options:
+            return None
+        if routing.urgency is Urgency.RECOVERY:
+            self._recovery.choose(routing, overlap, options)
+        else:
+            options.sort(key=attrgetter("cost_usd"))
+        prefill = options[0].prefill
+        prefill.pod.add_prefill(prefill.work_s)
+        options[0].decode.add_stream(routing.context_tokens)
+        decode_keeps = self._decode_keeps(routing, options[0])
+        plan = plan_from(options, routing.context_tokens, self.cluster_state.local, decode_keeps=decode_keeps)
+        if alternates := self._alternates(routing, options[0]):
+            plan.alternates, plan.first_block = alternates, 0
+        return plan
+
+    def _decode_keeps(self, routing: RoutingRequest, option: Option) -> bool:
+        """Whether the conversation should be kept in its decode server's host memory, which is otherwise empty.
+
+        The decode pool takes its share of the conversations that are not yet on their prefill server, so that all
+        the region's host memory turns over at about the same rate.
+        """
+        decode, prefill, profile = option.decode, option.prefill, option.decode.profile
+        if not (decode.is_server and profile.host_memory_bytes) or decode is prefill.pod:
+            return False
+        if 2 * prefill.own_blocks * BLOCK_TOKENS > routing.context_tokens:
+            return False
+        pool_share = len(decode.region.decode_pool) / max(len(decode.region.pods), 1)
+        return self.rng.random() < pool_share * min(profile.host_memory_bytes / profile.memory_bytes, 1.0)
+
+    def _alternates(self, routing: RoutingRequest, option: Option) -> tuple[str, ...]:
+        """Other servers of a remote region that would do nearly as well, if little of the prompt is cached."""
+        pod, region = option.prefill.pod, option.decode.region
+        is_handed_on = pod.is_server and pod is not option.decode and pod.region is region
+        if not is_handed_on or region is self.cluster_state.local or routing.urgency is not Urgency.NEW:
+            return ()
+        cached_share = option.prefill.cached_blocks * BLOCK_TOKENS / routing.context_tokens
+        if cached_share > _ALTERNATE_CACHED_SHARE or not routing.can_reach(region, 0):
+            return ()
+        others = dict.fromkeys([*self._some(region.light_pods), *self._some(region.light_pods)])
+        able = [other.name for other in others if other.current_role is CurrentRole.PREFILL and other.usable]
+        return tuple([name for name in able if name != pod.name and name not in routing.avoid])
+
+    def _some(self, pods: list[PodState]) -> list[PodState]:
+        """Two at random, so that schedulers with the same cluster state do not all pick the same pod."""
+        if len(pods) <= 2:
+            return pods
+        random = self.rng.random
+        return [pods[int(random() * len(pods))], pods[int(random() * len(pods))]]
+
+    def _cheaper_region(self, routing: RoutingRequest, overlap: OverlapScores) -> RegionState | None:
+        """A remote region where the saving would repay the round trip. So large, cold requests leave first."""
+        local, delay_usd_per_s = self.cluster_state.local, self.pricing.delay_usd_per_s
+        cached_blocks = overlap.deepest_blocks(local)
+        cold_tokens = routing.context_tokens - cached_blocks * BLOCK_TOKENS
+        lane_s = self.cluster_state.fleet.default_profile.work_s(cold_tokens, 0) + _USUAL_DECODE_LANE_S
+        regions, gains, cross_region_penalty_usd = [], [], self.pricing.cross_region_penalty_usd(routing)
+        for region in self.cluster_state.regions.values():
+            gain = (local.usd_per_lane_s - region.usd_per_lane_s) * lane_s - region.rtt_s * delay_usd_per_s
+            gain -= cross_region_penalty_usd
+            is_worth_it = gain > 0 and region.pods and region.rtt_s < routing.budget_s
+            if is_worth_it and routing.can_reach(region, overlap.deepest_blocks(region) * BLOCK_TOKENS):
+                regions.append(region)
+                gains.append(gain * len(region.pods))
+        if not regions:
+            return None
+        # Drawn by the first cold block, so that requests for one new document tend to meet.
+        cold = routing.hashes[cached_blocks * HASH_BYTES :][:HASH_BYTES]
+        draw = int.from_bytes(cold, "little") / 2**64 if cold else self.rng.random()
+        totals = list(accumulate(gains))
+        return regions[min(bisect(totals, draw * totals[-1]), len(regions) - 1)]
+
+    def _options(
+        self, routing: RoutingRequest, overlap: OverlapScores, pods: list[PodState], *, across: bool
+    ) -> list[Option]:
+        """Every way to prefill on one of those pods. With `across`, KV cache may cross between regions."""
+        prefills = self._prefills(routing, overlap, pods, across=across)
+        regions = (
+            [pod.region for pod in pods] + [self.cluster_state.local]
+            if across
+            else [p.pod.region for p in prefills]
+        )
+        decoder_in = {region: self._decoder(routing, region) for region in dict.fromkeys(regions)}
+        remote = [*decoder_in.values(), *list(overlap.blocks)[:2]] if across else []
+        # The server that decoded the last turn may still have it, and then little has to move.
+        last = next((pod for pod in overlap.blocks if pod.current_role is CurrentRole.DECODE), None)
+        options = []
+        is_long = routing.context_tokens > LONG_CONTEXT_TOKENS and routing.urgency is not Urgency.RECOVERY
+        for prefill in prefills:
+            pod = prefill.pod
+            own = pod if pod.current_role.decodes or routing.urgency is Urgency.RECOVERY else None
+            again = last if last and last.region is pod.region else None
+            # A server has no replicas, so the prefill pod's copy is all that would outlive the decode pod.
+            must_leave = is_long and pod.is_server and pod.region.has_prefill_pool
+            for decode in dict.fromkeys(
+                [own if pod.load.decodes else pod.partner, decoder_in[pod.region], again, *remote]
+            ):
+                if (
+                    decode
+                    and not (must_leave and decode is pod)
+                    and _decodes(routing, decode)
+                    and (option := self.pricing.join(routing, overlap, prefill, decode))
+                ):
+                    options.append(option)
+        return options
+
+    def _prefills(
+        self, routing: RoutingRequest, overlap: OverlapScores, pods: list[PodState], *, across: bool
+    ) -> list[PrefillOption]:
+        ways, price = [], self.pricing.prefill
+        remote = next(iter(overlap.blocks), None) if across else None  # The deepest holder anywhere.
+        for pod in dict.fromkeys(pods):
+            if pod.usable and pod.name not in routing.avoid:
+                near = overlap.by_region.get(pod.region)
+                ways.append(fetched := price(routing, overlap, pod, near[0]) if near else None)
+                # A server that would stand idle until the prefix came may do better to compute it.
+                if not fetched or (pod.is_server and fetched.fetch.seconds > pod.wait_s):
+                    ways.append(price(routing, overlap, pod, None))
+                if remote and remote.region is not pod.region:
+                    ways.append(price(routing, overlap, pod, remote))
+        return [way for way in ways if way]
+
+    def _decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
+        """A decode pod: the cheaper of two, or else another with room, or else one of the first on standby.
+
+        A large pool always has some servers that only just seem to have room, and have none by now. A long context
+        would use up its offers on those, so after each decline the next server must have room for one more of it.
+        """
+        if routing.urgency is Urgency.RECOVERY and (chosen := self._recovery.decoder(routing, region)):
+            return chosen
+        known = self.cluster_state.pods
+        declines = sum(
+            [name in known and known[name].current_role is CurrentRole.DECODE for name in routing.avoid]
+        )
+
+        def fits(pod: PodState) -> bool:
+            return pod.has_room(routing.context_tokens * (1 + declines)) and _decodes(routing, pod)
+
+        if pods := list(filter(fits, self._some(region.light_decoders))):
+            return min(pods, key=attrgetter("decode_usd_per_s"))
+        drawn = self.draw_from_pool(region)
+        if pod := next(filter(fits, drawn), None):
+            return pod
+        line = region.decoders if routing.urgency is Urgency.RECOVERY else region.next_decoders
+        if first := list(
+            islice(filter(fits, line), 1 + len(region.decode_pool) // _POOL_SERVERS_PER_NEW_SERVER)
+        ):
+            return self.rng.choice(first) if len(first) > 1 else first[0]
+        return next((pod for pod in chain(drawn, line) if _decodes(routing, pod)), None)
+
+
+def _is_hindered(pod: PodState, now_s: float) -> bool:
+    """Whether it may be in no plan, however idle it is."""
+    return pod.load.slowdown > _SLOW or any(now_s < until_s for until_s, _ in pod.cuts.values())
+
+
+def _holder_to_wait_for(overlap: OverlapScores, options: list[Option]) -> PodState | None:
+    """The server with the most of the context, if every option would compute a long run of that again."""
+    cached_blocks = max([option.prefill.cached_blocks for option in options], default=0)
+    if (overlap.max_blocks - cached_blocks) * BLOCK_TOKENS < LONG_CONTEXT_TOKENS:
+        return None
+    holder = next(iter(overlap.blocks))
+    return holder if holder.is_server else None
+
+
+def _decodes(routing: RoutingRequest, pod: PodState) -> bool:
+    """A recovery may go anywhere, and best-effort work is left to the pod's own, lower limits."""
+    if not (pod.load.decodes and pod.usable) or pod.name in routing.avoid:
+        return False
+    if routing.urgency is Urgency.BEST_EFFORT:
+        return pod.current_role.decodes
+    return routing.urgency is Urgency.RECOVERY or (
+        pod.current_role is not CurrentRole.PREFILL and pod.has_room(routing.context_tokens)
+    )
+
+
+def offer_for(
+    stream: Stream,
+    pending: PendingOffer,
+    scheduler: str,
+    so_far: bytes,
+    hashes: bytes,
+    *,
+    due_in_s: float,
+    rtt_s: float,
+    timeout_s: float,
+    tpot_s: float,
+    expected_tokens: float,
+    tenant: str,
+    now_s: float,
+) -> Offer:
+    request, plan, rival = stream.request, pending.plan, stream.rival
+    prefill_pod = next((hop.pod for hop in plan.route if hop.computes), "")
+    reply = Reply(
+        request.id,
+        so_far,
+        request.max_tokens,
+        request.ignore_eos,
+        request.sim_output_tokens,
+        request.deadline_s - now_s,
+        plan.kv_owner,
+        request.sampling,
+        plan.replica_holder,
+        None if request.flex else stream.limit_s - now_s - rtt_s,
+        known_tokens=request.known_tokens,
+        expected_tokens=round(expected_tokens),
+        give_up_in_s=request.give_up_s - now_s - rtt_s,
+        waited_s=now_s - request.arrived_s,
+        tenant=tenant,
+    )
+    first_byte, end_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES, pending.context_tokens * TOKEN_BYTES
+    tokens = (bytes(request.tokens) + so_far)[first_byte:end_byte]
+    return Offer(
+        pending.attempt,
+        scheduler,
+        plan.route,
+        request.root,
+        hashes,
+        pending.context_tokens,
+        plan.first_block,
+        tokens,
+        pending.urgency,
+        due_in_s,
+        timeout_s,
+        reply,
+        alternates=plan.alternates,
+        adapter=request.adapter,
+        needed_in_s=_needed_in_s(request, tpot_s, now_s),
+        rival_in_s=rival.ready_s - now_s
+        if rival and rival.pod != prefill_pod and now_s < rival.until_s
+        else None,
+    )
+
+
+# Most steps are quicker than the SLO. Allowing all of it puts long replies ahead of short ones that cannot wait.
+_RECOVERED_TPOT_SHARE = 0.7
+
+
+def _needed_in_s(request: Request, tpot_s: float, now_s: float) -> float | None:
+    """If its deadline is near, how soon it must be decoding.
+
+    Even a reply that is nearly done leaves time for all of it, since another failure may mean making it again.
+    Most replies end long before `max_tokens`, so a large one counts for only part of the time that is left.
+    """
+    left_s = request.deadline_s - now_s
+    if left_s > NEAR_DEADLINE_S:
+        return None
+    return max(left_s - request.max_tokens * tpot_s * _RECOVERED_TPOT_SHARE, left_s / 4)
+
+
+def with_prefill_on(plan: Plan, pod: str) -> Plan:
+    """What became of a plan whose decode pod chose the prefill pod itself."""
+    decode = plan.route[0]
+    if pod == decode.pod:
+        reason = "the decode pod had most of the prompt cached, and spare time in its steps for the rest"
+        return replace(plan, route=(Hop(pod, computes=True),), kv_owner="", reason=reason)
+    prefill = msgspec.structs.replace(plan.route[1], pod=pod, expected_blocks=0)
+    return replace(
+        plan, route=(decode, prefill), kv_owner=pod, reason=f"{plan.route[1].pod} was full, and this was next"
+    )
+
+
+def placement_of(pending: PendingOffer, granted: Granted, offers: int) -> Placement:
+    plan, length = pending.plan, pending.context_tokens
+    decode = plan.route[0]
+    prefill = next((hop for hop in plan.route if hop.computes), plan.route[-1])
+    if prefill is decode:
+        # A prefix that another request was computing there counts as reused.
+        reused = granted.reused_tokens if granted.fetched else granted.cached_tokens
+        moved, recomputed = granted.cached_tokens - reused, length - granted.cached_tokens
+    else:
+        reused = 0 if granted.estimated else granted.reused_tokens  # A real engine is offered all of it.
+        moved, recomputed = length - reused, 0
+    transport = name_of(reused, moved, recomputed, layered=prefill.layered)
+    return Placement(
+        plan.route[-1].pod if granted.fetched else None,
+        prefill.pod,
+        decode.pod,
+        "unknown" if granted.estimated and prefill is decode else transport,
+        granted.cached_tokens,
+        reused,
+        moved,
+        recomputed,
+        plan.predicted_s,
+        plan.cost_usd,
+        plan.reason,
+        offers,
+        plan.alternatives,
+        max(prefill.expected_blocks, plan.route[-1].expected_blocks) * BLOCK_TOKENS,
+        granted.estimated,
+        None if granted.estimated else min(granted.host_tokens, granted.cached_tokens),
+        granted.awaits_prefix,
+    )
+
+
+_HOLDER_DRAWS = 4
+
+
+class ReplicaHolders:
+    """Chooses the neighbour that holds a replica of a stream's KV cache, and remembers it until it is needed.
+
+    Replicas are not announced. That would double what every scheduler must follow, and draw other requests to
+    copies that are about to go. Only the stream's own scheduler knows of one, and enters it in its prefix index
+    when the stream loses its pod. From then on the planner treats the replica holder as it does any pod that
+    holds a prefix in host memory.
+    """
+
+    def __init__(self, cluster_state: ClusterState, io: NodeIO) -> None:
+        self._cluster_state, self._io, self._rng = cluster_state, io, io.rng
+        self.min_tokens = cluster_state.fleet.objectives.replicate_from_tokens
+
+    def protect(self, plan: Plan, context_tokens: int) -> None:
+        if context_tokens >= max(self.min_tokens, BLOCK_TOKENS + 1):
+            plan.replica_holder = self._draw(self._cluster_state.pods[plan.route[0].pod])
+
+    def replace(self, streams: Iterable[Stream], lost: str) -> None:
+        """Gives a new replica holder to each stream whose holder was the lost pod."""
+        for stream in streams:
+            if (
+                stream.replica_holder == lost
+                and stream.live
+                and (decode := self._cluster_state.pods.get(stream.pods[0]))
+            ):
+                stream.replica_holder = self._draw(decode)
+                self._io.send(decode.name, ChangeReplicaHolder(stream.live, stream.replica_holder))
+
+    def _draw(self, decode: PodState) -> str:
+        """Picks a holder at random, so that a lost pod's streams start again all over its region."""
+        pods = decode.region.decoders if decode.load.replicates else []
+        for pod in self._rng.sample(pods, min(len(pods), _HOLDER_DRAWS)):
+            if pod is not decode and pod.usable and pod.load.replicates:
+                return pod.name
+        return ""
+
+    def recall(self, stream: Stream) -> None:
+        """Enters the stream's replica in the prefix index, now that the stream needs it.
+
+        If the replica is not there after all, its holder says so, and the key is forgotten like any other.
+        """
+        if pod := self._cluster_state.pods.get(stream.replica_holder):
+            blocks = reusable_blocks(len(stream.request.tokens) // TOKEN_BYTES)
+            key = stream.request.hashes[: blocks * HASH_BYTES][-HASH_BYTES:]
+            self._cluster_state.prefix_index.note(pod.number + 1, key, b"")
+            self._cluster_state.prefix_index.apply()
+        stream.replica_holder = ""

@@ -1,0 +1,506 @@
+"""Scores a candidate plan in one unit, so that reusing, moving and recomputing KV cache can be compared.
+
+A context splits into blocks that are *already at* the decode pod, blocks *moved* there and blocks *computed*
+there. Reuse, ship, stream and recompute are the corners of that split, and no rule picks among them: each way
+of filling it gets a cost, and the least wins.
+
+Streams that have lost their pod are the exception: `Recovery` ranks their plans by how soon they would run again.
+"""
+
+from dataclasses import dataclass
+from operator import itemgetter
+from random import Random
+
+from msgspec import Struct
+
+from lanternfall.protocol.links import MAX_BACKLOG_S, URGENT_S
+from lanternfall.protocol.placement import Transport
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.serving import Urgency
+from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS, TOKEN_BYTES, reusable_blocks
+from lanternfall.scheduler.state.pods import ClusterState, CurrentRole, PodState, RegionState
+from lanternfall.scheduler.streams.stream import RoutingRequest
+
+_FABRIC_SHARING = 1.5  # A transfer takes about this many times longer than it would on an idle fabric.
+# A server's fabric is narrow, and whole contexts come in bursts that delay others.
+_SERVER_STREAM_IF_SAVES_S = 0.02
+# Less is a tie: even a fully cached prompt has one short iteration left to overlap.
+_STREAM_IF_SAVES_S = 0.045
+
+
+class TransferCost(Struct, frozen=True, gc=False):
+    """The time and cost of moving KV cache from one pod to another."""
+
+    seconds: float  # From when the last of it exists until it has landed.
+    usd: float
+    layered: bool = False
+    wait_s: float = 0.0  # The part of `seconds` before its sender can begin.
+
+
+NO_TRANSFER = TransferCost(0.0, 0.0)
+
+
+class PrefillOption(Struct, gc=False):
+    pod: PodState
+    source: PodState | None
+    own_blocks: int
+    cached_blocks: int  # Including what is fetched from the source.
+    work_s: float
+    fetch: TransferCost
+    soonest_s: float  # If it went to the head of the pod's queue.
+    likely_s: float
+    usd: float
+
+
+class Option(Struct, gc=False):
+    cost_usd: float
+    predicted_s: float
+    prefill: PrefillOption
+    decode: PodState
+    decode_blocks: int  # What the decode pod holds already.
+    handoff: TransferCost
+
+    def transport(self, context_tokens: int) -> Transport:
+        reused = self.decode_blocks * BLOCK_TOKENS
+        if self.prefill.pod is not self.decode:
+            return name_of(reused, context_tokens - reused, 0, layered=self.handoff.layered)
+        cached = self.prefill.cached_blocks * BLOCK_TOKENS
+        return name_of(reused, cached - reused, context_tokens - cached, layered=False)
+
+
+def name_of(reused_tokens: int, moved_tokens: int, recomputed_tokens: int, *, layered: bool) -> Transport:
+    """A mixed plan is named for its largest part."""
+    if reused_tokens >= max(moved_tokens, recomputed_tokens):
+        return "reuse"
+    if recomputed_tokens > moved_tokens:
+        return "recompute"
+    return "stream" if layered else "ship"
+
+
+def transfer_cost(
+    cluster_state: ClusterState,
+    sender: PodState,
+    receiver: PodState,
+    tokens: int,
+    budget_s: float,
+    prefill_s: float = 0.0,
+) -> TransferCost | None:
+    """The cost of moving that many tokens' KV, which takes `prefill_s` to make. `None` if no link can carry it."""
+    size_bytes = tokens * sender.profile.kv_bytes_per_token
+    if sender.region is receiver.region:
+        send_s = _FABRIC_SHARING * size_bytes / sender.profile.fabric_bytes_per_s
+        wait_s = delay_s = usd = 0.0
+    else:
+        pair = sender.region.spec.name, receiver.region.spec.name
+        state, link = sender.region.links.get(pair[1]), cluster_state.fleet.link_between[pair]
+        if state is None or state.leased_bytes_per_s <= 0:
+            return None
+        send_s, delay_s = size_bytes / state.leased_bytes_per_s, cluster_state.fleet.rtt_s(*pair)
+        wait_s = state.urgent_backlog_s if budget_s <= URGENT_S else state.backlog_s
+        if wait_s + send_s > MAX_BACKLOG_S:
+            return None
+        # A link's time is priced like a lane's, and rises with its queue, so that a flat rate is not free.
+        usd = (
+            size_bytes * link.egress_usd_per_gb / 1e9 + send_s * (0.25 + wait_s) * sender.base_usd_per_lane_s
+        )
+    whole_s = wait_s + send_s
+    # Layered, sending starts when the first layer exists, and cannot end before the last has been sent.
+    layered_s = max(whole_s - prefill_s * (1 - 1 / LAYER_GROUPS), send_s / LAYER_GROUPS)
+    min_saving_s = _SERVER_STREAM_IF_SAVES_S if sender.is_server else _STREAM_IF_SAVES_S
+    if whole_s - layered_s > min_saving_s and sender.load.by_layer:
+        return TransferCost(layered_s + delay_s, usd, True)
+    return TransferCost(whole_s + delay_s, usd)
+
+
+WORTH_FETCHING_BLOCKS = 2
+_MAX_HOLDERS = 3
+
+
+class OverlapScores:
+    """How many blocks of one context each pod is believed to hold."""
+
+    def __init__(self, cluster_state: ClusterState, hashes: bytes) -> None:
+        self.blocks: dict[PodState, int] = {}  # Deepest first, as are the lists.
+        self.gpu_blocks: dict[PodState, int] = {}  # The rest of `blocks` are in host memory.
+        self.by_region: dict[RegionState, list[PodState]] = {}
+        found = cluster_state.prefix_index.holders(hashes) if hashes else {}
+        for number, blocks in sorted(found.items(), key=itemgetter(1), reverse=True):
+            pod = cluster_state.by_number.get(number)
+            if not (pod and pod.up) or pod.load.ejected or pod.is_deaf:
+                continue
+            if number == pod.number:
+                self.gpu_blocks[pod] = blocks
+            if pod not in self.blocks:
+                self.blocks[pod] = blocks
+                self.by_region.setdefault(pod.region, []).append(pod)
+        self.max_blocks = next(iter(self.blocks.values()), 0)
+
+    def deepest_blocks(self, region: RegionState) -> int:
+        return self.blocks[self.by_region[region][0]] if region in self.by_region else 0
+
+    def best_from(self, local: RegionState) -> list[PodState]:
+        """The pods with the most blocks. A remote one counts only if it has clearly more than any local one."""
+        min_blocks = self.deepest_blocks(local) + WORTH_FETCHING_BLOCKS
+        worth_it = [pod for pod, blocks in self.blocks.items() if pod.region is local or blocks >= min_blocks]
+        return worth_it[:_MAX_HOLDERS]
+
+
+def cached_tokens_of(cluster_state: ClusterState, request: Request) -> int:
+    """The most of its prompt that any pod is believed to hold. It is never all."""
+    hashes = request.hashes[: reusable_blocks(len(request.tokens) // TOKEN_BYTES) * HASH_BYTES]
+    return OverlapScores(cluster_state, hashes).max_blocks * BLOCK_TOKENS
+
+
+_DELAY_PRICE = 0.15  # Lane seconds, for each second that the first token takes.
+# In a large fleet a remote stream has a connection to itself, and five packets a second, so fewer and larger
+# requests should leave their region. In a small one they share frames, and cost a link next to nothing.
+_CROSS_REGION_PENALTY_S = 0.3  # Lane seconds.
+# Reports of a remote server's one lane are stale, so forwarded requests are often declined, and one with little
+# time cannot ask again. For the others the penalty is low, so that conversations leave a busy region at their
+# start.
+_SERVER_CROSS_REGION_PENALTY_S, _HURRIED_SERVER_CROSS_REGION_PENALTY_S = 0.1, 0.5
+_HURRIED_S = 0.75
+_CROSS_REGION_PENALTY_FROM_PODS, _WHOLE_CROSS_REGION_PENALTY_PODS = 100, 400
+# As shares of the time to recompute a token. A second copy pushes out blocks that would have been hit.
+_DUPLICATION_COST = 1.0  # Kept for a cache lifetime.
+_REMOTE_DUPLICATION_COST = 0.5  # Less, since recomputing it in this region would make a copy too.
+_TRANSIT_DUPLICATION_COST = 0.15  # Held while one reply is decoded.
+
+# A server cannot be told to drop its old copy, and its memory is too small for more than the commonest prefixes.
+_SERVER_DUPLICATION_COST = 4.0
+# Streams push a conversation out of such a server long before its next turn.
+_DECODE_POOL_DUPLICATION_COST = 0.5
+
+_SHORT_PREFILL_S = 0.3  # A server that is soon to decode takes nothing longer.
+_EXPORT_WAIT_S, _EXPORT_LANE_S = 0.08, 0.01  # For the one-token request with which a server exports a prefix.
+_BLOCKED_SHARE = 0.5  # Of a server's wait for a prefix. Other work arrives to fill the rest.
+_SERVER_QUEUE_AHEAD = 0.8  # A prefill that cannot go first still overtakes some of the queue.
+_QUEUE_JUMPED = 0.7  # Pods order by slack, so a request in a hurry overtakes about this share of a queue.
+_QUEUE_MET = 0.5  # One that is in no hurry waits for at least about this share.
+# At best, for a prefill that goes first on a pod whose streams give way. Its reports do not show that beforehand.
+_PRESSED_STRETCH = 1.25
+_BEST_EFFORT_WAIT_S = 0.2  # A wait this long may have passed since the pod reported it.
+# A pod's fixed quota on a link cannot carry a longer prompt.
+_MAX_FORWARDED_TOKENS = 100_000 // TOKEN_BYTES
+_NOTICED_ON_FABRIC_TOKENS = 16_000  # Less crosses a fabric too quickly to matter.
+
+
+class Pricing:
+    """What a plan costs: its prefill first, and then that joined to a decode pod.
+
+        lane seconds x their congestion price  +  egress  +  duplication cost  +  delay x its price
+        +  a cross-region penalty, if it leaves the client's region
+
+    Either half is `None` if it cannot be on time, needs a transfer that its pods or links cannot make, or would
+    send more of the prompt than a congested link has room for.
+    """
+
+    def __init__(self, cluster_state: ClusterState) -> None:
+        self._cluster_state = cluster_state
+        profile = cluster_state.fleet.default_profile
+        self._lane_usd_per_s = profile.spot_usd_per_hour / 3600 / profile.lanes
+        self._block_usd = profile.work_s(BLOCK_TOKENS, 0) * self._lane_usd_per_s  # To recompute one.
+        pods = sum(region.pods for region in cluster_state.fleet.regions)
+        ramp_pods = _WHOLE_CROSS_REGION_PENALTY_PODS - _CROSS_REGION_PENALTY_FROM_PODS
+        share = min(max((pods - _CROSS_REGION_PENALTY_FROM_PODS) / ramp_pods, 0.0), 1.0)
+        self._penalty_s = self._hurried_penalty_s = share * _CROSS_REGION_PENALTY_S
+        if profile.lanes == 1:
+            self._penalty_s = max(self._penalty_s, _SERVER_CROSS_REGION_PENALTY_S)
+            self._hurried_penalty_s = _HURRIED_SERVER_CROSS_REGION_PENALTY_S
+        block_gb = profile.kv_bytes_per_token * BLOCK_TOKENS / 1e9
+        egress_usd = [link.egress_usd_per_gb * block_gb for link in cluster_state.fleet.links]
+        self.links_are_cheap = any(usd < 3 * self._block_usd for usd in egress_usd)
+
+    @property
+    def delay_usd_per_s(self) -> float:
+        return (
+            _DELAY_PRICE
+            * self._lane_usd_per_s
+            * self._cluster_state.unit_factor
+            * self._cluster_state.delay_factor
+        )
+
+    def cross_region_penalty_usd(self, routing: RoutingRequest) -> float:
+        """The penalty for being served in another region. A recovery has none, and goes wherever there is room."""
+        if routing.urgency is Urgency.RECOVERY:
+            return 0.0
+        penalty_s = self._hurried_penalty_s if routing.budget_s < _HURRIED_S else self._penalty_s
+        return penalty_s * self._lane_usd_per_s * self._cluster_state.unit_factor
+
+    def _memory_usd(self, blocks: float) -> float:
+        """The cost of evicting as much KV cache as would take `blocks` to recompute."""
+        return blocks * self._block_usd * self._cluster_state.unit_factor
+
+    def prefill(
+        self, routing: RoutingRequest, overlap: OverlapScores, pod: PodState, source: PodState | None
+    ) -> PrefillOption | None:
+        """Prices a prefill on that pod, after fetching whatever more of the prefix `source` holds."""
+        cached_blocks = own_blocks = overlap.blocks.get(pod, 0)
+        fetch, usd = NO_TRANSFER, 0.0
+        if source:
+            cached_blocks = overlap.blocks[source]
+            if cached_blocks - own_blocks < WORTH_FETCHING_BLOCKS or not _can_transfer(routing, source, pod):
+                return None
+            if (way := self._fetch(routing, overlap, source, pod, cached_blocks - own_blocks)) is None:
+                return None
+            fetch = way
+        cached_tokens = cached_blocks * BLOCK_TOKENS
+        if not routing.can_reach(pod.region, cached_tokens):
+            return None
+        ready_s = fetch.seconds
+        if host_blocks := own_blocks - overlap.gpu_blocks.get(pod, 0):
+            ready_s = max(ready_s, pod.profile.host_load_s(host_blocks * BLOCK_TOKENS))
+        work_s = pod.profile.prefill_s(routing.context_tokens - cached_tokens, cached_tokens)
+        if pod.is_server:
+            if work_s > _SHORT_PREFILL_S and _decodes_soon(pod) and routing.urgency is not Urgency.RECOVERY:
+                return None
+            soonest_s, likely_s = _times_on_server(routing, pod, ready_s, work_s)
+            usd += self._server_usd(routing, overlap, pod, ready_s)
+        else:
+            soonest_s, likely_s = _times_on_rack(routing, pod, ready_s, work_s)
+            if _queue_is_too_long(routing, pod, work_s):
+                return None
+        if routing.is_hopeful:
+            soonest_s = min(soonest_s, ready_s + work_s * pod.load.slowdown * _PRESSED_STRETCH)
+        if soonest_s > routing.budget_s or (
+            routing.urgency is Urgency.BEST_EFFORT and pod.wait_s > _BEST_EFFORT_WAIT_S
+        ):
+            return None
+        usd += fetch.usd + work_s * pod.load.slowdown * pod.prefill_usd_per_s
+        return PrefillOption(pod, source, own_blocks, cached_blocks, work_s, fetch, soonest_s, likely_s, usd)
+
+    def _server_usd(
+        self, routing: RoutingRequest, overlap: OverlapScores, pod: PodState, ready_s: float
+    ) -> float:
+        """A server's extra cost: the duplicate that it makes, and standing idle until its prefix comes."""
+        duplication_cost = (
+            _TRANSIT_DUPLICATION_COST if routing.urgency is Urgency.RECOVERY else _SERVER_DUPLICATION_COST
+        )
+        duplicated_blocks = (overlap.max_blocks - overlap.blocks.get(pod, 0)) * duplication_cost
+        if pod.current_role is CurrentRole.DECODE:
+            duplicated_blocks += routing.context_tokens / BLOCK_TOKENS * _DECODE_POOL_DUPLICATION_COST
+        blocked_s = max(ready_s - pod.wait_s, 0.0) * _BLOCKED_SHARE
+        return self._memory_usd(duplicated_blocks) + blocked_s * pod.prefill_usd_per_s
+
+    def _fetch(
+        self, routing: RoutingRequest, overlap: OverlapScores, source: PodState, pod: PodState, blocks: int
+    ) -> TransferCost | None:
+        # A stalled stream must not queue at the few pods that hold its context.
+        duplication_cost = (
+            _TRANSIT_DUPLICATION_COST if routing.urgency is Urgency.RECOVERY else _DUPLICATION_COST
+        )
+        if source.region is not pod.region:
+            duplication_cost = _REMOTE_DUPLICATION_COST
+        if not (
+            way := transfer_cost(self._cluster_state, source, pod, blocks * BLOCK_TOKENS, routing.budget_s)
+        ):
+            return None
+        wait_s, usd = 0.0, way.usd + (0.0 if pod.is_server else self._memory_usd(blocks * duplication_cost))
+        if host_blocks := min(overlap.blocks[source] - overlap.gpu_blocks.get(source, 0), blocks):
+            wait_s = source.profile.host_load_s(host_blocks * BLOCK_TOKENS)
+        if not source.load.exports_at_once:
+            # One that had no room for the prefill may well have room for an export.
+            if source.name in routing.avoid and not (routing.can_wait or source.name == routing.busy_pod):
+                return None
+            wait_s = max(wait_s, source.load.next_lane_s) + _EXPORT_WAIT_S
+            lane_s = _EXPORT_LANE_S + source.profile.request_s + pod.profile.request_s
+            usd += lane_s * source.base_usd_per_lane_s * source.region.congestion
+        return TransferCost(way.seconds + wait_s, usd, wait_s=wait_s)
+
+    def join(
+        self, routing: RoutingRequest, overlap: OverlapScores, prefill: PrefillOption, decode: PodState
+    ) -> Option | None:
+        if not routing.can_reach(decode.region, prefill.cached_blocks * BLOCK_TOKENS):
+            return None
+        decode_blocks, profile = overlap.blocks.get(decode, 0), decode.profile
+        stays = decode is prefill.pod
+        handoff = NO_TRANSFER if stays else self._handoff(routing, prefill, decode, decode_blocks)
+        if handoff is None:
+            return None
+        objectives = decode.objectives
+        after_s = handoff.seconds + objectives.first_step_s + decode.region.rtt_s
+        if prefill.soonest_s + after_s > routing.budget_s:
+            return None
+        share_of_lane = profile.decode_load_s(1, routing.context_tokens) / objectives.decode_room_s(
+            profile, decode.load.slowdown
+        )
+        reply_s = objectives.step_target_s * routing.expected_output_tokens
+        decode_usd = share_of_lane * reply_s * decode.decode_usd_per_s
+        predicted_s = prefill.likely_s + after_s
+        usd = prefill.usd + handoff.usd + decode_usd + predicted_s * self.delay_usd_per_s
+        if decode.region is not self._cluster_state.local:
+            usd += self.cross_region_penalty_usd(routing)
+        return Option(usd, predicted_s, prefill, decode, decode_blocks, handoff)
+
+    def _handoff(
+        self, routing: RoutingRequest, prefill: PrefillOption, decode: PodState, held_blocks: int
+    ) -> TransferCost | None:
+        pod, moved_tokens = prefill.pod, routing.context_tokens - held_blocks * BLOCK_TOKENS
+        is_remote = pod.region is not decode.region
+        forwarded_tokens = routing.context_tokens - prefill.cached_blocks * BLOCK_TOKENS
+        if not _can_transfer(routing, pod, decode) or (
+            is_remote and forwarded_tokens > _MAX_FORWARDED_TOKENS
+        ):
+            return None
+        way: TransferCost | None = NO_TRANSFER
+        if is_remote or pod.is_server or moved_tokens > _NOTICED_ON_FABRIC_TOKENS:
+            way = transfer_cost(
+                self._cluster_state, pod, decode, moved_tokens, routing.budget_s, prefill.work_s
+            )
+        # A prefill pod's partner probably has much of the same prefix pinned already.
+        shared_blocks = prefill.cached_blocks / 2 if decode is pod.partner else 0
+        duplication_usd = self._memory_usd(
+            (moved_tokens / BLOCK_TOKENS - shared_blocks) * _TRANSIT_DUPLICATION_COST
+        )
+        request_usd = decode.profile.request_s * decode.prefill_usd_per_s
+        return way and TransferCost(way.seconds, way.usd + duplication_usd + request_usd, way.layered)
+
+
+def _times_on_rack(
+    routing: RoutingRequest, pod: PodState, ready_s: float, work_s: float
+) -> tuple[float, float]:
+    """When a prefill could end at the soonest, and when it is likely to."""
+    running_s = ready_s + work_s * pod.prefill_stretch
+    ahead_s = pod.urgent_wait_s if routing.budget_s <= URGENT_S else pod.wait_s
+    return running_s + ahead_s * (1 - _QUEUE_JUMPED), running_s + pod.wait_s
+
+
+def _queue_is_too_long(routing: RoutingRequest, pod: PodState, work_s: float) -> bool:
+    """Whether a rack would surely decline, so that the prompt need not be sent to find out."""
+    if routing.urgency is not Urgency.NEW or routing.budget_s <= URGENT_S or pod.profile.lanes == 1:
+        return False
+    return _QUEUE_MET * pod.wait_s > pod.objectives.max_queue_s(routing.budget_s - work_s, work_s)
+
+
+def _times_on_server(
+    routing: RoutingRequest, pod: PodState, ready_s: float, work_s: float
+) -> tuple[float, float]:
+    """With one lane, a prefill can go first only if all that waits has the slack for it."""
+    running_s = work_s * pod.prefill_stretch
+    if not pod.load.prefill_lanes:  # It shares decode steps, and so has no fixed cost of its own.
+        running_s += pod.objectives.step_target_s - pod.profile.prefill_a_ms / 1000 * pod.prefill_stretch
+    goes_first = running_s <= pod.slack_s or routing.urgency is Urgency.RECOVERY
+    ahead_s = pod.load.next_lane_s if goes_first else pod.wait_s * _SERVER_QUEUE_AHEAD
+    ahead_s -= routing.now_s - pod.heard_s  # At best, nobody else has sent it work since its report.
+    return max(ready_s, ahead_s) + running_s, max(ready_s, pod.wait_s) + running_s
+
+
+def _decodes_soon(pod: PodState) -> bool:
+    return pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY) and pod.region.has_prefill_pool
+
+
+def _can_transfer(routing: RoutingRequest, sender: PodState, receiver: PodState) -> bool:
+    is_in_reach = sender.region is receiver.region or (
+        sender.load.crosses_links and receiver.load.crosses_links
+    )
+    is_cut = bool(sender.cuts) and sender.is_cut_from(receiver, routing.now_s)
+    return sender.load.transfers and receiver.load.transfers and is_in_reach and not is_cut
+
+
+_RECOVERY_DRAWS = 6
+_MAX_DECODE_FILL, _MAX_MEMORY_FILL = 1.12, 0.975  # Just under what a pod admits of recoveries.
+_WORK_WEIGHT = 1.0  # Recomputing delays other requests by about as much as it does this one.
+_NO_ROOM_PENALTY_S = 1.0
+_FULL_SERVER_STRETCH = 25.0  # It gives a prefill only 2 ms of each step.
+_MAX_FILLING_DELAY_S = 3.0
+_PREFILL_SERVER_PENALTY_S = 0.15  # A stream halves such a server's prefill speed until it ends.
+
+
+@dataclass(slots=True)
+class RecoveryBacklog:
+    """The time that recoveries have asked of one pod since its last report."""
+
+    since_s: float  # When that report came.
+    lanes_s: float = 0.0
+    host_link_s: float = 0.0
+    fabric_in_s: float = 0.0
+
+
+class Recovery:
+    """Ranks the plans for a stream that has lost its pod by how soon it would run again, rather than by price.
+
+    A lost pod's streams are all planned in the same instant, before any report can show their effect. The cheapest
+    plan is the same for all of them, and they would queue for one pod's lane, one host link or one fabric port.
+    So the time already asked of each of those is added up here, until the pod's next report. The region's other
+    schedulers are doing the same at that moment, so each request counts once for each of them.
+    """
+
+    def __init__(self, rng: Random) -> None:
+        self._rng = rng
+        self._backlogs: dict[int, RecoveryBacklog] = {}  # By the pod's number, which bounds it.
+
+    def decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
+        """Of a few pods that decode already, the one that is being sent least. It may be filled past its TPOT."""
+        pods = [
+            pod
+            for pod in region.decoders
+            if pod.current_role is not CurrentRole.PREFILL
+            and pod.usable
+            and _has_room(pod)
+            and pod.name not in routing.avoid
+        ]
+        pods = self._rng.sample(pods, min(len(pods), _RECOVERY_DRAWS))
+        return min(pods, key=lambda pod: (self._of(pod).fabric_in_s, pod.decode_fill), default=None)
+
+    def choose(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> None:
+        """Sorts the options with the best first, and adds the best to its pods' backlogs."""
+        options.sort(key=lambda option: self._score_s(routing, overlap, option))
+        best = options[0]
+        prefill, pod = best.prefill, best.prefill.pod
+        best.predicted_s = self._pause_s(routing, overlap, best)
+        times = max(pod.region.spec.schedulers, 1)
+        work_s = prefill.work_s - pod.profile.prefill_a_ms / 1000  # Recoveries share iterations.
+        self._of(pod).lanes_s += times * _stretched_s(pod, work_s) / max(pod.load.prefill_lanes, 1)
+        holder = prefill.source or pod
+        self._of(holder).host_link_s += times * _load_s(overlap, holder)
+        self._of(best.decode).fabric_in_s += times * _handoff_s(routing, best)
+
+    def _pause_s(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> float:
+        prefill, pod, decode = option.prefill, option.prefill.pod, option.decode
+        holder = prefill.source or pod
+        loaded_s = load_s + self._of(holder).host_link_s if (load_s := _load_s(overlap, holder)) else 0.0
+        starts_s = max(pod.load.next_lane_s + self._of(pod).lanes_s, loaded_s + prefill.fetch.seconds)
+        work_s = prefill.work_s - pod.profile.prefill_a_ms / 1000
+        prefilled_s = starts_s + pod.profile.prefill_a_ms / 1000 + _stretched_s(pod, work_s)
+        lands_s = 0.0 if decode is pod else option.handoff.seconds + self._of(decode).fabric_in_s
+        return prefilled_s + lands_s + decode.objectives.first_step_s + decode.region.rtt_s
+
+    def _score_s(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> float:
+        decode = option.decode
+        penalty_s = _PREFILL_SERVER_PENALTY_S * (decode.current_role is CurrentRole.PREFILL)
+        late_s = decode.load.slowdown * decode.profile.step_s(0, 0) - decode.objectives.tpot_s
+        penalty_s += max(late_s, 0.0) * routing.expected_output_tokens  # A slow pod delays every token.
+        penalty_s += _NO_ROOM_PENALTY_S * (not _has_room(decode))
+        return self._pause_s(routing, overlap, option) + _WORK_WEIGHT * option.prefill.work_s + penalty_s
+
+    def _of(self, pod: PodState) -> RecoveryBacklog:
+        backlog = self._backlogs.get(pod.number)
+        if backlog is None or backlog.since_s != pod.heard_s:
+            backlog = self._backlogs[pod.number] = RecoveryBacklog(pod.heard_s)
+        return backlog
+
+
+def _has_room(pod: PodState) -> bool:
+    return pod.decode_fill < _MAX_DECODE_FILL and pod.load.memory_fill < _MAX_MEMORY_FILL
+
+
+def _stretched_s(pod: PodState, work_s: float) -> float:
+    """The decode pool and its standby are about to be filled, and will then have next to no time for prefill.
+
+    That is only a guess, so it must not make an idle server look as slow at a long prefill as one that is full.
+    """
+    is_filling = pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY)
+    filled_s = min(work_s * _FULL_SERVER_STRETCH, work_s + _MAX_FILLING_DELAY_S)
+    return max(work_s * pod.prefill_stretch, filled_s * is_filling)
+
+
+def _load_s(overlap: OverlapScores, pod: PodState) -> float:
+    tokens = (overlap.blocks.get(pod, 0) - overlap.gpu_blocks.get(pod, 0)) * BLOCK_TOKENS
+    return tokens * pod.profile.kv_bytes_per_token / pod.profile.host_read_bytes_per_s
+
+
+def _handoff_s(routing: RoutingRequest, option: Option) -> float:
+    if option.decode is option.prefill.pod:
+        return 0.0
+    profile, tokens = option.decode.profile, routing.context_tokens - option.decode_blocks * BLOCK_TOKENS
+    return tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s

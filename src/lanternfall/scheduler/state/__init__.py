@@ -1,0 +1,1 @@
+"""What a scheduler believes about the fleet's pods."""

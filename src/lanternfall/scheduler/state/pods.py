@@ -1,0 +1,528 @@
+"""What one scheduler believes about the fleet: each pod's load, the prefix index, and each region's decode pool.
+
+All of it comes from pods' reports, so it is always a little stale. That is safe, because a pod checks every offer
+against its own state. A wrong belief costs a declined offer, and never overbooks a pod.
+
+A lane's price is its dollars, times the controller's factor, times a congestion term. Most of that term comes
+from the region's smoothed occupancy, which is what a lane second is worth there; the rest from the pod's own
+queue, which spreads work inside the region.
+"""
+
+from collections import Counter, deque
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from itertools import count, pairwise
+from math import ceil
+from operator import attrgetter
+from statistics import median_low
+
+import numpy as np
+from msgspec.structs import replace
+
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Profile
+from lanternfall.config.fleet import Fleet, Region
+from lanternfall.config.objectives import Objectives, pays_to_split
+from lanternfall.native import buckets
+from lanternfall.native.buckets import POD_BITS
+from lanternfall.protocol.control import Load
+from lanternfall.protocol.links import LinkState
+from lanternfall.protocol.serving import DeclineReason, Urgency
+from lanternfall.protocol.sizing import Prices
+from lanternfall.protocol.tokens import BLOCK_TOKENS
+from lanternfall.scheduler.fleet_model import FleetModel
+from lanternfall.scheduler.routing.backpressure import RegionBackpressure
+
+# A table is usually under a third full. Past this many buckets (64 MB) it is left to run half full instead,
+# which loses a few keys in a hundred and cost no hits (journal/simulator-speed.md).
+_MAX_ROOMY_BUCKETS = 2**22
+_INDEXED_NUMBERS = (
+    2**POD_BITS
+)  # A pod with a higher number serves as any other, but its cache is not followed.
+
+
+class PrefixIndex:
+    """Which pods hold a prompt's prefix: a fixed table of announced keys that is allowed to forget.
+
+    Each key goes in a bucket of four words, each a fingerprint and a pod's number. Looking up a whole prompt is
+    one call to `native.buckets`, and so are a tick's additions from all pods. A full bucket overwrites, and a lost
+    removal leaves a stale entry; either costs one recompute or one more offer, because the pod has the last word.
+    """
+
+    def __init__(self, expected_keys: int) -> None:
+        rows = 1 << max(expected_keys // 2, 1024).bit_length()
+        if rows > _MAX_ROOMY_BUCKETS:
+            rows //= 2
+        self._table = np.zeros((rows, buckets.WAYS), np.uint32)
+        self._added: buckets.Changes = []
+        self._removed: buckets.Changes = []
+
+    def note(self, pod: int, added: bytes, removed: bytes) -> None:
+        """Takes effect at the next `apply`."""
+        if pod >= _INDEXED_NUMBERS:
+            return
+        if added:
+            self._added.append((pod, added))
+        if removed:
+            self._removed.append((pod, removed))
+
+    def apply(self) -> None:
+        if self._added:
+            buckets.put(self._table, self._added)
+            self._added = []
+        if self._removed:
+            buckets.remove(self._table, self._removed)
+            self._removed = []
+
+    def forget(self, pod: int, keys: bytes) -> None:
+        """Removes keys at once, since the pod has just said that it does not have them."""
+        if pod < _INDEXED_NUMBERS:
+            buckets.remove(self._table, [(pod, keys)])
+
+    def holders(self, hashes: bytes) -> dict[int, int]:
+        """For each pod that is known to hold some of this prefix, at least how many blocks."""
+        return buckets.holders(self._table, hashes)
+
+
+_TARGET_FILL = 0.98  # The rest absorbs the streams that schedulers send before the next report.
+FULL_MEMORY = 0.95  # A pod takes no new stream beyond this.
+_BUSY_FABRIC = 0.6  # Beyond this, transfers slow each other enough to make first tokens late.
+
+# Packing streams tightly is worth its risks only while prefill could use the servers that it frees. If a greater
+# share of those is idle than this, the pool is left looser, which also makes tokens come sooner.
+_BUSY_IDLE = 0.12
+_MIN_TARGET_FILL = 0.8
+_IDLE_POOL_SHARE = 0.12  # Of idle servers, so that traffic which starts at once does not swamp one fabric.
+
+_STANDBY_SHARE = 0.15  # Of the pool. In a burst it must grow by about this much in a few seconds.
+_SHORT_QUEUE_S = 1.0  # A server with more prefill queued than this could not start decoding soon.
+
+
+class CurrentRole(Enum):
+    """Which of a region's servers decode, and so which are left to prefill.
+
+    A server with any stream pays a decode step's fixed cost twenty times a second, which is about half of its
+    time. So streams are packed onto as few servers as can keep them on time: the *decode pool*. The others hold
+    no stream, and prefill at full speed. A server can do either job, so nothing is reconfigured and nobody is
+    told. The pool is simply the fullest servers, as many as the region's streams need now, and every scheduler
+    works out much the same one from the same reports. A server that has dropped out of it gets no new streams,
+    and so soon has none.
+
+    The next servers in line are on *standby*. They are given only short prefills, so that they can take the streams
+    that the pool has no room for, and so join it. No other server may take a new stream, since one stray stream
+    would halve its prefill speed for as long as it ran.
+    """
+
+    BOTH = auto()  # A rack divides its own lanes, and a pod that cannot transfer KV cache has no choice.
+    DECODE = auto()
+    STANDBY = auto()
+    PREFILL = auto()
+
+    @property
+    def decodes(self) -> bool:
+        return self in (CurrentRole.BOTH, CurrentRole.DECODE)
+
+
+def current_roles(loads: list[Load], idle: float) -> dict[str, CurrentRole]:
+    """The roles of the servers that can decode, in the order in which they take streams.
+
+    `idle` is the share of the servers with no stream that have nothing to do.
+    """
+    target_fill = max(_TARGET_FILL - max(idle - _BUSY_IDLE, 0.0), _MIN_TARGET_FILL)
+    size = ceil(_servers_needed([load for load in loads if load.decode_fill]) / target_fill)
+    size = max(size, round(len(loads) * idle * _IDLE_POOL_SHARE), 1)
+    standby_end = size + ceil(size * _STANDBY_SHARE)
+    ranked = sorted([(-load.decode_fill, load.queued_s > _SHORT_QUEUE_S, load.pod) for load in loads])
+    return {
+        name: CurrentRole.DECODE
+        if place < size
+        else CurrentRole.STANDBY
+        if place < standby_end
+        else CurrentRole.PREFILL
+        for place, (_, _, name) in enumerate(ranked)
+    }
+
+
+def _servers_needed(decoding: list[Load]) -> float:
+    """Streams take time, memory and the fabric, and any of the three can be the scarcest."""
+    memory = sum([load.memory_fill for load in decoding])
+    time, fabric = sum([load.decode_fill for load in decoding]), sum([load.fabric_fill for load in decoding])
+    return max(time, memory / FULL_MEMORY, fabric / _BUSY_FABRIC)
+
+
+_FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
+_FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests to another region.
+_REGION_SLOPE = 2.0
+_POD_SLOPE = 0.7  # With a steeper slope, a pod's brief queue would outweigh the prefix that it holds.
+_QUEUE_SCALE_S = 0.5  # A queue this long on every lane weighs as much as every lane being busy.
+# A pod's queue stops growing once it declines, so the queue alone cannot tell full from overrun.
+_TURNED_AWAY_WEIGHT = 10.0
+_MAX_OCCUPANCY = 3.0  # One pod counts for no more than this in its region's mean.
+_SMOOTHING = 0.12
+_DIALLING_ROUND_TRIPS = 6  # One connection for the offer, and then another for its answer.
+# A server's one lane is busy whenever anything waits, and a single long prompt makes a queue of seconds.
+_SERVER_QUEUE_SCALE_S, _SERVER_MAX_OCCUPANCY = 1.0, 5.0
+_MAX_FABRIC_FILL = 0.8
+_CRAWLING_STEP_S, _CRAWLING_TPOTS = 1.0, 10
+# Of a context. The rest is likely to be a prefix that the pod holds for other streams.
+_OWN_MEMORY_SHARE = 0.75
+# Servers' queues swing more, and a steeper price would send requests to another region for nothing.
+_SERVER_REGION_SLOPE = 0.8
+_MIN_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
+_KEYS_PER_BLOCK = 0.6  # Index keys for each of a region's blocks, including those heard from other regions.
+
+
+@dataclass(slots=True, eq=False)
+class RegionState:
+    spec: Region
+    rtt_s: float  # From this scheduler.
+    pods: list["PodState"] = field(default_factory=list)  # Those that are answering and open.
+    decoders: list["PodState"] = field(default_factory=list)
+    light_pods: list["PodState"] = field(default_factory=list)  # The least occupied third.
+    light_decoders: list["PodState"] = field(default_factory=list)
+    hurried: list["PodState"] = field(default_factory=list)  # As in `Load`, unless most decoders are.
+    decode_pool: list["PodState"] = field(default_factory=list)
+    next_decoders: list["PodState"] = field(default_factory=list)  # Racks, and then the servers on standby.
+    has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
+    occupancy: float = 0.0
+    idle: float = 1.0  # The share of its lanes with nothing to do.
+    prefill_idle: float = 1.0  # The share of its servers with no stream that have nothing to do.
+    congestion: float = 1.0
+    price_factor: float = 1.0  # From the controller.
+    usd_per_lane_s: float = 0.0  # A typical pod's price here, all factors included.
+    links: dict[str, LinkState] = field(default_factory=dict)  # Outbound.
+    links_heard_s: float = float("-inf")
+    backpressure: RegionBackpressure = field(default_factory=RegionBackpressure)
+    stall_s: float = 0.0  # How long its pods stand still at a time, while most of them keep doing so.
+
+    @property
+    def is_starved(self) -> bool:
+        """Whether its pods are short of something that they share, such as CPU. One alone judges for itself."""
+        return self.stall_s > 0 and len(self.pods) > 1
+
+
+@dataclass(slots=True, eq=False)
+class PodState:
+    name: str
+    # Its even number in the prefix index. The next stands for its host memory. A new incarnation gets a new one.
+    number: int
+    region: RegionState
+    load: Load
+    heard_s: float
+    objectives: Objectives
+    status_number: int = 0
+    resynced_s: float = float("-inf")
+    up: bool = True
+    has_answered: bool = False  # Once it has answered an offer of ours, there are connections both ways.
+    answered_s: float = float("-inf")  # When it last answered this scheduler itself.
+    probed_s: float = float("-inf")
+    is_deaf: bool = False  # It reports, but what this scheduler sends does not reach it.
+    load_for_others: Load | None = None  # While it is deaf, since other schedulers may reach it all the same.
+    # By name: the pods that it is not paired with until then, and for how long that was, since an offer was lost.
+    cuts: dict[str, tuple[float, float]] = field(default_factory=dict)
+    partner: "PodState | None" = None  # Where its requests decode by preference, so that they share prefixes.
+    adapters: Collection[str] = ()  # Those that it had when it was last open, even before a restart.
+    profile: Profile = field(init=False)
+    base_usd_per_lane_s: float = 0.0
+    is_server: bool = False  # It has one lane and can hand KV cache on, so it should do one job at a time.
+    current_role: CurrentRole = CurrentRole.BOTH
+
+    # These start from the last report, and rise with what this scheduler has sent there since.
+    occupancy: float = 0.0
+    wait_s: float = 0.0
+    slack_s: float = 0.0
+    decode_fill: float = 0.0
+
+    @property
+    def usable(self) -> bool:
+        return self.up and self.load.open
+
+    @property
+    def is_too_slow(self) -> bool:
+        """Whether even a stream alone would fall behind there, as the pod itself judges it."""
+        slowdown = self.load.slowdown
+        return slowdown > 1.5 and slowdown * self.profile.step_s(0, 0) > self.objectives.step_target_s
+
+    @property
+    def is_crawling(self) -> bool:
+        step_s = self.load.slowdown * self.profile.step_s(0, 0)
+        return self.is_too_slow and step_s > max(_CRAWLING_STEP_S, _CRAWLING_TPOTS * self.objectives.tpot_s)
+
+    def is_cut_from(self, other: "PodState", now_s: float) -> bool:
+        return other.name in self.cuts and now_s < self.cuts[other.name][0]
+
+    def has_room(self, context_tokens: int) -> bool:
+        """Whether a stream of that length fits. A long one needs more than most servers in a pool have left."""
+        load = self.load
+        memory_fill = (
+            load.memory_fill
+            + context_tokens * self.profile.kv_bytes_per_token / self.profile.memory_bytes * _OWN_MEMORY_SHARE
+        )
+        decode_fill = self.decode_fill + self.share_for(context_tokens)
+        return decode_fill <= 1 and memory_fill < FULL_MEMORY and load.fabric_fill < _MAX_FABRIC_FILL
+
+    @property
+    def pressure(self) -> float:
+        """What it adds to its region's mean occupancy."""
+        if self.is_server:  # One refusal is a large share of one lane, so it counts only in the mean.
+            return min(self.occupancy, _SERVER_MAX_OCCUPANCY) + _TURNED_AWAY_WEIGHT * self.load.turned_away
+        return min(self.occupancy, _MAX_OCCUPANCY)
+
+    @property
+    def prefill_usd_per_s(self) -> float:
+        own = _POD_SLOPE * max(self.occupancy - _FREE_OCCUPANCY, -0.1 * (_FREE_OCCUPANCY - self.occupancy))
+        return self.base_usd_per_lane_s * (self.region.congestion + own)
+
+    @property
+    def decode_usd_per_s(self) -> float:
+        fill = max(self.decode_fill, self.load.memory_fill)
+        crowding = 0.0 if self.is_server else 20 * max(fill - 0.85, 0.0)  # A decode pool is meant to be full.
+        return self.base_usd_per_lane_s * (self.region.congestion + fill + crowding)
+
+    @property
+    def urgent_wait_s(self) -> float:
+        """The wait of a prefill that is due within `URGENT_S`. It overtakes all that can wait longer."""
+        return self.wait_s - self.load.deferrable_s * self.load.slowdown / max(self.load.prefill_lanes, 1)
+
+    @property
+    def prefill_stretch(self) -> float:
+        """How many times longer than on an idle lane a prefill takes there."""
+        if self.load.prefill_lanes:
+            return self.load.slowdown
+        room_s = self.objectives.decode_room_s(self.profile)
+        spare_s = max((1 - self.decode_fill) * room_s, 0.002)
+        return self.objectives.step_target_s / (spare_s + self.load.lent_s)
+
+    def add_prefill(self, work_s: float) -> None:
+        lanes = max(self.load.prefill_lanes, 1)
+        if self.is_server:
+            run_s = work_s * self.prefill_stretch
+            self.wait_s, self.slack_s = self.wait_s + run_s, self.slack_s - run_s
+            self.occupancy = max(self.occupancy, 1.0) + run_s / _SERVER_QUEUE_SCALE_S
+        elif self.occupancy >= 1:
+            self.wait_s += work_s / lanes
+            self.occupancy += work_s / lanes / _QUEUE_SCALE_S
+        else:
+            self.occupancy += min(work_s / _QUEUE_SCALE_S, 1.0) * 2 / self.profile.lanes
+
+    def note_decline(self, decline_reason: DeclineReason) -> None:
+        """It declined, so until its next report it is fuller than it said."""
+        if decline_reason is DeclineReason.PREFILL:
+            self.slack_s = 0.0
+            self.occupancy, self.wait_s = max(self.occupancy, 1.0) + 0.1, self.wait_s + 0.05
+        elif decline_reason in (DeclineReason.DECODE, DeclineReason.MEMORY):
+            self.decode_fill = max(self.decode_fill, 1.0 if self.is_server else 0.96)
+
+    def add_stream(self, context_tokens: int) -> None:
+        self.decode_fill += self.share_for(context_tokens)
+
+    def share_for(self, context_tokens: int) -> float:
+        """How much of the pod it takes to decode a stream of that length."""
+        return (
+            self.profile.decode_load_s(1, context_tokens)
+            / self.objectives.decode_room_s(self.profile)
+            / self.profile.lanes
+        )
+
+
+class ClusterState:
+    def __init__(self, fleet: Fleet, local: str) -> None:
+        self.fleet = fleet
+        self.regions = {spec.name: RegionState(spec, fleet.rtt_s(local, spec.name)) for spec in fleet.regions}
+        self.local = self.regions[local]
+        self.pods: dict[str, PodState] = {}
+        self.by_number: dict[int, PodState] = {}
+        self.waking: set[str] = set()  # As in `Load`.
+        self.current_roles: Callable[[list[Load], float], dict[str, CurrentRole]] = current_roles
+        self.delay_factor = self.unit_factor = 1.0
+        self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
+        profile = fleet.default_profile
+        pod_blocks = (
+            (profile.memory_bytes + profile.host_memory_bytes) / profile.kv_bytes_per_token / BLOCK_TOKENS
+        )
+        pods = max(region.pods for region in fleet.regions)
+        self.prefix_index = PrefixIndex(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
+        self.fleet_model = FleetModel()
+        self._free_numbers = deque(range(2, _INDEXED_NUMBERS, 2))  # The longest unused first.
+        self._unindexed_numbers = count(_INDEXED_NUMBERS, 2)
+        self._pods_by_window: Counter[int] = Counter()  # So that no request has to look at every pod.
+
+    def report(self, region: RegionState, load: Load, now_s: float) -> PodState:
+        pod, load = self.pods.get(load.pod), self.fleet_model.judge(load, now_s)
+        if pod is None or pod.load.incarnation != load.incarnation:
+            pod = self._add(region, load, now_s)
+        elif pod.load.decodes != load.decodes or pod.load.transfers != load.transfers:
+            self._set_profile(pod, load)
+        if pod.load.window_tokens != load.window_tokens:
+            self._pods_by_window[load.window_tokens] += 1
+            self._pods_by_window[pod.load.window_tokens] -= 1
+        if load.model and (load.open or not pod.adapters):
+            pod.adapters = load.model.adapters
+        pod.load_for_others = load if pod.is_deaf else None
+        if pod.is_deaf:
+            load = replace(load, open=False, fault=load.fault or "it reports, but cannot be reached")
+        if load.is_waking:
+            self.waking.add(pod.name)
+        elif pod.load.is_waking:
+            self.waking.discard(pod.name)
+        pod.load, pod.heard_s, pod.up = load, now_s, True
+        queue_s = load.queued_s * load.slowdown / max(load.prefill_lanes, 1)
+        pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
+        if pod.is_server:
+            pod.wait_s = load.next_lane_s + load.queued_s * pod.prefill_stretch
+            busy = 1.0 if pod.wait_s else min(load.decode_fill, 1.0)
+            pod.occupancy = busy + pod.wait_s / _SERVER_QUEUE_SCALE_S
+            return pod
+        pod.occupancy = (
+            min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
+        )
+        pod.occupancy += _TURNED_AWAY_WEIGHT * load.turned_away
+        pod.wait_s = load.next_lane_s + queue_s
+        return pod
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        for pod in self.pods.values():
+            pod.objectives = fleet.objectives
+            self._set_profile(pod, pod.load)
+
+    def window_tokens(self) -> int:
+        """The smallest context window that a pod has reported, so that any stream can fail over to any pod."""
+        # A copy, because long prompts are checked on another thread.
+        windows = list(self._pods_by_window.items())
+        return min([MAX_CONTEXT_TOKENS, *[tokens for tokens, pods in windows if tokens and pods]])
+
+    def room_tokens(self, urgency: Urgency, now_s: float) -> dict[RegionState, float]:
+        """The most that an offer may carry to each region that is under backpressure."""
+        rooms = {region: region.backpressure.room_tokens(urgency, now_s) for region in self.regions.values()}
+        return {region: tokens for region, tokens in rooms.items() if tokens < MAX_CONTEXT_TOKENS}
+
+    def decoders_with(self, adapter: str) -> list[PodState]:
+        """Even those that are out of service, since a pause cannot be told from a death."""
+        return [pod for pod in self.pods.values() if adapter in pod.adapters and pod.load.decodes]
+
+    def lacking(self, adapter: str) -> set[str]:
+        """The pods whose engines do not have it. None if no decode pod's has, so that their error is heard."""
+        if not self.decoders_with(adapter):
+            return set()
+        return {pod.name for pod in self.pods.values() if pod.load.model and adapter not in pod.adapters}
+
+    def starved_regions(self) -> list[RegionState]:
+        return [region for region in self.regions.values() if region.is_starved]
+
+    def answer_s(self, route: list[PodState]) -> float:
+        """How long an offer's answer should take, if no link is congested."""
+        regions = [self.local.spec.name, *[pod.region.spec.name for pod in route]]
+        dialling_s = 0.0 if route[0].has_answered else _DIALLING_ROUND_TRIPS * route[0].region.rtt_s
+        return dialling_s + sum([self.fleet.rtt_s(*hop) for hop in pairwise(regions)])
+
+    def drop(self, pod: PodState) -> None:
+        """Forgets a pod. Its entries in the prefix index no longer match any pod's number."""
+        pod.up = False
+        self.waking.discard(pod.name)
+        self._pods_by_window[pod.load.window_tokens] -= 1
+        del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]
+        if pod.number < _INDEXED_NUMBERS:
+            self._free_numbers.append(pod.number)
+
+    def rank(self, region: RegionState, pods: list[PodState]) -> None:
+        """Redraws a region's short lists and prices from all of its pods."""
+        region.pods = usable = [pod for pod in pods if pod.up and pod.load.open]
+        region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
+        hurried = [pod for pod in decoders if pod.load.is_hurried]
+        region.hurried = hurried if 2 * len(hurried) <= len(decoders) else []
+        region.stall_s = median_low([pod.load.stall_s for pod in pods if pod.up] or [0.0])
+        prefillers = self._assign_roles(region)
+        region.light_pods = _lightest(prefillers, "occupancy")
+        if not usable:
+            self._weigh_regions()
+            return
+        occupancy = sum([pod.pressure for pod in prefillers]) / len(prefillers)
+        if decoders:  # A region whose decode lanes are full is full, however idle its prefill pods.
+            occupancy = max(
+                occupancy, 3 * sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders) - 1.8
+            )
+        region.occupancy += _SMOOTHING * (occupancy - region.occupancy)
+        idle = sum([1 - pod.occupancy for pod in usable if pod.occupancy < 1]) / len(usable)
+        region.idle += _SMOOTHING * (idle - region.idle)
+        region.congestion = 1 + (_SERVER_REGION_SLOPE if usable[0].is_server else _REGION_SLOPE) * max(
+            region.occupancy - _FREE_REGION_OCCUPANCY, 0.0
+        )
+        region.usd_per_lane_s = usable[0].base_usd_per_lane_s * region.congestion
+        for index, pod in enumerate([pod for pod in usable if not pod.load.decodes]):
+            pod.partner = decoders[index % len(decoders)] if decoders else None
+        self._weigh_regions()
+
+    def _assign_roles(self, region: RegionState) -> list[PodState]:
+        """Gives each server its role, and lists the decoders. Returns the pods that should prefill."""
+        servers = [pod for pod in region.decoders if pod.is_server]
+        # One that is too slow looks the fullest, and would keep a place in the pool though it takes no stream.
+        able = [pod for pod in servers if not pod.is_too_slow] or servers
+        role_of = self.current_roles([pod.load for pod in able], region.prefill_idle)
+        role_of |= {
+            pod.name: CurrentRole.PREFILL for pod in servers if pod.name not in role_of and pod.is_too_slow
+        }
+        servers = [self.pods[name] for name in role_of]
+        for pod, current_role in zip(servers, role_of.values(), strict=True):
+            pod.current_role = current_role
+        region.decoders = [pod for pod in region.decoders if not pod.is_server] + servers
+        both = [pod for pod in region.decoders if pod.current_role is CurrentRole.BOTH]
+        # The whole pool, since a server that has just joined would have its fabric swamped by all new streams.
+        region.decode_pool = pool = [pod for pod in servers if pod.current_role is CurrentRole.DECODE]
+        region.light_decoders = _lightest(both, "decode_usd_per_s") + pool
+        region.next_decoders = both + [pod for pod in servers if pod.current_role is CurrentRole.STANDBY]
+        prefillers = [pod for pod in region.pods if pod.current_role is not CurrentRole.DECODE]
+        is_idle = [not pod.wait_s for pod in prefillers if pod.is_server and not pod.load.streams]
+        region.prefill_idle += _SMOOTHING * (sum(is_idle) / max(len(is_idle), 1) - region.prefill_idle)
+        region.has_prefill_pool = len(prefillers) > _MIN_PREFILL_SERVERS
+        return prefillers or region.pods
+
+    def _weigh_regions(self) -> None:
+        regions = self.regions.values()
+        pods = max(sum([len(region.pods) for region in regions]), 1)
+        self.occupancy = sum([region.occupancy * len(region.pods) for region in regions]) / pods
+        self.idle = sum([region.idle * len(region.pods) for region in regions]) / pods
+
+    def set_prices(self, prices: Prices) -> None:
+        """Takes the controller's prices, within bounds, so that a mistake cannot stop a region from being used."""
+        self.delay_factor = min(max(prices.delay_factor, 0.1), 100.0)
+        self.unit_factor = _bounded(prices.unit_factor)
+        for name, region in self.regions.items():
+            region.price_factor = _bounded(prices.factors.get(name, 1.0))
+        for pod in self.pods.values():
+            self._set_price(pod)
+
+    def _add(self, region: RegionState, load: Load, now_s: float) -> PodState:
+        if old := self.pods.get(load.pod):
+            self.drop(old)
+        number = self._free_numbers.popleft() if self._free_numbers else next(self._unindexed_numbers)
+        pod = PodState(load.pod, number, region, load, now_s, self.fleet.objectives)
+        pod.adapters = old.adapters if old else ()
+        self.pods[load.pod] = self.by_number[number] = self.by_number[number + 1] = pod
+        self._pods_by_window[load.window_tokens] += 1
+        self._set_profile(pod, load)
+        return pod
+
+    def _set_profile(self, pod: PodState, load: Load) -> None:
+        spec = pod.region.spec
+        pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
+        pod.is_server = (
+            profile.lanes == 1
+            and load.transfers
+            and pays_to_split(profile, pod.objectives, spec.planned_pods)
+        )
+        pod.current_role = CurrentRole.PREFILL if pod.is_server else CurrentRole.BOTH
+        self._set_price(pod)
+
+    def _set_price(self, pod: PodState) -> None:
+        profile, spec = pod.profile, pod.region.spec
+        usd_per_s = profile.spot_usd_per_hour * spec.spot_price_factor * pod.region.price_factor / 3600
+        pod.base_usd_per_lane_s = usd_per_s / profile.lanes
+
+
+def _bounded(factor: float) -> float:
+    return min(max(factor, 0.05), 20.0)
+
+
+def _lightest(pods: list[PodState], measure: str) -> list[PodState]:
+    return sorted(pods, key=attrgetter(measure))[: max(len(pods) // 3, 2)]

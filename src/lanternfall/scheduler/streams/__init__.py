@@ -1,0 +1,1 @@
+"""Accepted requests: releasing their tokens, and keeping them going through faults."""
