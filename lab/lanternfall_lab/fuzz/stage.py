@@ -1,8 +1,6 @@
 """A virtual cluster with strict clients at its API servers: what a campaign, and a test of the cores, acts on."""
 
-import operator
 from collections import Counter
-from functools import reduce
 from random import Random
 from typing import cast
 
@@ -13,7 +11,7 @@ from lanternfall.pod.agent import Pod
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Role
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
-from lanternfall.protocol.versions import all_kinds
+from lanternfall.protocol.versions import message_decoder
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.fuzz.clients import StrictClients
@@ -24,7 +22,7 @@ from lanternfall_lab.sim.host import Host
 
 _AUDIT_S = 0.25
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(reduce(operator.or_, all_kinds())).decode
+_decode = message_decoder().decode
 
 
 def off_the_wire(message: Message) -> Message:

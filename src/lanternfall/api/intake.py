@@ -104,6 +104,7 @@ class Preprocessor:
         self._has_real_engines = config.fleet.has_real_engines
         self._adapters, self._parses_reasoning = config.fleet.adapters, config.fleet.engines_parse_reasoning
         self._model, self._tokenizer, self._id_signer = config.fleet.model, tokenizer, id_signer
+        self._recovery = config.fleet.model_named[self._model].recovery
         self._encoders = tokenizer.encoders_for(config.fleet)
         self._templates = {
             domain: template_for(config.fleet, encoder) for domain, encoder in self._encoders.items()
@@ -268,6 +269,8 @@ class Preprocessor:
             follows_hints=b"x-follows-hints" in http.headers,
             sampling=asked and sampling_for(options, max_tokens, signed_id.id, passthrough),
             adapter=adapter,
+            model=self._model,
+            recovery=self._recovery,
             may_resume=is_resumable,
             names_a_sample=options.has_seed,
             may_defer=http.headers.get(b"x-may-defer") == b"1",

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Count, NotNegative, Positive, Profile
 from lanternfall.config.fields import Delay, Gbps, Name, PositiveSize, Size, Url
+from lanternfall.config.models import ModelSpec, Recovery
 from lanternfall.config.objectives import (
     Objectives,
 )
@@ -145,6 +146,19 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     # Simulated KV cache is sent as this many times fewer real bytes than the link is charged for.
     cache_shrink: Annotated[int, Meta(ge=1, le=10**6)] = 1000
     scale: Positive = 1.0  # What this fleet has been scaled by. Built-in workloads scale their rates with it.
+
+    @cached_property
+    def model_named(self) -> dict[str, ModelSpec]:
+        model = ModelSpec(
+            name=self.model,
+            profile=self.default_profile,
+            recovery=Recovery.REGENERATE if self.has_real_engines else Recovery.CONTINUE,
+            tokenizer=self.tokenizer,
+            chat_template=self.chat_template,
+            adapters=self.adapters,
+            parses_reasoning=self.engines_parse_reasoning,
+        )
+        return {model.name: model}
 
     @cached_property
     def region_named(self) -> dict[str, Region]:

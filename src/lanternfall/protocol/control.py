@@ -70,36 +70,36 @@ class KeyChanges(Struct, frozen=True, array_like=True, gc=False):
     on_host: bool = False  # Whether they are in host memory, and not GPU memory.
 
 
-class Status(Message):
+class Status(Message, tag="Status"):
     number: Id  # Rises by one, so that a gap shows that key changes were lost.
     load: Load
     changes: list[KeyChanges]
 
 
-class Resync(Message):
+class Resync(Message, tag="Resync"):
     """Asks a pod for every key that it has announced."""
 
 
-class AllKeys(Message):
+class AllKeys(Message, tag="AllKeys"):
     incarnation: Id
     keys: bytes
     host_keys: bytes = b""
 
 
-class Follow(Message):
+class Follow(Message, tag="Follow"):
     """Asks a scheduler of another region for summaries, for the next few seconds."""
 
     if_over: tuple[int, int] | None = None  # Only if they would show more decoders than that, or else pods.
 
 
-class Summary(Message):
+class Summary(Message, tag="Summary"):
     number: Id
     loads: list[Load]  # Every pod of that region that is reporting.
     changes: list[KeyChanges]
     links: list[LinkState]  # That region's outbound links.
 
 
-class TenantUsage(Message):
+class TenantUsage(Message, tag="TenantUsage"):
     """From each scheduler to every other, each second, in a fleet of several tenants."""
 
     prefill_s: dict[str, Quantity]  # Lane time granted since the last report, to each tenant that has asked.
@@ -110,19 +110,19 @@ class TenantUsage(Message):
     held_back: tuple[str, ...] = ()  # The tenants of resumes that have had to give way to other work.
 
 
-class Ping(Message):
+class Ping(Message, tag="Ping"):
     """From one scheduler to another, to learn whether it can be reached, and whether it can serve."""
 
 
-class Pong(Message):
+class Pong(Message, tag="Pong"):
     """The answer to a `Ping`."""
 
     has_pods: bool = True
 
 
-class AskHealth(Message):
+class AskHealth(Message, tag="AskHealth"):
     """From a scheduler whose timers run late, to its neighbours."""
 
 
-class TellHealth(Message):
+class TellHealth(Message, tag="TellHealth"):
     stalled_share: Quantity  # The share of the last few seconds by which its timers were late.

@@ -16,7 +16,7 @@ MAX_BACKLOG_S = 15.0  # However distant its deadline, no transfer is promised a 
 URGENT_S = 2.0
 
 
-class LinkAsk(Message):
+class LinkAsk(Message, tag="LinkAsk"):
     transfer: Id  # Unique for its sender.
     to_region: str
     size_bytes: Amount
@@ -24,18 +24,18 @@ class LinkAsk(Message):
     within_s: Seconds  # The last byte is useless if it arrives later.
 
 
-class LinkGrant(Message):
+class LinkGrant(Message, tag="LinkGrant"):
     transfer: Id
     arrives_in_s: Seconds
 
 
-class LinkRefusal(Message):
+class LinkRefusal(Message, tag="LinkRefusal"):
     """Refuses an ask, revokes a grant, or answers a `CreditAsk` for a transfer that the gate does not know."""
 
     transfer: Id
 
 
-class CreditAsk(Message, tag="SliceAsk"):
+class CreditAsk(Message, tag="CreditAsk"):
     """Sent again, with the next number, if no send credit comes within `CREDIT_VALID_S`."""
 
     transfer: Id
@@ -44,13 +44,13 @@ class CreditAsk(Message, tag="SliceAsk"):
     sent_bytes: Amount  # So far. Less than the gate has granted, if a send credit expired.
 
 
-class SendCredit(Message, tag="Slice"):
+class SendCredit(Message, tag="SendCredit"):
     transfer: Id
     number: Id
     size_bytes: Amount
 
 
-class Ack(Message, tag="Receipt"):
+class Ack(Message, tag="Ack"):
     """From the pod that received a send credit's bytes, to the gate that granted it."""
 
     sender: str
@@ -60,19 +60,19 @@ class Ack(Message, tag="Receipt"):
     at_s: float  # On the receiver's clock: only differences between one receiver's acks mean anything.
 
 
-class LinkDone(Message):
+class LinkDone(Message, tag="LinkDone"):
     """From the gate: all has arrived. From the sender: it needs the link no more."""
 
     transfer: Id
 
 
-class Probe(Bulk):
+class Probe(Bulk, tag="Probe"):
     """Filler, sent to any gate of the remote region to see how long the link takes to carry it."""
 
     number: Id
 
 
-class ProbeAck(Message, tag="ProbeReceipt"):
+class ProbeAck(Message, tag="ProbeAck"):
     number: Id
 
 
@@ -85,7 +85,7 @@ class LinkState(Struct, frozen=True, array_like=True, gc=False):
     urgent_backlog_s: Quantity = 0.0  # The same wait, for a transfer that is due within `URGENT_S`.
 
 
-class LinkReport(Message):
+class LinkReport(Message, tag="LinkReport"):
     """From the gate that owns a region's outbound links, to its schedulers and pods, a few times a second."""
 
     links: list[LinkState]

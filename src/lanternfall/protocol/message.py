@@ -13,8 +13,8 @@ Seconds = Annotated[float, Meta(ge=-1e9, le=1e9)]
 Quantity = Annotated[float, Meta(ge=0, le=1e18)]
 
 
-class Message(Struct, tag=True, array_like=True, gc=False):
-    """Tagged by class name. A field added at the end, with a default, is understood by older nodes."""
+class Message(Struct, array_like=True, gc=False):
+    """What one node sends another. Each kind states its own `tag`, so that renaming a class changes no bytes."""
 
 
 class Bulk(Message):

@@ -5,6 +5,7 @@ from typing import Any
 
 from msgspec import Struct
 
+from lanternfall.config.models import Recovery
 from lanternfall.native.events import digest_of
 from lanternfall.protocol.sampling import Sampling
 from lanternfall.protocol.tokens import (
@@ -104,6 +105,8 @@ class Request:
         True  # Whether its client chose the seed. If not, any fair sample is a right reply.
     )
     may_defer: bool = False  # Its call had a long enough deadline for that, before earlier tries used some.
+    model: str = ""  # A key of `Fleet.model_named`.
+    recovery: Recovery = Recovery.CONTINUE  # That model's.
 
     @property
     def is_passthrough(self) -> bool:

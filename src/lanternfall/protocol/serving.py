@@ -15,6 +15,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from lanternfall.config.models import Recovery
 from lanternfall.protocol.identity import EngineModel
 from lanternfall.protocol.message import Amount, Bulk, Id, Message, Quantity, Seconds, TokenCount
 from lanternfall.protocol.reply import Delta, EngineFailure
@@ -84,14 +85,15 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     give_up_in_s: Seconds | None = None  # When its scheduler will end it, a little before its deadline.
     waited_s: Seconds = 0.0  # Since its request arrived.
     tenant: str = ""  # Only in a fleet that has several.
+    recovery: Recovery = Recovery.CONTINUE
 
     @property
     def starts_again(self) -> bool:
         """Whether it is made from its first token, and `so_far` only checks it, as is usual on a real engine."""
-        return self.sampling is not None and not self.continues
+        return self.recovery is Recovery.REGENERATE and not self.continues
 
 
-class Offer(Message):
+class Offer(Message, tag="Offer"):
     attempt: Id  # Names every allocation and transfer made for this offer. Never used again.
     scheduler: str
     route: Annotated[tuple[Hop, ...], Meta(min_length=1, max_length=3)]  # The first hop is the recipient's.
@@ -116,7 +118,7 @@ class Offer(Message):
     may_claim_room: bool = True  # For a recovery: a pod that declines it keeps new work out of its way.
 
 
-class Granted(Message):
+class Granted(Message, tag="Granted"):
     attempt: Id
     ready_in_s: Seconds
     supplies_blocks: TokenCount  # The sender's KV cache will reach this far.
@@ -133,7 +135,7 @@ class Granted(Message):
     )
 
 
-class Declined(Message):
+class Declined(Message, tag="Declined"):
     """Instead of `Granted`, or after it if the attempt cannot go on. The sender holds nothing for it now."""
 
     attempt: Id
@@ -144,7 +146,7 @@ class Declined(Message):
     ready_in_s: Seconds = 0.0  # If it is the prefill that did not fit: when that would have ended.
 
 
-class Cancel(Message):
+class Cancel(Message, tag="Cancel"):
     attempt: Id
 
 
@@ -158,7 +160,7 @@ class KvChunk(Struct, frozen=True, array_like=True, gc=False):
     cached_tokens: TokenCount | None = None  # The true cache hit of the prefill that made it, once known.
 
 
-class Blocks(Message):
+class Blocks(Message, tag="Blocks"):
     """KV cache sent inside a region, where the fabric's time is modelled."""
 
     attempt: Id
@@ -166,7 +168,7 @@ class Blocks(Message):
     lands_in_s: Seconds
 
 
-class RemoteBlocks(Bulk, tag="FarBlocks"):
+class RemoteBlocks(Bulk, tag="RemoteBlocks"):
     """One send credit's bytes crossing a link, with the KV chunks that they complete."""
 
     attempt: Id
@@ -175,31 +177,31 @@ class RemoteBlocks(Bulk, tag="FarBlocks"):
     number: Id
 
 
-class Keep(Message):
+class Keep(Message, tag="Keep"):
     """A finished reply's blocks, for the pod that holds its prompt."""
 
     hashes: bytes  # From the start of the conversation.
     kv_chunk: KvChunk
 
 
-class KeepWanted(Message):
+class KeepWanted(Message, tag="KeepWanted"):
     """The KV owner evicted some of the prompt while the reply ran, and has it only up to this block."""
 
     hashes: bytes
     first_block: TokenCount
 
 
-class AskCacheTargets(Message):
+class AskCacheTargets(Message, tag="AskCacheTargets"):
     """From a pod that is about to be taken away, to a scheduler of its region."""
 
 
-class CacheTargets(Message):
+class CacheTargets(Message, tag="CacheTargets"):
     """The pods that it should hand its KV cache to."""
 
     pods: list[str]
 
 
-class Replicate(Message):
+class Replicate(Message, tag="Replicate"):
     """Gives a running context's hashes to its replica holder, with its newest blocks, if any."""
 
     replica: Id
@@ -207,25 +209,25 @@ class Replicate(Message):
     lands_in_s: Seconds
 
 
-class ReplicaWanted(Message):
+class ReplicaWanted(Message, tag="ReplicaWanted"):
     """The replica holder has that context only up to this block."""
 
     replica: Id
     first_block: TokenCount
 
 
-class ChangeReplicaHolder(Message, tag="ChangeBackup"):
+class ChangeReplicaHolder(Message, tag="ChangeReplicaHolder"):
     """From a stream's scheduler to its decode pod, when its replica holder has been lost."""
 
     attempt: Id
     replica_holder: str
 
 
-class DropReplica(Message):
+class DropReplica(Message, tag="DropReplica"):
     replica: Id
 
 
-class TokenFrame(Message):
+class TokenFrame(Message, tag="TokenFrame"):
     """All of one pod's new tokens for one scheduler, as token rows."""
 
     rows: bytes
@@ -234,11 +236,11 @@ class TokenFrame(Message):
     cached_tokens: TokenCount | None = None
 
 
-class Listening(Message):
+class Listening(Message, tag="Listening"):
     """A scheduler's answer to a `TokenFrame` with `wants_answer`."""
 
 
-class Attach(Message):
+class Attach(Message, tag="Attach"):
     """Asks for a request's tokens again, after a lost frame or for a client that resumed."""
 
     attempt: Id
@@ -251,7 +253,7 @@ class Attach(Message):
 QUESTION = Attach(0, "", 0, claim=False)  # About no request. A pod of any release answers with a `Replay`.
 
 
-class Replay(Message):
+class Replay(Message, tag="Replay"):
     attempt: Id
     position: TokenCount
     tokens: bytes
@@ -263,17 +265,17 @@ class Replay(Message):
     has_not_begun: bool = False  # The pod was offered the reply's start, and has made no token of it.
 
 
-class Claimed(Message):
+class Claimed(Message, tag="Claimed"):
     """A resume on another connection has taken this attempt's stream over, so it will get no more tokens."""
 
     attempt: Id
 
 
-class DrainStreams(Message, tag="Evacuate"):
+class DrainStreams(Message, tag="DrainStreams"):
     """The sender has ejected this pod, and wants its own streams migrated as fast as they can go."""
 
 
-class Migrate(Message, tag="Move"):
+class Migrate(Message, tag="Migrate"):
     """These streams would be better off elsewhere. They keep running until they are taken over."""
 
     attempts: list[Id]
@@ -283,7 +285,7 @@ class Migrate(Message, tag="Move"):
 _DELTAS_PER_MESSAGE, _DELTA_BYTES_PER_MESSAGE = 256, 2**16
 
 
-class Render(Message):
+class Render(Message, tag="Render"):
     """Asks a pod for the prompt that its engine makes of a client's request."""
 
     id: Id
@@ -291,33 +293,33 @@ class Render(Message):
     is_for_chat_route: bool  # If not, it is a completion or a call to `/tokenize`.
 
 
-class Rendered(Message):
+class Rendered(Message, tag="Rendered"):
     id: Id
     prompt: RenderedPrompt | None
     failure: EngineFailure | None
 
 
-class Working(Message):
+class Working(Message, tag="Working"):
     """A reply is under way with no token to deliver: it is being made again, or it is not streamed."""
 
     attempt: Id
     has_started: bool = True  # If not, it has made no token yet, since its grammar is being compiled.
 
 
-class CacheHit(Message):
+class CacheHit(Message, tag="CacheHit"):
     """How much of the context a real engine says that it had cached. It corrects the figure in `Granted`."""
 
     attempt: Id
     cached_tokens: Amount
 
 
-class Recomputed(Message):
+class Recomputed(Message, tag="Recomputed"):
     """A real engine computed the context itself, since its hand-off was too old or could not be fetched."""
 
     attempt: Id
 
 
-class PassthroughDeltas(Message, tag="Relayed"):
+class PassthroughDeltas(Message, tag="PassthroughDeltas"):
     """The next deltas of a passthrough reply.
 
     Only this can end one, so no reply ends with some of its text missing.

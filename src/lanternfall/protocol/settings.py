@@ -3,7 +3,7 @@
 from lanternfall.protocol.message import Id, Message
 
 
-class AskSettings(Message):
+class AskSettings(Message, tag="AskSettings"):
     """To a few peers, in case the asker is cut off from the store, or the store has gone back."""
 
     serial: Id  # Of the newest tenants and objectives that it has seen.
@@ -11,7 +11,7 @@ class AskSettings(Message):
     offset: Id = 0  # and how much.
 
 
-class TellSettings(Message):
+class TellSettings(Message, tag="TellSettings"):
     """A piece of newer ones, as they were published. The whole might be more than a link lets through at once."""
 
     piece: bytes

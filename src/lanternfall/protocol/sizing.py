@@ -20,7 +20,7 @@ def prefills_for_s(notice_s: float) -> float:
     return notice_s - _NOTICE_PREFILL_S if notice_s > NOTICE_DRAIN_S else 0.0
 
 
-class Usage(Message):
+class Usage(Message, tag="Usage"):
     """From each pod to every controller, each second. Totals run from the pod's start, so loss is harmless."""
 
     incarnation: Id
@@ -36,7 +36,7 @@ class Usage(Message):
     term: Id = 0  # It ignores a leader with a lower one.
 
 
-class Demand(Message):
+class Demand(Message, tag="Demand"):
     """From each scheduler to every controller, each second. Totals run from the scheduler's start."""
 
     incarnation: Id
@@ -56,7 +56,7 @@ class Demand(Message):
     term: Id = 0  # As in `Usage`.
 
 
-class FlexLoad(Message):
+class FlexLoad(Message, tag="FlexLoad"):
     """From a scheduler to every controller, each second in which it has deferred flex work running.
 
     Pods report that load with the rest, and no pod should be rented for it. `Demand` leaves its requests out.
@@ -65,7 +65,7 @@ class FlexLoad(Message):
     pods: dict[str, Quantity]  # By the region in which it runs: how many pods it keeps busy.
 
 
-class Prices(Message):
+class Prices(Message, tag="Prices"):
     """From the leading controller to every scheduler."""
 
     term: Id  # Of the leadership. Receivers ignore an older one.
@@ -78,7 +78,7 @@ class Prices(Message):
     unheard: tuple[str, ...] = ()
 
 
-class Drain(Message):
+class Drain(Message, tag="Drain"):
     """Take no new work, and migrate or finish what is running. Repeats are harmless.
 
     A preemption notice is a `Drain` from the cloud, with term 0, which every pod obeys.
@@ -122,22 +122,22 @@ class Quote(Struct, frozen=True, array_like=True, gc=False):
     on_demand_usd_per_hour: float
 
 
-class AskListing(Message):
+class AskListing(Message, tag="AskListing"):
     term: Id
     number: Id
 
 
-class Launch(Message):
+class Launch(Message, tag="Launch"):
     term: Id
     order: LaunchOrder
 
 
-class Terminate(Message):
+class Terminate(Message, tag="Terminate"):
     term: Id
     name: str
 
 
-class Listing(Message):
+class Listing(Message, tag="Listing"):
     number: Id  # That of the `AskListing` which this answers.
     term: Id  # The highest that the cloud has seen.
     instances: list[Instance]

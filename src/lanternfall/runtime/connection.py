@@ -21,6 +21,7 @@ from msgspec import Struct
 
 from lanternfall.config.settings import models_agree
 from lanternfall.protocol.node import Member
+from lanternfall.protocol.versions import OLDEST_VERSION, VERSION
 
 log = logging.getLogger(__name__)
 
@@ -88,13 +89,6 @@ class FrameReader:
         self._skip_bytes = max(at - end, 0)
         if at < end:
             self._partial += view[at:]
-
-
-# Adding a kind of message, or a field with a default at the end of one, leaves both of these alone. Any other
-# change raises VERSION, and OLDEST_VERSION follows a release later, so that neighbours can always be mixed.
-# Version 2 was an exception: it cannot read version 1's prices or tenants' usage.
-# So is version 3: its offers to real engines mean something else, and a mixed fleet would give wrong replies.
-VERSION, OLDEST_VERSION = 3, 3
 
 
 class _Hello(Struct):

@@ -8,7 +8,6 @@ saying.
 import asyncio
 import logging
 import math
-import re
 import socket
 import ssl
 import time
@@ -18,14 +17,14 @@ from dataclasses import dataclass
 from heapq import heappop, heappush
 from random import Random, random
 from time import monotonic
-from typing import Any, Union
+from typing import Any
 
 import msgspec
 
 from lanternfall.link.pacer import Pacer, QuotaLease
 from lanternfall.protocol.message import Bulk, Message
 from lanternfall.protocol.node import ClusterConfig, Member, Node, Store
-from lanternfall.protocol.versions import all_kinds
+from lanternfall.protocol.versions import is_of_a_newer_kind, message_decoder
 from lanternfall.runtime.connection import (
     HANDSHAKE_S,
     MAX_FRAME_BYTES,
@@ -239,7 +238,6 @@ def _refuse_frame(sender: str, body: memoryview) -> None:
 _MAX_UNAUTHENTICATED = 1024
 _READ_BYTES = 256 * 1024
 _DIAL_ROUND_TRIPS, _DIAL_SLACK_S = 3, 0.2
-_UNKNOWN_TAG = re.compile(r"Invalid value '\w+' - at `\$\[0\]`")
 
 
 class SocketIO:
@@ -270,8 +268,7 @@ class SocketIO:
         # Messages are flushed before timers run, so that an answer never waits for a timer's work.
         self._timers = Timers(self._on_core_error, self._flush)
         self._encode = msgspec.msgpack.Encoder().encode
-        kinds: Any = Union[tuple(all_kinds())]  # noqa: UP007
-        self._decode: Callable[[memoryview], Message] = msgspec.msgpack.Decoder(kinds).decode
+        self._decode: Callable[[memoryview], Message] = message_decoder().decode
         key = key_for("peers", config.secret).encode()
         self._caller = Caller(
             me, key, tls.dialling if tls else None, self._on_open, self._on_down, self._on_replaced
@@ -459,7 +456,7 @@ class SocketIO:
         try:
             message = self._decode(body)
         except (ValueError, RecursionError) as error:
-            if _is_of_a_newer_kind(error):
+            if is_of_a_newer_kind(body):  # It is as if lost, which any message may be.
                 self.troubles["unknown_kind"] += 1
                 return
             raise ProtocolError(f"a malformed message ({type(error).__name__})") from None
@@ -506,8 +503,3 @@ class SocketIO:
     def _on_core_error(self) -> None:
         self.troubles["core_error"] += 1
         log.exception("the core raised an exception")
-
-
-def _is_of_a_newer_kind(error: Exception) -> bool:
-    """A later release may add kinds of message. To this one they are as if lost, which any message may be."""
-    return isinstance(error, msgspec.ValidationError) and bool(_UNKNOWN_TAG.fullmatch(str(error)))

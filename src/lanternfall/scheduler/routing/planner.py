@@ -377,6 +377,7 @@ def offer_for(
         give_up_in_s=request.give_up_s - now_s - rtt_s,
         waited_s=now_s - request.arrived_s,
         tenant=tenant,
+        recovery=request.recovery,
     )
     first_byte, end_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES, pending.context_tokens * TOKEN_BYTES
     tokens = (bytes(request.tokens) + so_far)[first_byte:end_byte]
