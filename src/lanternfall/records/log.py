@@ -1,0 +1,90 @@
+"""The record log: ordered partitions of facts, marks and verdicts, and the choice of each request's page.
+
+A request's id names its page, and a page lies in one partition. So a look-up reads one page and needs no index,
+and one settler sees all that is known of a request, in one order. The log never looks inside a body.
+"""
+
+import os
+from collections.abc import Callable
+from enum import StrEnum
+from typing import NamedTuple, Protocol
+
+from lanternfall.protocol.node import StoreEntry
+
+PARTITIONS = 4  # Part of the stored format, since ids name pages.
+# Larger pages make fuller messages, and slower look-ups.
+PAGE_REQUESTS = 1024
+PAGE_S = 60.0
+
+
+class Kind(StrEnum):
+    FACTS = "f"
+    VERDICTS = "v"
+    MARKS = "m"  # And the roster. Each partition has one page of them, whose number is the partition's.
+    GAP = "gap"  # Never appended. `Log.read` gives one in place of entries that a restored store lacks.
+
+
+class Entry(NamedTuple):
+    sequence: int  # Rises within a partition.
+    kind: Kind
+    page: int
+    body: bytes
+
+
+class History(NamedTuple):
+    entries: list[Entry]
+    # Entries that were appended before this time may have been dropped to make room. 0 if none has been.
+    whole_since_ms: int = 0
+
+
+class Log(Protocol):
+    """Every call may raise `StoreAway`. An append that raised it may or may not have happened."""
+
+    async def append(self, kind: Kind, page: int, body: bytes) -> int:
+        """Returns the entry's sequence number, once a majority of the store has it on disk."""
+
+    async def end(self, partition: int) -> int:
+        """Returns a sequence number that no entry confirmed before this call exceeds."""
+
+    async def read(self, partition: int, after: int) -> list[Entry]:
+        """Returns some of the entries that follow `after`, in order, from the next one that is kept."""
+
+    async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
+        """Returns all of a page's entries in that range. By default it ends with the last one confirmed."""
+
+
+class Table(Protocol):
+    """A compare-and-set map, in which settlers keep usage totals and their checkpoints."""
+
+    async def get(self, key: str) -> StoreEntry: ...
+
+    async def put(self, key: str, value: bytes, *, revision: int | None = None) -> int:
+        """Returns the new revision, or 0 if the key was not at `revision`."""
+
+    async def scan(self, prefix: str) -> dict[str, bytes]:
+        """Returns the entries whose keys begin with `prefix`, which ends with a dot."""
+
+
+def partition_of(page: int) -> int:
+    return page % PARTITIONS
+
+
+class Pages:
+    """Chooses each new request's page. Page numbers are random, so a restart needs no memory of them."""
+
+    def __init__(self, random_bytes: Callable[[int], bytes] = os.urandom) -> None:
+        self._random_bytes = random_bytes
+        self._first_page = 0
+        self._room = 0
+        self._until_s = 0.0
+
+    def next(self, call_key: bytes, now_s: float) -> int:
+        """All tries of one call get the same partition, at any scheduler."""
+        if self._room <= 0 or now_s > self._until_s:
+            self._first_page = int.from_bytes(self._random_bytes(7)) * PARTITIONS
+            self._room = PAGE_REQUESTS * PARTITIONS
+            self._until_s = now_s + PAGE_S
+        self._room -= 1
+        if call_key:
+            return self._first_page + call_key[0] % PARTITIONS
+        return self._first_page + (self._first_page // PARTITIONS + self._room // PAGE_REQUESTS) % PARTITIONS

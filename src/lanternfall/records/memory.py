@@ -1,0 +1,93 @@
+"""The record log and its table in memory, for tests and for runs in virtual time."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from operator import attrgetter
+
+from lanternfall.protocol.node import StoreEntry
+from lanternfall.records.log import PARTITIONS, Entry, History, Kind, partition_of
+
+# Awaited on the way to the store and again on the way back. It may sleep, or raise `StoreAway`.
+Trip = Callable[[], Awaitable[None]]
+_BATCH = 256
+
+
+async def _at_once() -> None:
+    pass
+
+
+class MemoryStore:
+    """What the store holds. Each node reaches it through a `MemoryLog` and a `MemoryTable` of its own."""
+
+    def __init__(self) -> None:
+        self.partitions: list[list[Entry]] = [[] for _ in range(PARTITIONS)]
+        self.pages: defaultdict[tuple[Kind, int], list[Entry]] = defaultdict(list)
+        self.table: dict[str, StoreEntry] = {}
+        self.whole_since_ms = 0
+
+    def end(self, partition: int) -> int:
+        entries = self.partitions[partition]
+        return entries[-1].sequence if entries else 0
+
+
+class MemoryLog:
+    def __init__(self, store: MemoryStore, trip: Trip = _at_once) -> None:
+        self._store = store
+        self._trip = trip
+
+    async def append(self, kind: Kind, page: int, body: bytes) -> int:
+        await self._trip()
+        entry = Entry(self._store.end(partition_of(page)) + 1, kind, page, body)
+        self._store.partitions[partition_of(page)].append(entry)
+        self._store.pages[kind, page].append(entry)
+        await self._trip()
+        return entry.sequence
+
+    async def end(self, partition: int) -> int:
+        await self._trip()
+        end = self._store.end(partition)
+        await self._trip()
+        return end
+
+    async def read(self, partition: int, after: int) -> list[Entry]:
+        await self._trip()
+        entries = self._store.partitions[partition]
+        first = bisect_right(entries, after, key=attrgetter("sequence"))
+        batch = entries[first : first + _BATCH]
+        await self._trip()
+        return batch
+
+    async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
+        await self._trip()
+        last = self._store.end(partition_of(page)) if through is None else through
+        entries = [each for each in self._store.pages.get((kind, page), ()) if after < each.sequence <= last]
+        await self._trip()
+        return History(entries, self._store.whole_since_ms)
+
+
+class MemoryTable:
+    def __init__(self, store: MemoryStore, trip: Trip = _at_once) -> None:
+        self._entries = store.table
+        self._trip = trip
+
+    async def get(self, key: str) -> StoreEntry:
+        await self._trip()
+        entry = self._entries.get(key, StoreEntry(b"", 0))
+        await self._trip()
+        return entry
+
+    async def put(self, key: str, value: bytes, *, revision: int | None = None) -> int:
+        await self._trip()
+        current = self._entries[key].revision if key in self._entries else 0
+        is_expected = revision in (None, current)
+        if is_expected:
+            self._entries[key] = StoreEntry(value, current + 1)
+        await self._trip()
+        return current + 1 if is_expected else 0
+
+    async def scan(self, prefix: str) -> dict[str, bytes]:
+        await self._trip()
+        found = {key: entry.value for key, entry in self._entries.items() if key.startswith(prefix)}
+        await self._trip()
+        return found
