@@ -1,0 +1,35 @@
+"""What recorders, writers and views need from the world, so that they run live and in virtual time."""
+
+from typing import Protocol
+
+from lanternfall.records.marks import Coverage
+
+
+class MarkSource(Protocol):
+    async def coverage(self, partition: int) -> Coverage:
+        """Returns a copy with every mark that the partition had confirmed before this call. It may raise `StoreAway`."""
+
+
+class Clock(Protocol):
+    def now_s(self) -> float:
+        """Returns the fleet's time, in seconds since the Unix epoch."""
+
+
+class Disk(Protocol):
+    """One recorder's folder of named files. No call blocks the event loop, and any may raise `OSError`."""
+
+    async def lock(self) -> list[tuple[str, int]]:
+        """Waits until no other run holds the folder. Returns the name and size in bytes of each file in it."""
+
+    def unlock(self) -> None:
+        """Lets another run have the folder, once any write that has begun is over."""
+
+    async def append(self, name: str, content: bytes) -> None:
+        """Returns once the content is synced. After an error, the file may end in a part of it."""
+
+    async def replace(self, name: str, content: bytes) -> None:
+        """Returns once the content is synced. A crash leaves the old content or the new."""
+
+    async def read(self, name: str) -> bytes: ...
+
+    async def remove(self, name: str) -> None: ...

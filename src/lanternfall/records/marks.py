@@ -1,0 +1,168 @@
+"""Marks, which are the recorders' promises about the log, and the stretches of time that they cover.
+
+A resume is served only after two recorders of one trio have taken its fact, under a stamp that lies within its
+request's life. Any two of three share a recorder with any other two. So if two recorders of every trio vouch for
+each moment of that life, no resume that was served is missing.
+
+The marks are also the roster. A recorder takes nothing until the log has a mark of it, so a trio is needed from
+its first mark until its closing ones.
+"""
+
+from collections.abc import Iterable
+from itertools import pairwise
+
+import msgspec
+from msgspec import Struct
+
+FOREVER_MS = 2**62
+# Facts reach the log ahead of the marks that speak for them, by at most this much of stamp time.
+_AHEAD_OF_MARKS_MS = 10_000
+OPERATOR = ""  # In place of a recorder's name, in the mark that retires a trio whose recorders are gone.
+
+
+def trio_name(recorders: Iterable[str]) -> str:
+    return "+".join(recorders)
+
+
+def recorders_of(trio: str) -> list[str]:
+    """Returns its three recorders' names, or the only one's in a fleet that is too small for three."""
+    return trio.split("+")
+
+
+def quorum_of(trio: str) -> int:
+    return len(recorders_of(trio)) // 2 + 1
+
+
+class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
+    """Says that the log has all that a recorder took with stamps to `through_ms`, and that it takes no more such.
+
+    It is stored, and its tag is the format's version. A later mark with the same `key` replaces it.
+    """
+
+    trio: str
+    recorder: str
+    started_ms: int  # Names the run, which takes only later stamps.
+    from_ms: int  # No earlier run took a later stamp, so for those the mark relies on no disk.
+    intact_from_ms: int  # For later stamps, the disk showed no sign of having lost what earlier runs took.
+    through_ms: int
+    is_closing: bool = False  # The recorder takes nothing more, until a later run of it is in the log.
+
+    @property
+    def key(self) -> tuple[str, str, int]:
+        return self.trio, self.recorder, self.started_ms
+
+
+Gap = tuple[int, int]  # The moments after the first, up to and including the second.
+
+
+encode_mark = msgspec.msgpack.Encoder().encode
+decode_mark = msgspec.msgpack.Decoder(Mark).decode
+
+
+class CoverageState(Struct, frozen=True, tag=1):
+    """All that a `Coverage` knows, for a checkpoint."""
+
+    marks: tuple[Mark, ...] = ()
+    voids: tuple[Gap, ...] = ()
+
+
+class Coverage:
+    """The moments for which a set of marks proves that no saved resume is missing."""
+
+    def __init__(self, marks: Iterable[Mark] = (), voids: Iterable[Gap] = ()) -> None:
+        self._voids: list[Gap] = []
+        self._runs: dict[str, dict[tuple[str, str, int], Mark]] = {}
+        self._gaps: dict[str, list[Gap]] = {}  # Worked out on demand, for each trio.
+        for mark in marks:
+            self.add(mark)
+        self._voids += voids
+
+    @classmethod
+    def from_state(cls, state: CoverageState) -> "Coverage":
+        return cls(state.marks, state.voids)
+
+    def state(self) -> CoverageState:
+        return CoverageState(tuple(self.marks), tuple(self._voids))
+
+    @property
+    def newest_ms(self) -> int:
+        """How far the furthest mark has got, or 0. It is a lower bound on the fleet's time."""
+        return max((mark.through_ms for mark in self.marks), default=0)
+
+    def void(self) -> None:
+        """Notes that the log has lost entries here, so later marks may speak for facts that it lacks."""
+        trios = ([mark for mark in runs.values() if not mark.is_closing] for runs in self._runs.values())
+        lasts_ms = [max(mark.through_ms for mark in marks) for marks in trios if marks]
+        self._voids.append((max(min(lasts_ms, default=0) - _AHEAD_OF_MARKS_MS, 0), FOREVER_MS))
+
+    @property
+    def marks(self) -> list[Mark]:
+        """The last mark of each run."""
+        return [mark for runs in self._runs.values() for mark in runs.values()]
+
+    def add(self, mark: Mark) -> None:
+        until_ms = mark.through_ms + _AHEAD_OF_MARKS_MS
+        self._voids = [(after, until_ms if end == FOREVER_MS else end) for after, end in self._voids]
+        runs = self._runs.setdefault(mark.trio, {})
+        known = runs.get(mark.key)
+        if not known or (mark.is_closing, mark.through_ms) > (known.is_closing, known.through_ms):
+            runs[mark.key] = mark
+            self._gaps.pop(mark.trio, None)
+
+    def covers(self, from_ms: int, through_ms: int) -> bool:
+        """Whether every trio has covered both of those moments, and all between them."""
+        return self.covered_through_ms(from_ms) >= through_ms
+
+    def covered_through_ms(self, from_ms: int) -> int:
+        """Returns how far the coverage runs unbroken from that moment, or less than it if it is not covered."""
+        ends_ms = [self._covered_through_ms(trio, from_ms) for trio in self._runs]
+        return min(min(ends_ms, default=from_ms - 1), _before_next(self._voids, from_ms))
+
+    def lagging(self, from_ms: int, through_ms: int) -> list[str]:
+        """Returns the trios that have not covered that stretch."""
+        return [trio for trio in self._runs if self._covered_through_ms(trio, from_ms) < through_ms]
+
+    def forget_before(self, at_ms: int) -> None:
+        """Drops the runs that ended earlier and have a successor. Earlier moments may then show as not covered."""
+        for trio, runs in self._runs.items():
+            newest_ms = {mark.recorder: mark.started_ms for _, mark in sorted(runs.items())}
+            for key, mark in list(runs.items()):
+                if mark.started_ms < newest_ms[mark.recorder] and _reach_ms(mark, runs.values()) < at_ms:
+                    del runs[key]
+                    self._gaps.pop(trio, None)
+
+    def _covered_through_ms(self, trio: str, from_ms: int) -> int:
+        if (gaps := self._gaps.get(trio)) is None:
+            gaps = self._gaps[trio] = _gaps_of(trio, list(self._runs[trio].values()))
+        return _before_next(gaps, from_ms)
+
+
+def _before_next(gaps: list[Gap], from_ms: int) -> int:
+    return min((max(after, from_ms - 1) for after, through in gaps if through >= from_ms), default=FOREVER_MS)
+
+
+def _reach_ms(mark: Mark, marks: Iterable[Mark]) -> int:
+    """Returns the last moment that a mark speaks for. A closing mark holds until its recorder starts again."""
+    if not mark.is_closing:
+        return mark.through_ms
+    later_runs = (each for each in marks if each.started_ms > mark.started_ms)
+    starts_ms = (each.started_ms for each in later_runs if mark.recorder in (each.recorder, OPERATOR))
+    return min(starts_ms, default=FOREVER_MS)
+
+
+def _gaps_of(trio: str, marks: list[Mark]) -> list[Gap]:
+    size, quorum = len(recorders_of(trio)), quorum_of(trio)
+    reaches = [(mark, _reach_ms(mark, marks)) for mark in marks]
+
+    def is_covered(at_ms: int) -> bool:
+        past = [mark for mark, reach_ms in reaches if reach_ms >= at_ms]
+        running = {mark.recorder for mark in past if mark.from_ms < at_ms}
+        if len(running) >= quorum or OPERATOR in running:
+            return True
+        # Restarts overlapped. Once all have shipped their disks, a saved fact is missing only if two disks lost it.
+        shipped = {mark.recorder for mark in past} - {OPERATOR}
+        intact = {mark.recorder for mark in past if mark.intact_from_ms < at_ms} - {OPERATOR}
+        return len(shipped) == size and len(intact) >= quorum
+
+    edges_ms = {ms for mark, reach_ms in reaches for ms in (mark.from_ms, mark.intact_from_ms, reach_ms)}
+    return [gap for gap in pairwise(sorted({0, FOREVER_MS, *edges_ms})) if not is_covered(gap[1])]
