@@ -7,7 +7,7 @@ from lanternfall.records.marks import Coverage
 
 class MarkSource(Protocol):
     async def coverage(self, partition: int) -> Coverage:
-        """Returns a copy with every mark that the partition had confirmed before this call. It may raise `StoreAway`."""
+        """Has every mark that the partition had confirmed before this call. It may raise `StoreAway`."""
 
 
 class Clock(Protocol):
