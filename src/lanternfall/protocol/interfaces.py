@@ -77,6 +77,13 @@ class ApiServerInterface(Protocol):
         """Whether its client has any of the reply. One that is not streamed has none until the end."""
         return True
 
+    def attempt_stopped(self, request: Request) -> None:
+        """Says that a resume's pod is well, but no longer runs the attempt. The core will start another.
+
+        The API server prevents that by cancelling the request, and may submit it again later.
+        """
+        return
+
     def start_afresh(self, request: Request) -> None:
         """Forgets the tokens so far, of which the client has none. `deliver` then begins again."""
         return

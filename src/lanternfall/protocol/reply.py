@@ -32,6 +32,12 @@ DIVERGED = EngineFailure(
     "resume_mismatch",
     "The engine was lost, and the reply that another made differs from what was delivered.",
 )
+UNKNOWN_EXTENT = EngineFailure(
+    409,
+    "resume_mismatch",
+    "The reply's pod and a scheduler were lost, so what was sent after that event is not known. "
+    "If it is the last that you received, resume with X-Is-Latest: 1.",
+)
 ENGINE_DIED = EngineFailure(
     502, "engine_error", "Engines died while they had this request, so it was not given to another."
 )

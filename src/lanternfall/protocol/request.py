@@ -48,6 +48,7 @@ class Resume:
     # Whether no client can have more than `furthest`: this one says so, or every connection is accounted for.
     is_sure: bool = False
     has_ended: bool = False  # A connection is on record as completed or failed, so nothing new may be added.
+    is_checked: bool = False  # The records show that no other attempt followed the one at `decode_pod`.
 
     @property
     def furthest(self) -> tuple[int, int]:
