@@ -71,10 +71,14 @@ class Tls:
         """HTTP clients prove themselves with a key, not a certificate."""
         return self._context(ssl.PROTOCOL_TLS_SERVER)
 
-    def forget_files(self) -> None:
-        """For a process that has just been forked, and must not keep the certificates that its parent read."""
+    def read_files(self) -> None:
+        """Makes every context now, so that files which are replaced later cannot fail a running process.
+
+        A process that has just been forked calls this too, and so keeps no certificate that its parent read.
+        """
         for name in "dialling", "for_peers", "for_http":
             vars(self).pop(name, None)
+            getattr(self, name)
 
     def _context(self, protocol: int) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)

@@ -208,7 +208,7 @@ class Machine:
     ) -> None:
         def run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
             if setup.tls:
-                setup.tls.forget_files()
+                setup.tls.read_files()
             if spec.name == DASHBOARD_NODE:
                 run_dashboard(setup, pipe)
             else:
@@ -380,7 +380,7 @@ def tls_from(directory: Path, hosts: Iterable[str]) -> Tls:
             write_atomically(tls.ca_file, authority.cert_pem.bytes())
     except OSError as error:
         raise InputError(f"--tls {directory}: {error.strerror}") from None
-    _ = tls.dialling  # Bad files are reported now, and once.
+    tls.read_files()  # Bad files are reported now, and once.
     return tls
 
 
