@@ -80,5 +80,5 @@ def test_only_what_nodes_read_at_their_start_calls_for_a_restart_and_only_some_o
 def test_one_key_cannot_belong_to_two_tenants():
     tenants = tuple(replace(each, key_sha256=("ab" * 32,)) for each in TENANTS)
     assert list(problems(replace(load_fleet("laptop"), tenants=tenants))) == [
-        "`tenants` lists the key abababab... twice"
+        f"`tenants` lists the key {'ab' * 32} twice"
     ]

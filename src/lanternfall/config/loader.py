@@ -6,6 +6,7 @@ that run the `lanternfall` fleet's GPUs in another way. A variant is derived aft
 same GPUs, links and schedulers at every scale.
 """
 
+import os
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
@@ -17,6 +18,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.engines import device_in, endpoints_in, step_tokens_in
 from lanternfall.config.errors import InputError
+from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, STORE_COUNTS, Fleet
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.config.settings import (
@@ -40,17 +42,10 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
     if name_or_path in DERIVED:
         return checked(derived_fleet(name_or_path, load_fleet(BASE), scale), f"fleet {name_or_path}")
     path = BUILT_IN.get(name_or_path, Path(name_or_path))
-    try:
-        text = path.read_bytes()
-        if path.suffix == ".json":
-            fleet = msgspec.json.decode(text, type=Fleet)
-        else:
-            fleet = msgspec.toml.decode(text, type=Fleet)
-    except OSError as error:
+    if not os.path.exists(path):
         names = ", ".join(sorted([*BUILT_IN, *DERIVED]))
-        raise InputError(f"fleet {name_or_path}: {error.strerror}; the built-in fleets are {names}") from None
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"fleet {name_or_path}: {error}") from None
+        raise InputError(f"fleet {name_or_path}: No such file or directory; the built-in fleets are {names}")
+    fleet = read_settings_file(path, Fleet, f"fleet {name_or_path}")
     if problem := next(problems(fleet), None):
         raise InputError(f"fleet {name_or_path}: {problem}")
     return checked(fleet.scaled(scale), f"fleet {name_or_path}")
@@ -94,7 +89,7 @@ def problems(fleet: Fleet) -> Iterator[str]:
     """What is wrong between fields. The types have already checked each field alone."""
     yield from _repeats("regions", (region.name for region in fleet.regions))
     yield from _repeats("tenants", (tenant.name for tenant in fleet.tenants))
-    keys = (f"the key {digest[:8]}..." for tenant in fleet.tenants for digest in set(tenant.key_sha256))
+    keys = (f"the key {digest}" for tenant in fleet.tenants for digest in set(tenant.key_sha256))
     yield from _repeats("tenants", keys)
     yield from _repeats("links", (f"{link.source} to {link.target}" for link in fleet.links))
     if DEFAULT_PROFILE not in fleet.profiles:

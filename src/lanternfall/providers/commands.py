@@ -25,7 +25,7 @@ from msgspec import Meta, Struct
 from msgspec import field as struct_field
 
 from lanternfall.config.cost_model import Positive
-from lanternfall.config.errors import InputError
+from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
 from lanternfall.controller.observation import Silence
@@ -252,10 +252,7 @@ class Commands(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
 
 def read_commands(path: Path) -> Commands:
-    try:
-        return msgspec.toml.decode(path.read_bytes(), type=Commands)
-    except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"--commands {path}: {getattr(error, 'strerror', error)}") from None
+    return read_settings_file(path, Commands, f"--commands {path}")
 
 
 class CommandProvider:

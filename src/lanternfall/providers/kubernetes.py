@@ -23,6 +23,7 @@ from lightkube.types import PatchType
 from msgspec import Struct, field
 
 from lanternfall.config.errors import InputError
+from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.controller.reconciler import list_prices
 from lanternfall.protocol.node import Node
@@ -55,10 +56,7 @@ class Place(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def read_places(path: Path) -> dict[str, Place]:
-    try:
-        return msgspec.toml.decode(path.read_bytes(), type=dict[str, Place])
-    except (OSError, ValueError) as error:
-        raise InputError(f"--kubernetes {path}: {getattr(error, 'strerror', error)}") from None
+    return read_settings_file(path, dict[str, Place], f"--kubernetes {path}")
 
 
 def require_every_region(places: dict[str, Place], fleet: Fleet) -> None:

@@ -323,7 +323,7 @@ def _named_in(value: Any) -> set[str]:
 
 def read_template(path: Path) -> str:
     try:
-        return _content_of(path).decode()
+        return _content_of(path).decode("utf-8-sig")
     except (OSError, UnicodeDecodeError) as error:
         raise InputError(f"chat template {path}: {error}") from None
 
