@@ -26,7 +26,7 @@ from typing import Protocol, cast
 import httptools
 
 from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
-from lanternfall.api.http.orphans import Orphans, unacked_bytes
+from lanternfall.api.http.orphans import Orphans, unacked_bytes, unread_bytes
 from lanternfall.api.tenants.quotas import PoolUsage, Quota, Quotas
 from lanternfall.runtime.inlet import read_at_s, unread_s
 
@@ -40,6 +40,8 @@ _HEADER_OVERHEAD_BYTES = 128  # Of the Python objects around a header's name and
 CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
 KERNEL_BUFFER_BYTES = 128 * 1024  # Each way. Enough for a burst of events, which would otherwise be merged.
 _TCP_ESTABLISHED = 1
+# Some builds of Python, such as conda-forge's, were made with headers that lack this name.
+_TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else 0x201
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
 MAX_WAIT_FOR_CPU_S = 5.0
 _NEXT_TRY_S = 0.5  # The longest that the shipped client pauses between tries.
@@ -142,7 +144,7 @@ def limit_buffers(transport: asyncio.Transport) -> None:
     transport.set_write_buffer_limits(CONGESTED_BYTES)
     if not transport.is_closing():
         set_option = transport.get_extra_info("socket").setsockopt
-        set_option(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_BUFFER_BYTES)
+        set_option(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, KERNEL_BUFFER_BYTES)
         for option in socket.SO_SNDBUF, socket.SO_RCVBUF:  # Linux doubles what it is told.
             set_option(socket.SOL_SOCKET, option, KERNEL_BUFFER_BYTES // 2)
 
@@ -236,6 +238,7 @@ class HttpConnection(asyncio.Protocol):
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
         self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
         self._is_new = True
+        self._was_paused = False  # Whether we have stopped reading during the incoming request.
         self._is_torn = self._is_padded = False
         self._mend = b""
         self._came_s = inf  # When the kernel got the bytes that are being read, if they begin a request.
@@ -379,9 +382,15 @@ class HttpConnection(asyncio.Protocol):
             _refuse_instead(request, routed, _no_room_for(routed))
             self._serve_next(in_turn=True)
         elif self._receiving:
-            self._give_up(TOO_SLOW)
+            self._give_up(self._why_unfinished())
         else:
             self._close()
+
+    def _why_unfinished(self) -> ApiError:
+        """The error for a request whose time is up. Its client is blamed only if we read all that it sent."""
+        if not (self._was_paused or unread_bytes(self.transport.get_extra_info("socket").fileno())):
+            return TOO_SLOW
+        return _no_room_for(self._routed) if self._routed else replace(CROWDED)
 
     def _make_last_call(self, error: ApiError) -> None:
         """The resume is still being read, or waits for CPU time."""
@@ -583,7 +592,7 @@ class HttpConnection(asyncio.Protocol):
         if self._receiving or self._waiting or self._heads:
             self._charge_heads()
         if is_sending and not (self.quota.cpu.is_free(started_s) or self.transport.is_closing()):
-            self._paused = True
+            self._paused = self._was_paused = True
             self.transport.pause_reading()
             self.quota.cpu.wait(self._take_turn)
             if self._routed and not self.busy:
@@ -654,6 +663,7 @@ class HttpConnection(asyncio.Protocol):
         now_s = time.monotonic()
         self._incoming, self._receiving = HttpRequest(min(now_s, self._came_s)), True
         self._headers = self._body_bytes = self._chunks = 0
+        self._was_paused = False
         if not self._waiting:
             self.expires_s = now_s + REQUEST_S
 

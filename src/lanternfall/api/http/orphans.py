@@ -26,6 +26,11 @@ def unacked_bytes(descriptor: int) -> int:
     return int.from_bytes(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
+def unread_bytes(descriptor: int) -> int:
+    """How many bytes the kernel has received that this process has not read."""
+    return int.from_bytes(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+
 class Orphans:
     """Those of one port."""
 
