@@ -1,0 +1,308 @@
+"""Reads one of the store's logs by sequence number, wherever its messages now are.
+
+A log's newest messages are in its JetStream stream, the *live log*. An archiver beside each store node copies them
+to files (`cluster/store/archive/`), and answers for them once they have left the stream. A message keeps its number
+for good, even in a store that was restored, so a reader needs only the last number that it has seen.
+"""
+
+import asyncio
+import base64
+import calendar
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from datetime import datetime
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+from msgspec import Struct
+from nats.aio.msg import Msg
+from nats.errors import Error as NatsError
+
+from lanternfall.runtime.node import CONTROL_TABLE
+from lanternfall.runtime.process import rest, stop_if_cancelled
+from lanternfall.runtime.store import NO_MESSAGE, TIMEOUT_S, StoreAway, StoreConnection, Table
+
+T = TypeVar("T")
+
+NEAREST = (
+    "any"  # In place of a rank. NATS prefers the archiver of the server that the caller is connected to.
+)
+ORIGIN = "origin"  # In a restored stream's metadata: the number that the log began with, in its first store.
+BATCH_BYTES = 2**20
+NO_LIMIT = 2**63 - 1
+_BATCH_MESSAGES = 1024
+_ARCHIVER_S = 5.0
+_BEHIND_S = 0.02
+# JetStream adds these to each message of a direct read.
+_ADDED_HEADERS = frozenset(
+    f"Nats-{name}" for name in ("Stream", "Subject", "Sequence", "Time-Stamp", "Num-Pending", "Last-Sequence")
+)
+
+
+class Message(Struct, frozen=True, array_like=True, gc=False):
+    seq: int
+    at_ns: int  # By the clock of the stream's leader.
+    subject: str
+    headers: bytes  # As NATS stores them, or empty.
+    body: bytes
+
+
+class Batch(Struct):
+    """Every message that was asked for, up to `through`, apart from those that are `lost` or `dropped`."""
+
+    through: int
+    messages: list[Message] = []
+    is_at_end: bool = False
+    # First and last numbers of which no copy is left. A restore leaves one such range, for its unsaved tail.
+    lost: list[tuple[int, int]] = []
+    dropped: bool = False  # The oldest of them had been released, and have made room.
+    kept_since_ms: int = 0  # With `dropped`: the date of the oldest message that is still kept.
+
+
+class ArchiveQuery(Struct, frozen=True):
+    stream: str
+    after: int
+    subject: str | None = None
+    through: int = NO_LIMIT
+
+
+class ArchiveAnswer(Struct):
+    batch: Batch | None  # None if this archive lacks the next number.
+    next_held: int = NO_LIMIT  # In that case, the first later number that it has.
+
+
+class LiveState(NamedTuple):
+    """A stream as its leader describes it."""
+
+    config: dict[str, Any]
+    first: int
+    last: int
+    size_bytes: int
+    whole_from: int  # No message is missing from this number on. NATS skips the rest of a damaged file.
+
+    @property
+    def origin(self) -> int:
+        return origin_of(self.config)
+
+
+def origin_of(config: Mapping[str, Any]) -> int:
+    return int(config.get("metadata", {}).get(ORIGIN) or config.get("first_seq") or 1)
+
+
+def is_table(config: Mapping[str, Any]) -> bool:
+    return bool(config.get("max_msgs_per_subject") == 1)
+
+
+async def stream_names(connection: StoreConnection) -> list[str]:
+    if "error" in (reply := await connection.ask("$JS.API.STREAM.NAMES", b"")):
+        raise StoreAway
+    return sorted(reply.get("streams") or ())
+
+
+async def release(connection: StoreConnection, stream: str, before_seq: int) -> None:
+    """Lets archives drop the messages before that number, if they need the room. Until then they keep all."""
+    await Table(connection, CONTROL_TABLE).put(f"released/{stream}", b"%d" % before_seq)
+
+
+async def released_before(connection: StoreConnection, stream: str) -> int:
+    return int((await Table(connection, CONTROL_TABLE).get(f"released/{stream}")).value or 0)
+
+
+def archiver_subject(call: str, rank: int | str) -> str:
+    return f"archive.{call}.{rank}"
+
+
+async def ask_archiver(
+    connection: StoreConnection,
+    call: str,
+    rank: int | str,
+    question: object,
+    answer_type: type[T],
+    within_s: float = _ARCHIVER_S,
+) -> T:
+    with _errors_as_away():
+        body = msgspec.msgpack.encode(question)
+        reply = await connection.client.request(archiver_subject(call, rank), body, within_s)
+    if not reply.data:  # The archiver could not answer, and its log says why.
+        raise StoreAway
+    return msgspec.msgpack.decode(reply.data, type=answer_type)
+
+
+class LiveLog:
+    """One JetStream stream. Any replica may answer a read, since each has a prefix of the leader's messages."""
+
+    def __init__(self, connection: StoreConnection, stream: str) -> None:
+        self._connection, self._stream = connection, stream
+
+    async def state(self) -> LiveState:
+        await self._connection.confirm_leader(self._stream)
+        info = await self._info({})
+        config, state = info["config"], info["state"]
+        first = whole_from = max(state["first_seq"], 1)
+        if state.get("num_deleted") and not is_table(config):
+            deleted = (await self._info({"deleted_details": True}))["state"].get("deleted") or [0]
+            whole_from = max(first, max(deleted) + 1)
+        return LiveState(config, first, state["last_seq"], state["bytes"], whole_from)
+
+    async def read(self, after: int, subject: str | None = None) -> tuple[list[Message], int]:
+        """Returns one replica's next messages, and how many more it says that it has."""
+        query = {"seq": after + 1, "next_by_subj": subject or ">", "batch": _BATCH_MESSAGES}
+        messages: list[Message] = []
+        with _errors_as_away():
+            async with self._connection.ask_for_batch(
+                f"$JS.API.DIRECT.GET.{self._stream}", query | {"max_bytes": BATCH_BYTES}, TIMEOUT_S
+            ) as next_reply:
+                while "Status" not in (headers := (reply := await next_reply()).headers or {}):
+                    if int(headers.get("Nats-Last-Sequence", 0)) > (messages[-1].seq if messages else after):
+                        raise StoreAway  # The client library dropped a message.
+                    messages.append(_message_in(reply, headers))
+        if headers["Status"] not in ("204", "404"):
+            raise StoreAway
+        return messages, int(headers.get("Nats-Num-Pending", 0))
+
+    async def from_leader(self, seq: int) -> Message | None:
+        await self._connection.confirm_leader(self._stream)
+        query = msgspec.json.encode({"seq": seq})
+        reply = await self._connection.ask(f"$JS.API.STREAM.MSG.GET.{self._stream}", query)
+        if found := reply.get("message"):
+            headers, body = (base64.b64decode(found.get(part, "")) for part in ("hdrs", "data"))
+            return Message(seq, _nanoseconds(found["time"]), found["subject"], headers, body)
+        if reply["error"].get("err_code") != NO_MESSAGE:
+            raise StoreAway
+        return None
+
+    async def last_of(self, subject: str) -> int:
+        reply = await self._connection.ask_for_last(self._stream, subject)
+        if found := reply.get("message"):
+            return int(found["seq"])
+        if reply["error"].get("err_code") != NO_MESSAGE:
+            raise StoreAway
+        return 0
+
+    async def _info(self, options: dict[str, bool]) -> dict[str, Any]:
+        info = await self._connection.ask(f"$JS.API.STREAM.INFO.{self._stream}", msgspec.json.encode(options))
+        # While there is no leader any replica answers, and it may be behind.
+        if "error" in info or not info.get("cluster", {"leader": "alone"}).get("leader"):
+            raise StoreAway
+        return info
+
+
+class LogReader:
+    """Joins a log's archive and its live log. Every method raises `StoreAway` if it cannot be sure."""
+
+    def __init__(self, connection: StoreConnection, stream: str) -> None:
+        self._connection, self._stream = connection, stream
+        self._live = LiveLog(connection, stream)
+        self._state: LiveState | None = None  # The latest that was seen. A live log's start only moves on.
+
+    async def read(self, after: int, subject: str | None = None, through: int = NO_LIMIT) -> Batch:
+        """Returns the next messages, in order. `subject` may have wildcards.
+
+        With `is_at_end`, nothing is left that was confirmed before this call, or nothing up to `through`.
+        """
+        state = self._state or await self._refresh()
+        after = max(after, state.origin - 1)
+        if after >= through:
+            return Batch(after, is_at_end=True)
+        if after + 1 < state.whole_from:
+            batch = await self._read_archived(ArchiveQuery(self._stream, after, subject, through))
+        elif subject:
+            batch = await self._read_live_subject(after, subject)
+        else:
+            batch = await self._read_live(after)
+        if batch.through >= through:
+            batch.messages = [message for message in batch.messages if message.seq <= through]
+            batch.through, batch.is_at_end = through, True
+        return batch
+
+    async def read_all(self, subject: str | None = None, after: int = 0, through: int = NO_LIMIT) -> Batch:
+        """Reads on to the end, and returns it all as one batch."""
+        whole = Batch(after)
+        while not whole.is_at_end:
+            batch = await self.read(whole.through, subject, through)
+            whole.messages += batch.messages
+            whole.lost += batch.lost
+            whole.dropped |= batch.dropped
+            whole.kept_since_ms = max(whole.kept_since_ms, batch.kept_since_ms)
+            whole.through, whole.is_at_end = batch.through, batch.is_at_end
+        return whole
+
+    async def _refresh(self) -> LiveState:
+        self._state = await self._live.state()
+        return self._state
+
+    async def _read_live(self, after: int) -> Batch:
+        messages = consecutive((await self._live.read(after))[0], after)
+        if messages:
+            return Batch(messages[-1].seq, messages)
+        state = await self._refresh()
+        if state.whole_from <= after + 1 <= state.last:  # That replica is behind, or cannot read the message.
+            found = await self._live.from_leader(after + 1)
+            if found is None and (await self._refresh()).whole_from <= after + 1:
+                raise StoreAway
+            return Batch(found.seq, [found]) if found else Batch(after)
+        return Batch(after, is_at_end=after >= state.last)
+
+    async def _read_live_subject(self, after: int, subject: str) -> Batch:
+        last = await self._live.last_of(subject)
+        messages: list[Message] = []
+        through, expected = after, 0
+        with _errors_as_away():
+            async with asyncio.timeout(TIMEOUT_S) as patience:
+                # A replica skips a message that it cannot read, but counts it among those to come.
+                while through < last or len(messages) < expected:
+                    more, pending = await self._live.read(through, subject)
+                    if not more:
+                        if (await self._refresh()).whole_from > after + 1:
+                            return Batch(after)
+                        await rest(_BEHIND_S)
+                        continue
+                    messages += more
+                    if through < last:
+                        expected = max(expected, len(messages) + pending)
+                    through = more[-1].seq
+                    patience.reschedule(asyncio.get_running_loop().time() + TIMEOUT_S)
+        if (await self._refresh()).whole_from > after + 1:  # The start was purged before or as it was read.
+            return Batch(after)
+        return Batch(through, messages, is_at_end=True)
+
+    async def _read_archived(self, query: ArchiveQuery) -> Batch:
+        for rank in (NEAREST, *range(await self._connection.ask_copies())):
+            with suppress(StoreAway):
+                if batch := (await ask_archiver(self._connection, "read", rank, query, ArchiveAnswer)).batch:
+                    return batch
+        self._state = None
+        raise StoreAway
+
+
+def consecutive(messages: list[Message], after: int) -> list[Message]:
+    """Returns those up to the first missing number."""
+    count = next((n for n, each in enumerate(messages) if each.seq != after + 1 + n), len(messages))
+    return messages[:count]
+
+
+def _message_in(reply: Msg, headers: dict[str, str]) -> Message:
+    own = "".join(f"{name}: {value}\r\n" for name, value in headers.items() if name not in _ADDED_HEADERS)
+    return Message(
+        int(headers["Nats-Sequence"]),
+        _nanoseconds(headers["Nats-Time-Stamp"]),
+        headers["Nats-Subject"],
+        f"NATS/1.0\r\n{own}\r\n".encode() if own else b"",
+        reply.data,
+    )
+
+
+def _nanoseconds(stamp: str) -> int:
+    """Parses Go's RFC 3339 time in UTC. Python's own parser stops at microseconds."""
+    whole, _, fraction = stamp.removesuffix("Z").partition(".")
+    return calendar.timegm(datetime.fromisoformat(whole).timetuple()) * 10**9 + int(fraction.ljust(9, "0"))
+
+
+@contextmanager
+def _errors_as_away() -> Iterator[None]:
+    try:
+        yield
+    except (NatsError, OSError):  # `TimeoutError` is an `OSError`.
+        raise StoreAway from None
+    finally:
+        stop_if_cancelled()
