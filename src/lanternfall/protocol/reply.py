@@ -1,6 +1,8 @@
 """What a reply is made of besides its tokens, and the ways in which it can end."""
 
+from array import array
 from enum import Enum
+from typing import Any
 
 from msgspec import Struct
 
@@ -11,6 +13,55 @@ class Delta(Struct, frozen=True, array_like=True, gc=False):
     tokens: bytes
     choice: bytes  # The JSON of its one choice.
     reasoning_tokens: int | None = None  # With the last: those of the whole reply, if the engine counts them.
+
+
+StopReason = str | int | None  # As in vLLM: the stop string or token, unless it was the tokenizer's own EOS.
+
+
+class Finish(Struct, frozen=True, gc=False):
+    """Why a choice has ended."""
+
+    reason: str
+    stop_reason: StopReason = None
+    choice: int = 0
+    is_told: bool = False  # The stream's last `ParsedDelta` has said so already.
+
+
+class Text(Struct, frozen=True, gc=False):
+    """The next tokens of a reply, and their text."""
+
+    tokens: "array[int]"
+    text: str
+
+
+class ParsedDelta(Struct, frozen=True, gc=False):
+    """The next tokens of one choice, as the engine's own parsers read them."""
+
+    tokens: "array[int]"
+    choice: int
+    text: str  # Of a completion.
+    message: dict[str, Any]  # Of a chat: its new content, reasoning and tool calls, under the engine's names.
+    logprobs: dict[str, list[Any]] | None
+    finish: Finish | None
+
+
+# What a reply's source hands to its dialect. These stay inside the API server.
+ReplyEvent = Text | ParsedDelta
+
+
+class WholeReply(Struct, frozen=True, gc=False):
+    """A reply that is not streamed."""
+
+    tokens: "array[int]"
+    content: Text | list[dict[str, Any]]  # For a passthrough, the engine's own choices.
+    finish: Finish
+
+
+class Usage(Struct, frozen=True, gc=False):
+    prompt_tokens: int
+    cached_tokens: int | None
+    completion_tokens: int
+    reasoning_tokens: int | None = None
 
 
 class EngineFailure(Struct, frozen=True, array_like=True, gc=False):

@@ -5,32 +5,18 @@ must still survive a failover, so a `Transcript` records how much of each field 
 attempt is passed on only from there.
 """
 
-import time
+from array import array
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from collections import deque
-from functools import partial
+from collections.abc import Callable
 from typing import Any, TypeVar
 from zlib import crc32
 
 import msgspec
 
-from lanternfall.api.errors import HUNG_UP, MISMATCH, UNREAD
-from lanternfall.api.http.connection import HttpConnection
-from lanternfall.api.intake import ParsedRequest
-from lanternfall.api.reply.writer import (
-    DONE,
-    ResponseStream,
-    StopReason,
-    StreamOwner,
-    id_line,
-    to_json,
-    usage,
-)
-from lanternfall.api.request_log.records import Event
 from lanternfall.api.resume.kept import MAX_SHORT_BYTES
-from lanternfall.native.events import HOLE
-from lanternfall.protocol.peers import KeepReply
-from lanternfall.protocol.reply import Delta
+from lanternfall.api.tenants.quotas import Quota
+from lanternfall.protocol.reply import Delta, Finish, ParsedDelta, ReplyEvent, StopReason, WholeReply
 from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
 
 _DELTA_OVERHEAD_BYTES = 200  # Of the Python objects around a delta's bytes.
@@ -132,32 +118,56 @@ class Transcript:
         return run[repeated:]
 
 
-class PassthroughStream(ResponseStream):
-    """A reply whose text is the engine's own: its tool calls, reasoning and logprobs, as its parsers gave them.
+class DeltaSource:
+    """The source of a passthrough reply: its tool calls, reasoning and logprobs, as the engine's parsers gave them.
 
     Its tokens still come the usual way, and are counted and checked as any reply's are. A delta waits until its
-    tokens have been released, and is then written without whatever the client already has. A reply that is not
+    tokens have been released, and is then given out without whatever the client already has. A reply that is not
     streamed is the engine's own unstreamed answer, and comes all at once.
 
-    A delta with logprobs takes kilobytes, so those that wait are charged to their tenant. Once it has no room
-    for more, its streams that are not being read end with an error. Those of a short reply are also
-    kept for `CompletedReplies`, while the room for prompts is less than half full.
+    A delta with logprobs takes kilobytes, so those that wait are charged to their tenant. Those of a short
+    resumable reply are also packed for `CompletedReplies`, while the room for prompts is less than half full.
     """
 
-    def __init__(self, owner: StreamOwner, connection: HttpConnection, parsed: ParsedRequest) -> None:
-        super().__init__(owner, connection, parsed)
-        self._transcript = Transcript(parsed.resume_token.transcript if parsed.resume_token else "")
+    may_be_bypassed = False
+    has_matched_stop = False  # The engine matches the stop strings.
+
+    def __init__(self, quota: Quota, choices: int, *, is_resumable: bool, end: int, mark: str) -> None:
+        self.end = end
+        self._quota = quota
+        self._choices = choices
+        self._is_resumable = is_resumable
+        self._transcript = Transcript(mark)
+        self._backlog = array("I")
         self._waiting: deque[tuple[int, Delta]] = deque()  # Each with the position at which it ends.
-        self._received_tokens = self._waiting_bytes = 0
-        self._packed, self._packed_count, self._packed_charge_bytes = bytearray(), 0, 0
+        self._received_tokens = 0
+        self._waiting_bytes = 0
+        self._packed = bytearray()
+        self._packed_count = 0
         self._has_packed_all = False
+
+    @property
+    def mark(self) -> str:
+        return self._transcript.mark
+
+    @property
+    def reasoning_tokens(self) -> int | None:
+        return self._transcript.reasoning_tokens
+
+    @property
+    def end_to_keep(self) -> int:
+        return self.end
+
+    def take(self, tokens: list[int], end: int) -> None:
+        self._backlog.extend(tokens)
+        self.end = end
 
     def take_deltas(self, deltas: list[Delta], *, from_start: bool) -> None:
         if from_start:
             self._transcript.start_again()
             self._drop_waiting()
             self._received_tokens = 0
-            self._forget_packed(starts_again=self.parsed.is_resumable)
+            self._forget_packed(starts_again=self._is_resumable)
         if self._has_packed_all:
             self._pack(deltas)
         for delta in deltas:
@@ -165,142 +175,94 @@ class PassthroughStream(ResponseStream):
             self._waiting.append((self._received_tokens, delta))
         self._charge(sum(map(_size_bytes, deltas)))
 
-    def _pack(self, deltas: list[Delta]) -> None:
-        more, room = b"".join(map(msgspec.msgpack.encode, deltas)), self.parsed.account.quota.prompt_bytes
-        if len(self._packed) + len(more) < MAX_SHORT_BYTES - 8 and room.has_room(room.pool.capacity // 2):
-            self._packed += more
-            self._packed_count += len(deltas)
-            self._charge_packed(len(more))
-        else:
-            self._forget_packed(starts_again=False)
+    def start_afresh(self) -> None:
+        del self._backlog[:]
+        self.end = GOES_ON
 
-    def _forget_packed(self, starts_again: bool) -> None:
-        self._packed, self._packed_count, self._has_packed_all = bytearray(), 0, starts_again
-        self._charge_packed(-self._packed_charge_bytes)
+    def next_event(self, position: int) -> ReplyEvent | None:
+        waiting = self._waiting
+        kept_for_ending = 1 if self.end else 0
+        while len(waiting) > kept_for_ending and waiting[0][0] <= position + len(self._backlog):
+            if event := self._unsent(position):
+                return event
+        return None
 
-    def _charge_packed(self, size_bytes: int) -> None:
-        self._packed_charge_bytes += size_bytes
-        self.parsed.account.quota.prompt_bytes.add(size_bytes)
+    def ending(self, position: int) -> tuple[ReplyEvent | None, Finish] | None:
+        transcript, last = self._transcript, None
+        if self._waiting:
+            if self._waiting[-1][0] > position + len(self._backlog):
+                return None
+            last = self._unsent(position)
+            transcript.check_complete()
+        # A resume from the last event has had its `finish_reason`, but no stream may end without one.
+        return last, Finish(transcript.finish_reason, transcript.stop_reason, self._choices - 1, bool(last))
 
-    def _packed_deltas(self) -> bytes | None:
-        return _ARRAY_OF + self._packed_count.to_bytes(4) + self._packed if self._has_packed_all else None
-
-    def _load_deltas(self, reply: KeepReply) -> bool:
-        try:
-            deltas = msgspec.msgpack.decode(reply.deltas, type=list[Delta])
-        except msgspec.DecodeError:
-            return False
-        if is_whole := b"".join([delta.tokens for delta in deltas]) == reply.tokens:
-            self.take_deltas(deltas, from_start=True)
-        return is_whole
-
-    def _charge(self, size_bytes: int) -> None:
-        self._waiting_bytes += size_bytes
-        self.parsed.account.quota.buffered_bytes.add(size_bytes)
-
-    def _drop_waiting(self) -> None:
-        self._waiting.clear()
-        self._charge(-self._waiting_bytes)
-
-    def _close(self, event: Event, reason: str) -> None:
-        self._drop_waiting()
-        self._charge_packed(-self._packed_charge_bytes)
-        super()._close(event, reason)
-
-    def _transcript_mark(self) -> str:
-        return self._transcript.mark
-
-    def _write_backlog(self) -> None:
-        if self.end and self.connection.has_hung_up():
-            self.fail(HUNG_UP, "cancelled")
-        elif self.parsed.streamed:
-            try:
-                self._write_events()
-            except Diverged:
-                self.fail(MISMATCH)
-        elif self.end and not self.connection.is_unheard:
-            self._answer_whole()
-
-    def _write_events(self) -> None:
-        waiting, connection, last = self._waiting, self.connection, b""
-        released_tokens = self.sse_encoder.position + len(self._backlog)
-        while waiting and waiting[0][0] <= released_tokens and not connection.congested:
-            position, delta = waiting.popleft()
-            self._charge(-_size_bytes(delta))
-            if self.end and not waiting:
-                last = self._passthrough_event(position, delta, self.end)
-            elif event := self._passthrough_event(position, delta, GOES_ON):
-                connection.send(event)
-        if self.closed:  # A write that fills the buffer calls this again, which may have ended the stream.
-            return
-        if waiting and connection.congested and not self.parsed.account.quota.buffered_bytes.has_room():
-            self.fail(UNREAD, "cancelled")
-        elif self.end and not waiting:
-            last = last or self._ending_again()
-            if self.parsed.with_usage:
-                last += self._formatter.usage_event(self._usage(self.sse_encoder.position))
-            ending = partial(self._end_events, last + DONE)
-            self._complete(self._transcript.finish_reason, ending)
-
-    def _passthrough_event(self, position: int, delta: Delta, end: int) -> bytes:
-        self._note_details(delta)
-        choice: Choice = msgspec.json.decode(delta.choice)
-        new = self._transcript.unsent(choice)
-        if end:
-            self._transcript.check_complete()
-        tokens = self._backlog[: max(position - self.sse_encoder.position, 0)]
-        if not (new or tokens):
-            return b""
-        del self._backlog[: len(tokens)]
-        new = self._choice(choice["index"], new)
-        self._set_role(new.get("delta"))
-        if self.parsed.with_token_ids:
-            new["token_ids"] = tokens.tolist()
-        stem = self._sign()
-        self.sse_encoder.pattern = b"%bdata: %b\n\n" % (id_line(stem), HOLE)
-        event = self.sse_encoder.event(tokens, self._formatter.of([new]), end, time.monotonic())
-        return self._with_preamble(self._with_running_usage(event))
-
-    def _ending_again(self) -> bytes:
-        """A resume from the last event has had its `finish_reason`, but no stream may end without one."""
-        sampling = self.parsed.request.sampling
-        assert sampling is not None
-        choice = self._choice(sampling.choices - 1, {"finish_reason": self._transcript.finish_reason})
-        if self._transcript.stop_reason is not None:
-            choice["stop_reason"] = self._transcript.stop_reason
-        return self._with_preamble(b"data: %b\n\n" % self._formatter.of([choice]))
-
-    def _choice(self, index: int, new: Choice) -> Choice:
-        blank: Choice = {"delta": {}} if self.parsed.chat else {"text": ""}
-        return {"index": index, **blank, "logprobs": None, "finish_reason": None} | new
-
-    def _answer_whole(self) -> None:
+    def whole(self) -> WholeReply:
         deltas = [delta for _, delta in self._waiting]
         self._note_details(deltas[-1])
         choices = msgspec.json.Decoder(Choice).decode_lines(b"".join([delta.choice for delta in deltas]))
-        for choice in () if self.parsed.with_token_ids else choices:
-            del choice["token_ids"]
-        for choice in choices:
-            self._set_role(choice.get("message"))
-        position = self.sse_encoder.position + len(self._backlog)
-        body = b'%b,"usage":%b}' % (self._formatter.of(choices)[:-1], to_json(self._usage(position)))
-        if self._reserve_unread(len(body)):
-            self.sse_encoder.position = position
-            self._send_whole(body, choices[-1]["finish_reason"])
+        return WholeReply(self._backlog, choices, Finish(choices[-1]["finish_reason"]))
 
-    def _set_role(self, said: dict[str, Any] | None) -> None:
-        """The engine was sent placeholders for the messages, so it cannot know the last one's."""
-        if self.parsed.role and said and "role" in said:
-            said["role"] = self.parsed.role
+    def may_wait(self, reserve_unread: Callable[[int], bool]) -> bool:
+        return not self._waiting or self._quota.buffered_bytes.has_room()
+
+    def packed_deltas(self) -> bytes | None:
+        return _ARRAY_OF + self._packed_count.to_bytes(4) + self._packed if self._has_packed_all else None
+
+    def load_deltas(self, packed: bytes, tokens: bytes) -> bool:
+        try:
+            deltas = msgspec.msgpack.decode(packed, type=list[Delta])
+        except msgspec.DecodeError:
+            return False
+        if is_whole := b"".join([delta.tokens for delta in deltas]) == tokens:
+            self.take_deltas(deltas, from_start=True)
+        return is_whole
+
+    def close(self) -> None:
+        self._drop_waiting()
+        self._forget_packed(starts_again=False)
+
+    def _unsent(self, position: int) -> ParsedDelta | None:
+        """Takes the next delta, and returns the part of it that the client lacks."""
+        ends_at, delta = self._waiting.popleft()
+        self._charge(-_size_bytes(delta))
+        self._note_details(delta)
+        choice: Choice = msgspec.json.decode(delta.choice)
+        new = self._transcript.unsent(choice)
+        tokens = self._backlog[: max(ends_at - position, 0)]
+        if not (new or tokens):
+            return None
+        del self._backlog[: len(tokens)]
+        index = choice["index"]
+        finish = Finish(new["finish_reason"], new["stop_reason"], index) if "finish_reason" in new else None
+        return ParsedDelta(tokens, index, new.get("text", ""), new.get("delta", {}), new.get("logprobs"), finish)
 
     def _note_details(self, delta: Delta) -> None:
         if delta.reasoning_tokens is not None:
             self._transcript.reasoning_tokens = delta.reasoning_tokens
 
-    def _usage(self, completion_tokens: int) -> dict[str, Any]:
-        used = usage(self.prompt_tokens, self.cached_tokens, completion_tokens)
-        count = self._transcript.reasoning_tokens
-        return used | ({} if count is None else {"completion_tokens_details": {"reasoning_tokens": count}})
+    def _pack(self, deltas: list[Delta]) -> None:
+        more, room = b"".join(map(msgspec.msgpack.encode, deltas)), self._quota.prompt_bytes
+        if len(self._packed) + len(more) < MAX_SHORT_BYTES - 8 and room.has_room(room.pool.capacity // 2):
+            self._packed += more
+            self._packed_count += len(deltas)
+            room.add(len(more))
+        else:
+            self._forget_packed(starts_again=False)
+
+    def _forget_packed(self, starts_again: bool) -> None:
+        self._quota.prompt_bytes.add(-len(self._packed))
+        self._packed = bytearray()
+        self._packed_count = 0
+        self._has_packed_all = starts_again
+
+    def _charge(self, size_bytes: int) -> None:
+        self._waiting_bytes += size_bytes
+        self._quota.buffered_bytes.add(size_bytes)
+
+    def _drop_waiting(self) -> None:
+        self._waiting.clear()
+        self._charge(-self._waiting_bytes)
 
 
 def _size_bytes(delta: Delta) -> int:

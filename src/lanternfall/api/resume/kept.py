@@ -1,31 +1,31 @@
-"""The tokens of replies that were lately completed, for a client that lost the end and is nearly out of time.
+"""The tokens of replies that were lately completed, for a client that lost the end.
 
-A resume usually gets its tokens from a pod. That takes a place under its tenant's `max_streams`, a trip to the pod,
-and if the pod has gone, the time to make the reply again. So a scheduler keeps each resumable reply that it has
-completed, and so does its neighbour. The few that complete just in time go to every scheduler, since a resume
-of one would have no time to ask. They are kept only in memory, since no log may hold a reply, until their
-deadlines, and only while there is room, since a pod can make one again.
+A resume usually gets its tokens from a pod. That takes a place under its tenant's `max_streams`, and if the pod has
+gone, the reply must be made again, which a real engine may do differently. So a scheduler keeps each resumable
+reply that it has completed, and sends a copy to a second scheduler, its *keeper*. The record of the completion
+names both. Replies are kept only in memory, since no log may hold one, until their deadlines, and only while there
+is room.
 
-A scheduler that restarts is sent its replies again by those that shared them. One that drains hands its own to the
-nearest other, so restarts that come one after another lose none.
+A keeper that restarts is sent its replies again, and a scheduler that drains hands all of its own on. So restarts
+that come one after another lose none.
 
-A long reply goes only to a neighbour, and never on request, or any tenant could fill a link by asking for it.
+A long reply never crosses a link on request, or any tenant could fill the link by asking for it.
 """
 
 import asyncio
-import random
 import time
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
+from lanternfall.api.peers import Questions
 from lanternfall.api.resume.ids import allowed_s
-from lanternfall.protocol.node import Node
+from lanternfall.protocol.node import Member, Node
 from lanternfall.protocol.peers import AskReply, KeepReply, TellReply
 
 _ASK_S = 0.75
-_JUST_IN_TIME_S = 0.5
+_REVIEW_S = 0.5
 _SWEEP_S = 10.0
 _MAX_KEPT_BYTES, MAX_SHORT_BYTES = 32 * 1024 * 1024, 64 * 1024
 _OVERHEAD_BYTES = 400  # Of the Python objects around a reply's tokens.
@@ -33,12 +33,11 @@ _NEAR_PAUSE_S, _FAR_PAUSE_S = 0.01, 0.05  # After each `MAX_SHORT_BYTES` of repl
 _HAND_OVER_S = 1.0
 
 
-@dataclass
-class _Question:
-    silent: set[str]
-    fits: Callable[[KeepReply], bool]
-    reply: KeepReply | None = None
-    settled: asyncio.Event = field(default_factory=asyncio.Event)
+@dataclass(slots=True)
+class _Kept:
+    reply: KeepReply
+    until_s: float
+    holder: str  # The other scheduler that has it, if any.
 
 
 def _is_short(reply: KeepReply) -> bool:
@@ -52,93 +51,112 @@ def _size_bytes(reply: KeepReply) -> int:
 class CompletedReplies:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._kept: OrderedDict[str, tuple[float, KeepReply]] = OrderedDict()  # By request, with until when.
-        self._shared_with: dict[str, str] = {}  # By request: the other scheduler that has it, if any.
-        self._size_bytes, self._sweep_at_s = 0, 0.0
-        self._questions: dict[int, _Question] = {}
-        node.handlers |= {KeepReply: self._on_keep, AskReply: self._on_ask, TellReply: self._on_tell}
+        self._kept: OrderedDict[str, _Kept] = OrderedDict()  # By request.
+        self._size_bytes = 0
+        self._sweep_at_s = 0.0
+        self._members: Mapping[str, Member] | None = None  # The list that `_keeper` was chosen from.
+        self._keeper = ""
+        self._incarnations: dict[str, int] = {}  # Of each holder, when it was last sent or sent us a reply.
+        self._questions = Questions(node, TellReply)
+        node.handlers |= {KeepReply: self._on_keep, AskReply: self._on_ask}
 
-    def keep(self, reply: KeepReply, neighbour: str | None, give_up_s: float) -> None:
-        self._on_keep(neighbour or "", reply)
-        if give_up_s - time.monotonic() < _JUST_IN_TIME_S and _is_short(reply):
-            self._node.io.broadcast(sorted(self._others()), reply)
-        elif neighbour:
-            self._node.io.send(neighbour, reply)
+    def keep(self, reply: KeepReply) -> str:
+        """Returns the keeper that was sent a copy, if any."""
+        keeper = self._choose_keeper()
+        if keeper and (_is_short(reply) or self._is_neighbour(keeper)):
+            self._node.io.send(keeper, reply)
+        else:
+            keeper = ""
+        self._on_keep(keeper, reply)
+        return keeper
 
-    async def refill(self, peer: str) -> None:
-        """For a scheduler that has just started. A neighbour also gets those that had nobody to go to."""
-        holders = (peer, "") if self._is_neighbour(peer) else (peer,)
-        await self._pass_on(peer, [name for name, holder in self._shared_with.items() if holder in holders])
+    def recall(self, request_id: str) -> KeepReply | None:
+        kept = self._kept.get(request_id)
+        return kept.reply if kept else None
 
-    async def hand_over(self, peer: str) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_HAND_OVER_S):
-                await self._pass_on(peer, list(self._kept))
+    async def fetch(
+        self, request_id: str, holders: Iterable[str], fits: Callable[[KeepReply], bool]
+    ) -> KeepReply | None:
+        """Returns a reply that fits, from here or from one of those schedulers."""
+        if (own := self.recall(request_id)) and fits(own):
+            return own
 
-    async def _pass_on(self, peer: str, request_ids: list[str]) -> None:
-        """The newest first, since their clients are the likeliest to come back."""
+        def is_enough(tell: TellReply) -> bool:
+            return tell.reply is not None and fits(tell.reply)
+
+        answers = await self._questions.ask(holders, lambda number: AskReply(number, request_id), _ASK_S, is_enough)
+        reply = next((tell.reply for tell in answers.values() if is_enough(tell)), None)
+        if reply:
+            self._on_keep("", reply)  # So that it crosses a link only once.
+        return reply
+
+    async def keep_refilling(self) -> None:
+        """Sends each holder that has restarted what it held."""
+        while True:
+            await asyncio.sleep(_REVIEW_S)
+            for holder, incarnation in list(self._incarnations.items()):
+                member = self._node.members.get(holder)
+                if member and member.incarnation != incarnation:
+                    self._incarnations[holder] = member.incarnation
+                    await self._pass_on(holder, [kept for kept in self._kept.values() if kept.holder == holder])
+
+    async def hand_over(self) -> None:
+        if keeper := self._choose_keeper():
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_HAND_OVER_S):
+                    await self._pass_on(keeper, list(self._kept.values()))
+
+    async def _pass_on(self, peer: str, replies: list[_Kept]) -> None:
+        """Sends the newest first, since their clients are the likeliest to come back."""
         is_near, sent_bytes = self._is_neighbour(peer), 0
         pause_s = _NEAR_PAUSE_S if is_near else _FAR_PAUSE_S
-        for request_id in reversed(request_ids):
-            until_s, reply = self._kept.get(request_id, (0.0, None))
-            if reply and until_s > time.monotonic() and (is_near or _is_short(reply)):
-                self._node.io.send(peer, reply)
-                self._shared_with[request_id] = peer
-                if (sent_bytes := sent_bytes + _size_bytes(reply)) > MAX_SHORT_BYTES:
+        for kept in reversed(replies):
+            if kept.until_s > time.monotonic() and (is_near or _is_short(kept.reply)):
+                self._node.io.send(peer, kept.reply)
+                if (sent_bytes := sent_bytes + _size_bytes(kept.reply)) > MAX_SHORT_BYTES:
                     await asyncio.sleep(pause_s * sent_bytes / MAX_SHORT_BYTES)
                     sent_bytes = 0
         if sent_bytes:
             await asyncio.sleep(pause_s)  # For the last to leave.
 
+    def _choose_keeper(self) -> str:
+        """Returns the next scheduler by name in this region, or else the nearest."""
+        node, me = self._node, self._node.io.me
+        if node.members is not self._members:
+            self._members = node.members
+
+            def order(peer: Member) -> tuple[float, bool, str]:
+                rtt_s = -1.0 if peer.region == me.region else node.config.fleet.rtt_s(me.region, peer.region)
+                return rtt_s, peer.name < me.name, peer.name
+
+            peers = [each for each in node.members.values() if each.role == "scheduler" and each.name != me.name]
+            self._keeper = min(peers, key=order).name if peers else ""
+        return self._keeper
+
     def _is_neighbour(self, peer: str) -> bool:
-        return peer in self._node.names_of("scheduler", self._node.io.me.region)
-
-    async def find(self, request_id: str, fits: Callable[[KeepReply], bool] = bool) -> KeepReply | None:
-        number, own = random.getrandbits(63), self._recall(request_id)
-        question = _Question(self._others(), fits, own if own and fits(own) else None)
-        if question.silent and not question.reply:
-            self._questions[number] = question
-            try:
-                self._node.io.broadcast(sorted(question.silent), AskReply(number, request_id))
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(question.settled.wait(), _ASK_S)
-            finally:
-                del self._questions[number]
-            if question.reply:
-                self._on_keep("", question.reply)  # So that it crosses a link only once.
-        return question.reply
-
-    def _others(self) -> set[str]:
-        return set(self._node.names_of("scheduler")) - {self._node.io.me.name}
-
-    def _recall(self, request_id: str) -> KeepReply | None:
-        return self._kept.get(request_id, (0.0, None))[1]
+        member = self._node.members.get(peer)
+        return member is not None and member.region == self._node.io.me.region
 
     def _on_keep(self, holder: str, reply: KeepReply) -> None:
         kept, now_s = self._kept, time.monotonic()
-        self._shared_with[reply.request_id] = holder
-        if reply.request_id not in kept:
-            kept[reply.request_id] = now_s + allowed_s(reply.request_id), reply
-            self._size_bytes += _size_bytes(reply)
+        if member := self._node.members.get(holder):
+            self._incarnations.setdefault(holder, member.incarnation)
+        if earlier := kept.get(reply.request_id):  # On a real engine, the newer may be another reply.
+            holder = holder or earlier.holder
+            self._forget(reply.request_id)
+        kept[reply.request_id] = _Kept(reply, now_s + allowed_s(reply.request_id), holder)
+        self._size_bytes += _size_bytes(reply)
         if now_s > self._sweep_at_s:
             self._sweep_at_s = now_s + _SWEEP_S
-            for request_id in [name for name, (until_s, _) in kept.items() if until_s < now_s]:
+            for request_id in [name for name, each in kept.items() if each.until_s < now_s]:
                 self._forget(request_id)
         while self._size_bytes > _MAX_KEPT_BYTES:
             self._forget(next(iter(kept)))
 
     def _forget(self, request_id: str) -> None:
-        self._size_bytes -= _size_bytes(self._kept.pop(request_id)[1])
-        del self._shared_with[request_id]
+        self._size_bytes -= _size_bytes(self._kept.pop(request_id).reply)
 
     def _on_ask(self, sender: str, ask: AskReply) -> None:
-        reply = self._recall(ask.request_id)
-        self._node.io.send(sender, TellReply(ask.question, reply if reply and _is_short(reply) else None))
-
-    def _on_tell(self, sender: str, tell: TellReply) -> None:
-        if question := self._questions.get(tell.question):
-            question.silent.discard(sender)
-            if tell.reply and not question.reply and question.fits(tell.reply):
-                question.reply = tell.reply
-            if question.reply or not question.silent:
-                question.settled.set()
+        reply = self.recall(ask.request_id)
+        may_send = reply and (_is_short(reply) or self._is_neighbour(sender))
+        self._node.io.send(sender, TellReply(ask.question, reply if may_send else None))

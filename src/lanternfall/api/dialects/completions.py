@@ -1,0 +1,144 @@
+"""OpenAI's Completions API. Chat Completions differs from it only in the shape of a choice."""
+
+from typing import Any, ClassVar
+
+import msgspec
+
+from lanternfall.api.dialects.base import Dialect, Frame, ReplyOptions
+from lanternfall.api.dialects.openai import read_options
+from lanternfall.api.errors import ApiError
+from lanternfall.native.events import HOLE
+from lanternfall.protocol.reply import Finish, ParsedDelta, ReplyEvent, Text, Usage, WholeReply
+
+DONE = b"data: [DONE]\n\n"
+
+to_json = msgspec.json.encode
+
+
+def usage_json(usage: Usage) -> dict[str, Any]:
+    used: dict[str, Any] = {
+        "prompt_tokens": usage.prompt_tokens,
+        "completion_tokens": usage.completion_tokens,
+        "total_tokens": usage.prompt_tokens + usage.completion_tokens,
+        "prompt_tokens_details": {"cached_tokens": usage.cached_tokens},
+    }
+    if usage.reasoning_tokens is not None:
+        used["completion_tokens_details"] = {"reasoning_tokens": usage.reasoning_tokens}
+    return used
+
+
+class CompletionsEncoder:
+    """Writes one reply in OpenAI's JSON.
+
+    A stream's events differ only in their tokens, so the rest is rendered once, as a pattern with holes.
+    """
+
+    mark = ""
+    _BLANK_CHOICE: ClassVar[dict[str, Any]] = {"text": ""}
+    _NO_CONTENT = b'"text":""'
+
+    def __init__(self, options: ReplyOptions) -> None:
+        self._options = options
+        head = {
+            "id": options.request_id,
+            "object": self._object_name(),
+            "created": options.created_s,
+            "model": options.model,
+        }
+        self._head = to_json(head)[:-1]
+        # `%.0b` takes the ids, and omits them.
+        self._token_ids = b',"token_ids":[%b]' if options.with_token_ids else b"%.0b"
+        self._pattern = self._pattern_of(self._streamed_content())
+        self.text_pattern = None if options.with_running_usage else self._pattern
+
+    def opening(self, usage: Usage, *, is_first: bool) -> Frame | None:
+        return None
+
+    def event(self, event: ReplyEvent, usage: Usage) -> Frame:
+        if isinstance(event, Text):
+            return Frame(self._with_running_usage(self._pattern, usage), to_json(event.text)[1:-1])
+        chunk = self._with_running_usage(b"data: %b\n\n" % self._chunk([self._choice_of(event)]), usage)
+        return Frame(HOLE, chunk)
+
+    def ending(self, finish: Finish, usage: Usage) -> bytes:
+        if finish.is_told:
+            last = b""
+        elif self._options.is_passthrough:
+            choice = self._blank_choice(finish.choice) | {"finish_reason": finish.reason}
+            if finish.stop_reason is not None:
+                choice["stop_reason"] = finish.stop_reason
+            last = b"data: %b\n\n" % self._chunk([choice])
+        else:
+            event = b"data: %b,%b}\n\n" % (self._head, self._choices(self._NO_CONTENT, b"", finish))
+            last = self._with_running_usage(event, usage)
+        if self._options.with_usage:
+            last += b'data: %b,"choices":[],"usage":%b}\n\n' % (self._head, to_json(usage_json(usage)))
+        return last + DONE
+
+    def whole(self, reply: WholeReply, usage: Usage) -> bytes:
+        if isinstance(reply.content, Text):
+            content = self._whole_content(to_json(reply.content.text))
+            choices = self._choices(content, to_json(reply.content.tokens.tolist())[1:-1], reply.finish)
+        else:
+            choices = b'"choices":%b' % to_json([self._whole_choice(choice) for choice in reply.content])
+        return b'%b,%b,"usage":%b}' % (self._head, choices, to_json(usage_json(usage)))
+
+    def error(self, error: ApiError) -> bytes:
+        return b"data: %b\n\n" % error.body
+
+    def _object_name(self) -> str:
+        return "text_completion"
+
+    def _streamed_content(self) -> bytes:
+        return b'"text":"%b"' % HOLE
+
+    def _whole_content(self, text_json: bytes) -> bytes:
+        return b'"text":%b' % text_json
+
+    def _pattern_of(self, content: bytes) -> bytes:
+        pattern = b'data: %b,"choices":[{"index":0,%b%b,"finish_reason":null}]}\n\n'
+        return pattern % (self._head, content, self._token_ids % HOLE)
+
+    def _with_running_usage(self, event: bytes, usage: Usage) -> bytes:
+        if not self._options.with_running_usage:
+            return event
+        return b'%b,"usage":%b}\n\n' % (event.removesuffix(b"}\n\n"), to_json(usage_json(usage)))
+
+    def _chunk(self, choices: list[dict[str, Any]]) -> bytes:
+        return b'%b,"choices":%b}' % (self._head, to_json(choices))
+
+    def _choices(self, content: bytes, token_ids: bytes, finish: Finish) -> bytes:
+        pattern = b'"choices":[{"index":0,%b%b,"logprobs":null,"finish_reason":"%b"%b}]'
+        stopped_by = b"" if finish.stop_reason is None else b',"stop_reason":%b' % to_json(finish.stop_reason)
+        return pattern % (content, self._token_ids % token_ids, finish.reason.encode(), stopped_by)
+
+    def _blank_choice(self, index: int) -> dict[str, Any]:
+        return {"index": index, **self._BLANK_CHOICE, "logprobs": None, "finish_reason": None}
+
+    def _choice_of(self, delta: ParsedDelta) -> dict[str, Any]:
+        choice = self._blank_choice(delta.choice)
+        if delta.text:
+            choice["text"] = delta.text
+        if delta.message:
+            choice["delta"] = self._with_role(delta.message)
+        choice["logprobs"] = delta.logprobs
+        if delta.finish:
+            choice |= {"finish_reason": delta.finish.reason, "stop_reason": delta.finish.stop_reason}
+        if self._options.with_token_ids:
+            choice["token_ids"] = delta.tokens.tolist()
+        return choice
+
+    def _whole_choice(self, choice: dict[str, Any]) -> dict[str, Any]:
+        if not self._options.with_token_ids:
+            del choice["token_ids"]
+        if message := choice.get("message"):
+            choice["message"] = self._with_role(message)
+        return choice
+
+    def _with_role(self, message: dict[str, Any]) -> dict[str, Any]:
+        """The engine was sent placeholders for the messages, so it cannot know the last one's role."""
+        role = self._options.role
+        return message | {"role": role} if role and "role" in message else message
+
+
+COMPLETIONS = Dialect(b"/v1/completions", "text_completion", False, read_options, CompletionsEncoder)

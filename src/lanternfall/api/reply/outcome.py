@@ -1,0 +1,242 @@
+"""One connection's account of its request: the usage, the plans and the attempt. It alone writes the records.
+
+The cache hit has one rule. It is that of the attempt which makes the request's first token, and a resume reports
+what its event id says.
+"""
+
+import random
+import time
+from collections.abc import Awaitable, Callable
+from enum import Enum, auto
+from typing import cast
+
+from msgspec.structs import replace
+
+from lanternfall.api.intake import ParsedRequest
+from lanternfall.api.resume.ids import Attempt, Dating, Outline, Stem
+from lanternfall.native.events import SseEncoder
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.placement import Placement, ReportedTransport
+from lanternfall.protocol.reply import Usage
+from lanternfall.protocol.tokens import TOKEN_BYTES
+from lanternfall.records.facts import Ending, Fact, Plan, Resumes
+from lanternfall.records.service import Records
+
+_MAX_RECORDED_PLANS = 32  # The first, and the newest others.
+_MAX_TRIES, _MAX_RANK = 1000, 10**9 - 1  # So that a rank fits an event id.
+
+
+class Hit(Enum):
+    """Where `cached_tokens` comes from."""
+
+    PLANNED = auto()  # A grant whose attempt has made no token, and may never. Event ids leave it out.
+    MEASURED = auto()  # The pod's word on the attempt that makes, or made, the first token.
+    FIXED = auto()  # An earlier attempt or connection. A later attempt would hit the cache that it computed.
+
+
+class Outcome:
+    """The leg that one connection is. It holds no prompt, so it may outlive its stream."""
+
+    def __init__(self, node: Node, records: Records, parsed: ParsedRequest, sent: SseEncoder) -> None:
+        request, token = parsed.request, parsed.resume_token
+        self._node = node
+        self._records = records
+        self._sent = sent
+        # The clock that event ids count down by. It keeps a leg's times in order, whatever the fleet clock does.
+        self._epoch_s = parsed.signed_id.deadline_ms / 1000 - request.deadline_s
+        self.prompt_tokens = len(request.tokens) // TOKEN_BYTES
+        self.first_token_s = 0.0
+        self.plans: list[tuple[float, Placement]] = []  # Each with the time that it took over.
+        self.cached_tokens = token.stem.cached_tokens if token else None
+        self.outline = token.stem.plan if token else Outline("", "", "", "")
+        self.attempt = token.stem.attempt if token else None
+        # Whether the next attempt only makes the same reply again. Otherwise it follows a fault, and branches.
+        self.keeps_branch = False
+        self.ending: Ending | None = None
+        self._hit = Hit.FIXED if token else Hit.MEASURED
+        self._inherited = self._outline_plans() if token else ()
+        self._dating = Dating.WAITING
+        self._token_ms = 0
+        self._is_recorded = False
+        rank = 0
+        if token:
+            # Of two tries from one event, only their client can say which it sent later.
+            rank = min(token.stem.rank + 1 + min(parsed.tries_before, _MAX_TRIES), _MAX_RANK)
+            self._token_ms = token.token_at_ms - parsed.signed_id.arrived_ms
+            if token.stem.dating is Dating.COMPLETED:
+                self._dating = Dating.COMPLETED
+        self.leg = Fact(
+            request=parsed.signed_id,
+            tenant=request.tenant,
+            model=request.adapter or request.model,
+            resumes=Resumes.NEVER,
+            call=parsed.call_key,
+            prompt_tokens=self.prompt_tokens,
+            scheduler=node.io.me.name,
+            leg=random.randrange(1, 2**63) if token else 0,
+            rank=rank,
+            start_position=sent.position,
+            at_ms=0,
+            attempt=0,
+            branch=0,
+        )
+
+    @property
+    def is_known_to_have_completed(self) -> bool:
+        return self._dating is Dating.COMPLETED
+
+    def usage(self, completion_tokens: int, reasoning_tokens: int | None = None) -> Usage:
+        return Usage(self.prompt_tokens, self.cached_tokens, completion_tokens, reasoning_tokens)
+
+    def stem(self, identity: int, source_mark: str, dialect_mark: str) -> Stem:
+        cached_tokens = None if self._hit is Hit.PLANNED else self.cached_tokens
+        return Stem(
+            self.leg.rank,
+            cached_tokens,
+            identity,
+            self.attempt,
+            self._dating,
+            self._token_ms,
+            source_mark,
+            dialect_mark,
+            self.outline,
+        )
+
+    # What happens to the leg.
+
+    def open(self, resumes: Resumes, *, is_latest: bool = False) -> None:
+        """Notes the `200`. A first leg is recorded now, and a resume by `save`."""
+        opened_ms = self._ms(time.monotonic())
+        self.leg = replace(self.leg, resumes=resumes, is_latest=is_latest, opened_ms=opened_ms)
+        if resumes is not Resumes.ANY_REPLY:
+            self.attempt = None
+        elif not self.leg.leg:
+            self.attempt = Attempt(0, 0, self.pod_run(self.outline.decode_pod))
+        elif not is_latest:
+            self.leg = replace(self.leg, attempt=None, branch=None)
+        if self.attempt and self.leg.attempt is not None:
+            self._set_attempt(self.attempt)
+        if not self.leg.leg:
+            self.record()
+
+    def place(self, placement: Placement) -> None:
+        if self.first_token_s or placement.cached_tokens >= self.prompt_tokens:
+            self._hit = Hit.FIXED
+        elif not self.leg.leg:
+            self.cached_tokens = placement.cached_tokens if placement.is_hit_known else None
+            self._hit = Hit.PLANNED if placement.is_hit_known else Hit.MEASURED
+        is_guess = placement.awaits_prefix and not placement.is_disaggregated
+        transport = "unknown" if is_guess else placement.transport
+        self.outline = Outline(placement.prefill_pod, placement.decode_pod, transport, placement.reason)
+        self.plans.append((time.monotonic(), placement))
+        if self.attempt:
+            self._begin_attempt()
+
+    def note_cache_hit(self, cached_tokens: int) -> None:
+        """Takes the engine's own figure. After a failover it may include some of the reply, which is left out."""
+        if not self.leg.leg and (self._hit is not Hit.FIXED or self.cached_tokens is None):
+            self.cached_tokens = min(cached_tokens, self.prompt_tokens)
+            self._hit = Hit.MEASURED
+        if self.plans:
+            self._correct_plan(self.plans[-1][1].with_cache_hit(cached_tokens))
+
+    def note_recomputed(self) -> None:
+        if self.plans and self.plans[-1][1].is_disaggregated:
+            self._correct_plan(self.plans[-1][1].without_hand_off())
+
+    def note_first_token(self, now_s: float) -> None:
+        self.first_token_s = now_s
+        self.keeps_branch = False
+        if self._hit is Hit.PLANNED:
+            self._hit = Hit.MEASURED
+
+    def note_token_sent(self) -> None:
+        if self._dating is Dating.WAITING:
+            self._dating = Dating.STREAMING
+
+    def note_completed_elsewhere(self) -> None:
+        self._dating = Dating.COMPLETED
+
+    def adopt(self, attempt: int, branch: int, outline: Outline) -> None:
+        """Goes on with another leg's attempt."""
+        if outline != self.outline:
+            self.outline = outline
+            self.plans = []
+            self._inherited = self._outline_plans()
+        if self.leg.resumes is Resumes.ANY_REPLY:
+            self._set_attempt(Attempt(attempt, branch, self.pod_run(outline.decode_pod)))
+
+    def give_up_being_latest(self) -> None:
+        self.leg = replace(self.leg, is_latest=False, attempt=None, branch=None)
+
+    def pod_run(self, pod: str) -> int:
+        member = self._node.members.get(pod)
+        return member.incarnation % 0xFFFF + 1 if member else 0
+
+    # Its records.
+
+    def so_far(self) -> Fact:
+        """Returns the leg as it is now."""
+        plans = self.plans
+        if len(plans) > _MAX_RECORDED_PLANS:
+            plans = [plans[0], *plans[1 - _MAX_RECORDED_PLANS :]]
+        return replace(
+            self.leg,
+            at_ms=self._ms(time.monotonic()),
+            position=self._sent.position,
+            digest=self._sent.digest,
+            cached_tokens=self.cached_tokens,
+            first_token_ms=self._ms(self.first_token_s) if self.first_token_s else 0,
+            plans=self._inherited + tuple([Plan.of(plan, self._ms(at_s)) for at_s, plan in plans]),
+            ending=self.ending,
+        )
+
+    def record(self) -> None:
+        """Records the leg as it is now, and waits for nothing."""
+        self._records.writer.record(self._next_fact())
+
+    def save(self, not_after_ms: int) -> Awaitable[bool]:
+        """Records the leg as it is now, and gives whether that was safe by then."""
+        return self._records.writer.save(self._next_fact(), not_after_ms)
+
+    def complete(self, reason: str, keeper: str, then: Callable[[], None]) -> None:
+        """Calls `then` once the completion is safely on record, or has waited as long as it may."""
+        self.ending = "completed"
+        self.leg = replace(self.leg, reason=reason, keeper=keeper)
+        self._records.writer.end(self._next_fact(), then)
+
+    def end(self, ending: Ending, reason: str, *, is_after_fault: bool) -> None:
+        """Records a failure or a hang-up. A resume that was never recorded has sent nothing, and needs no end."""
+        self.ending = ending
+        self.leg = replace(self.leg, reason=reason)
+        if is_after_fault and self.leg.is_latest and not self.keeps_branch:
+            self._begin_attempt()  # Its client has been told of the failure, whatever the old attempt goes on to do.
+        if self._is_recorded:
+            self.record()
+
+    def _next_fact(self) -> Fact:
+        if self._is_recorded:
+            self.leg = replace(self.leg, step=self.leg.step + 1)
+        self._is_recorded = True
+        return self.so_far()
+
+    def _begin_attempt(self) -> None:
+        number = random.randrange(1, 2**32)
+        branch = self.attempt.branch if self.attempt and self.keeps_branch else number
+        self._set_attempt(Attempt(number, branch, self.pod_run(self.outline.decode_pod)))
+
+    def _set_attempt(self, attempt: Attempt) -> None:
+        self.attempt = attempt
+        self.leg = replace(self.leg, attempt=attempt.number, branch=attempt.branch)
+
+    def _correct_plan(self, plan: Placement) -> None:
+        self.plans[-1] = self.plans[-1][0], plan
+        self.outline = self.outline._replace(prefill_pod=plan.prefill_pod, transport=plan.transport)
+
+    def _outline_plans(self) -> tuple[Plan, ...]:
+        prefill_pod, decode_pod, transport, reason = self.outline
+        at_ms = self._ms(time.monotonic())
+        return (Plan(at_ms, prefill_pod, decode_pod, cast(ReportedTransport, transport), reason),)
+
+    def _ms(self, monotonic_s: float) -> int:
+        return int(1000 * (self._epoch_s + monotonic_s))

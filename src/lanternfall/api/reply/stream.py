@@ -1,0 +1,404 @@
+"""One reply on one connection, from its submission to its last byte.
+
+Data moves one way: the `Source` turns what the core delivers into `ReplyEvent`s, the dialect's `Encoder` spells
+them, and the `EventWriter` signs and sends them. The `Outcome` beside them keeps the usage and the records. This
+module decides when each may act.
+"""
+
+import asyncio
+import logging
+import time
+from array import array
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass
+from functools import partial
+from typing import Protocol
+
+from lanternfall.api.dialects.base import Frame
+from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, MISMATCH, UNREAD, ApiError
+from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.intake import ParsedRequest
+from lanternfall.api.prompt.tokenizer import Tokenizer
+from lanternfall.api.reply.outcome import Outcome
+from lanternfall.api.reply.source import source_for
+from lanternfall.api.reply.transcript import Diverged
+from lanternfall.api.reply.writer import EventWriter
+from lanternfall.api.resume.ids import IdSigner, Outline
+from lanternfall.api.resume.kept import CompletedReplies
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.peers import KeepReply
+from lanternfall.protocol.placement import Placement
+from lanternfall.protocol.reply import ReplyEvent, Text
+from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
+from lanternfall.records.facts import Ending, Resumes
+from lanternfall.records.service import Records
+
+log = logging.getLogger(__name__)
+
+# An ending must arrive by the deadline: across the world, and if there is time, from a busy scheduler too.
+_TRAVEL_S, LATE_MARGIN_S = 0.3, 0.6
+_RETRANSMITTED_BY_S, _ACKNOWLEDGED_POLL_S = 0.5, 0.01
+_LONGEST_RECORD_WAIT_S = 1.0
+_NO_TEXT = Text(array("I"), "")
+_WHOLE_DONE = b"data: [DONE]\n\n"  # `X-Resumable-Whole` is framed alike for every dialect.
+
+
+@dataclass(frozen=True)
+class ReplyServices:
+    """What all the streams of one API server share."""
+
+    node: Node
+    tokenizer: Tokenizer
+    id_signer: IdSigner
+    records: Records
+    kept: CompletedReplies
+
+
+class StreamOwner(Protocol):
+    """What a stream needs of the `OutputProcessor` that holds it."""
+
+    health_headers: bytes
+
+    def reply_so_far(self, stream: "ResponseStream") -> bytes: ...
+    def withdraw(self, stream: "ResponseStream") -> None: ...
+    def forget(self, stream: "ResponseStream", ending: Ending, reason: str) -> None: ...
+    def note_ending_sent(self, stream: "ResponseStream") -> None: ...
+
+
+class ResponseStream:
+    """Drives one reply through its stages.
+
+    Most tokens never pass through here: while `sse_encoder.write` is set, `OutputProcessor.deliver` writes them
+    natively. Everything else (the first token, an ending, stop strings, part of a character, a reply that is not
+    streamed, a slow reader) goes by way of the source.
+    """
+
+    def __init__(
+        self, owner: StreamOwner, services: ReplyServices, connection: HttpConnection, parsed: ParsedRequest
+    ) -> None:
+        self.parsed = parsed
+        self.connection = connection
+        self.slot: int | None = None
+        self.accepted_s = 0.0  # 0 until its `200` is written.
+        self.closed = False
+        self.move_to = ""  # The hint that goes with its refusal, if it is refused.
+        self.source = source_for(parsed, services.tokenizer)
+        self.writer = EventWriter(connection, parsed, services.id_signer)
+        self.sse_encoder = self.writer.sse_encoder
+        self.outcome = Outcome(services.node, services.records, parsed, self.sse_encoder)
+        self._encoder = parsed.dialect.encoder(parsed.reply_options)
+        self._owner = owner
+        self._kept = services.kept
+        self._holds = 0  # Nothing of the reply is written while there are any.
+        self._tasks: tuple[asyncio.Task[None], ...] = ()
+        self._reply = b""  # All of it, from its last token until it is on record, if it can be resumed.
+        self._send_ending: Callable[[], None] | None = None  # While the ending waits for its record.
+
+    @property
+    def accepted(self) -> bool:
+        return self.accepted_s > 0
+
+    @property
+    def is_held(self) -> bool:
+        return self._holds > 0
+
+    @property
+    def is_over(self) -> bool:
+        """Whether it wants no more tokens."""
+        return bool(self.closed or self.source.end)
+
+    # What the core and the resolver tell it.
+
+    def accept(self, resumes: Resumes, *, is_latest: bool = False) -> None:
+        parsed = self.parsed
+        self.accepted_s = time.monotonic()
+        self.connection.owed_until_s = parsed.request.deadline_s
+        self.outcome.open(resumes, is_latest=is_latest)
+        if parsed.has_events:
+            is_first = not parsed.resume_token or parsed.resume_token.is_unopened
+            frame = self._encoder.opening(self.outcome.usage(self.sse_encoder.position), is_first=is_first)
+            opening = self._empty_event(frame) if frame or parsed.is_resumable else b""
+            self.writer.begin(self._plan_header() + self._owner.health_headers, opening, is_first=is_first)
+        self.on_flow()
+
+    def place(self, placement: Placement) -> None:
+        self.outcome.place(placement)
+        if not self.accepted:
+            return
+        self.renew_id()
+        if self.outcome.leg.resumes is Resumes.ANY_REPLY:
+            # The old attempt may be running on with other tokens, and only this record keeps a resume from those.
+            self.hold_until(self.outcome.save(self.parsed.signed_id.deadline_ms))
+        elif not self.is_held:
+            self.outcome.record()
+
+    def take(self, tokens: list[int], end: int) -> None:
+        source = self.source
+        if source.end or self.closed:
+            return
+        if end and time.monotonic() > self.parsed.request.deadline_s:
+            # This process was frozen. Its client may have been told elsewhere that the request failed.
+            self.fail(DEADLINE)
+            return
+        source.take(tokens, end)
+        if source.end and self.parsed.is_resumable:
+            self._reply = self._owner.reply_so_far(self)
+        if source.has_matched_stop:
+            self._withdraw_for_good()
+        self.on_flow()
+
+    def renew_id(self) -> None:
+        """Sends a changed id. A reply that is not streamed has no tokens to carry it, so an empty event does."""
+        if not (self.parsed.is_resumable and self.accepted) or self.closed:
+            return
+        self.sse_encoder.write = None
+        if not (self.parsed.streamed or self.connection.congested):
+            self.connection.send(self._empty_event())
+
+    def can_finish_from(self, reply: KeepReply) -> bool:
+        resume = self.parsed.request.resume
+        return self.writer.has_sent_start_of(reply.tokens) and (not resume or resume.is_met_by(reply.tokens))
+
+    def finish_from(self, reply: KeepReply) -> None:
+        """Sends the rest of a reply that another connection completed, whatever a pod may be doing for this one."""
+        if self.is_over or not self.can_finish_from(reply):
+            return
+        if self.source.load_deltas(reply.deltas, reply.tokens):
+            self._withdraw_for_good()
+            self.source.start_afresh()
+            self.outcome.adopt(reply.attempt, reply.branch, Outline(*reply.plan))
+            self.outcome.note_completed_elsewhere()
+            self.take(array("I", reply.tokens)[self.sse_encoder.position :].tolist(), reply.end)
+
+    def hold(self) -> None:
+        self._holds += 1
+        self.sse_encoder.write = None
+
+    def release(self) -> None:
+        self._holds -= 1
+        self.on_flow()
+
+    def hold_until(self, saving: Awaitable[bool]) -> None:
+        """Writes no more of the reply until a record is saved. Keep-alives go on."""
+
+        async def wait() -> None:
+            await asyncio.wait([saved], timeout=self.parsed.request.give_up_s - time.monotonic())
+            if saved.done() and saved.result():
+                self.release()
+            else:
+                self.fail(DEADLINE)
+
+        saved = asyncio.ensure_future(saving)
+        self.hold()
+        self.start(wait()).add_done_callback(lambda _: saved.cancel())
+
+    def start(self, job: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        """Runs a task for as long as the stream is open."""
+        task = asyncio.create_task(job)
+        task.add_done_callback(self._on_task_done)
+        self._tasks = (*[each for each in self._tasks if not each.done()], task)
+        return task
+
+    def _on_task_done(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled():
+            try:
+                task.result()
+            except Exception:
+                self.fail_for_a_bug()
+
+    def pad(self) -> None:
+        self.connection.pad(self.parsed.request.id, self._plan_header())
+
+    # Its endings, other than a completion.
+
+    def fail(self, error: ApiError, ending: Ending = "failed") -> None:
+        self._abandon(ending, error.code)
+        if not self.accepted:
+            self.connection.refuse(error)
+        elif not self.parsed.has_events:
+            self.connection.refuse(error, self.parsed.request.id)
+        else:
+            told = error.for_a_resume() if self.parsed.resume_token else error
+            status = b"" if self.parsed.streamed else b"status: %d\n" % told.status
+            self.writer.end(status + self._encoder.error(told))
+
+    def fail_for_a_bug(self) -> None:
+        """Ends the reply after an exception. The core never delivers a token twice, so there would be a hole."""
+        log.exception("a reply could not be written", extra={"request": self.parsed.request.id})
+        if not self.closed:
+            self.fail(BUG)
+        elif self.connection.responder is self:
+            self.connection.transport.abort()
+
+    def break_off(self, reason: str) -> None:
+        """Ends the connection, and not the request."""
+        self._abandon("cancelled", reason)
+        self.connection.responder = None
+        self.connection.transport.abort()
+
+    def on_disconnect(self) -> None:
+        if not self.closed:  # Otherwise only its ending was still held.
+            self._abandon("cancelled", HUNG_UP.code)
+
+    def _abandon(self, ending: Ending, reason: str) -> None:
+        self._owner.withdraw(self)
+        if self.accepted:
+            self.outcome.end(ending, reason, is_after_fault=ending == "failed" and reason != DEADLINE.code)
+        self._close(ending, reason)
+
+    def _withdraw_for_good(self) -> None:
+        self.parsed.request.may_resume = False
+        self._owner.withdraw(self)
+
+    def _close(self, ending: Ending, reason: str) -> None:
+        self.closed = True
+        self.sse_encoder.write = None
+        for task in self._tasks:
+            task.cancel()
+        self.source.close()
+        self._owner.forget(self, ending, reason)
+
+    # Writing.
+
+    def on_flow(self) -> None:
+        if self.closed or self._holds or not self.accepted_s:
+            return
+        has_ended, connection = self.source.end, self.connection
+        if has_ended and self._may_have_lost_status_line():
+            asyncio.get_running_loop().call_later(_ACKNOWLEDGED_POLL_S, self.on_flow)
+            return
+        try:
+            if has_ended:  # A reply is not completed into a connection that has died.
+                connection.check_path()
+            if has_ended and connection.has_hung_up():
+                # Its client may have been told elsewhere that the request failed, and a completion is final.
+                self.fail(HUNG_UP, "cancelled")
+            elif self.parsed.streamed:
+                self._write_events()
+            elif has_ended and not connection.is_unheard:
+                self._write_whole()
+        except Diverged:
+            self.fail(MISMATCH)
+        except Exception:
+            self.fail_for_a_bug()
+
+    def _may_have_lost_status_line(self) -> bool:
+        """A short reply would complete here and at its hedge. Later on, `check_path` shows such a loss."""
+        is_young = self.parsed.may_be_hedged and time.monotonic() < self.accepted_s + _RETRANSMITTED_BY_S
+        return is_young and not self.connection.is_all_acknowledged
+
+    def _write_events(self) -> None:
+        source, connection, sent = self.source, self.connection, self.sse_encoder
+        # A write that fills the buffer calls `on_flow` again, which may end the stream.
+        while not (connection.congested or self.closed) and (event := source.next_event(sent.position)):
+            connection.send(self._event(event, GOES_ON))
+        if self.closed:
+            return
+        if connection.congested:
+            sent.write = None
+            if not source.may_wait(connection.reserve_unread):
+                self.fail(UNREAD, "cancelled")
+        elif source.end:
+            self._finish_events()
+        elif source.may_be_bypassed and self._has_streamed:
+            self._sign()
+            self.writer.allow_native(self._encoder.text_pattern)
+        else:
+            sent.write = None
+
+    @property
+    def _has_streamed(self) -> bool:
+        return self.sse_encoder.position > self.outcome.leg.start_position
+
+    def _finish_events(self) -> None:
+        if not (ending := self.source.ending(self.sse_encoder.position)):
+            return
+        event, finish = ending
+        last = self._event(event, self.source.end) if event else b""
+        usage = self.outcome.usage(self.sse_encoder.position, self.source.reasoning_tokens)
+        rest = self._encoder.ending(finish, usage)
+        if finish.is_told:
+            last, rest = b"", last + rest
+        self._complete(finish.reason, partial(self.writer.end, rest), last)
+
+    def _write_whole(self) -> None:
+        reply, connection = self.source.whole(), self.connection
+        body = self._encoder.whole(reply, self.outcome.usage(len(reply.tokens), self.source.reasoning_tokens))
+        if not connection.reserve_unread(len(body)):  # Before it is on record as completed.
+            self.fail(UNREAD, "cancelled")
+            return
+        self.writer.count_whole(reply.tokens)
+        if self.parsed.is_resumable:
+            send = partial(connection.end_events, b"status: 200\ndata: %b\n\n%b" % (body, _WHOLE_DONE))
+        else:
+            headers = self._plan_header() + self._owner.health_headers
+            send = partial(connection.respond, 200, body, self.parsed.request.id, headers)
+        self._complete(reply.finish.reason, send)
+
+    def _complete(self, reason: str, send_ending: Callable[[], None], last_tokens: bytes = b"") -> None:
+        """No client sees an ending that is not safely on record. Its tokens need not wait for that."""
+        request = self.parsed.request
+        self._send_ending = send_ending
+        self.outcome.complete(reason, self._keep_reply(), self._on_recorded)
+        self._close("completed", reason)
+        if last_tokens:
+            self.connection.send(last_tokens)
+        send_by_s = request.deadline_s - min(max(request.deadline_s - request.give_up_s, _TRAVEL_S), LATE_MARGIN_S)
+        if self.parsed.has_events or send_by_s < time.monotonic() + _LONGEST_RECORD_WAIT_S:
+            self._while_ending_waits(send_by_s)
+
+    def _keep_reply(self) -> str:
+        """Keeps a resumable reply, and returns the other scheduler that is sent a copy, if any."""
+        reply, leg = self._reply, self.outcome.leg
+        if not (reply and self.writer.has_sent_start_of(reply)) or (deltas := self.source.packed_deltas()) is None:
+            return ""
+        tokens = reply[: self.sse_encoder.position * TOKEN_BYTES]
+        plan, end = tuple(self.outcome.outline), self.source.end_to_keep
+        return self._kept.keep(KeepReply(leg.request.id, tokens, end, plan, leg.attempt or 0, leg.branch or 0, deltas))
+
+    def _on_recorded(self) -> None:
+        if send_ending := self._send_ending:
+            self._send_ending = None
+            self._owner.note_ending_sent(self)
+            if not self.connection.transport.is_closing():
+                send_ending()
+
+    def _while_ending_waits(self, send_by_s: float) -> None:
+        """The sweep no longer sees this stream, and silence would send its client elsewhere."""
+        if not self._send_ending or self.connection.transport.is_closing():
+            return
+        now_s, wake_s = time.monotonic(), send_by_s
+        if now_s >= send_by_s:
+            self._on_recorded()
+            return
+        if self.parsed.has_events:
+            interval_s = self.parsed.request.heartbeat_s / 2
+            if now_s > self.sse_encoder.written_s + interval_s / 2:
+                self.writer.send_keep_alive(now_s)
+            wake_s = min(wake_s, self.sse_encoder.written_s + interval_s)
+        asyncio.get_running_loop().call_later(max(wake_s - now_s, 0.001), self._while_ending_waits, send_by_s)
+
+    def _event(self, event: ReplyEvent, end: int) -> bytes:
+        frame = self._encoder.event(event, self.outcome.usage(self.sse_encoder.position + len(event.tokens)))
+        if event.tokens:
+            self.outcome.note_token_sent()
+        self._sign()
+        return self.writer.event(frame, event.tokens, end)
+
+    def _empty_event(self, frame: Frame | None = None) -> bytes:
+        frame = frame or self._encoder.event(_NO_TEXT, self.outcome.usage(self.sse_encoder.position))
+        self._sign()
+        # Only a resume from the last event can say that the reply has ended: other tokens may be waiting.
+        token = self.parsed.resume_token
+        return self.writer.event(frame, _NO_TEXT.tokens, token.end if token else GOES_ON)
+
+    def _sign(self) -> None:
+        if self.parsed.is_resumable:
+            self.writer.sign(self.outcome.stem(self.parsed.request.identity, self.source.mark, self._encoder.mark))
+
+    def _plan_header(self) -> bytes:
+        if not self.outcome.plans:
+            return b""
+        plan = self.outcome.plans[-1][1]
+        fields = plan.transport.encode(), b"true" if plan.is_disaggregated else b"false"
+        return b"X-Lanternfall-Transport: %b\r\nX-Lanternfall-Disaggregated: %b\r\n" % fields

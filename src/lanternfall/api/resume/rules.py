@@ -1,0 +1,64 @@
+"""What a checked resume may do, as a pure function of its request's facts.
+
+On engines that do not repeat themselves, an event id covers only the tokens up to its event. Other connections may
+have been sent more, and the client may have those too. So the reply must agree with every leg that still stands.
+"""
+
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from lanternfall.api.resume.ids import Outline, ResumeToken
+from lanternfall.records.facts import Fact
+from lanternfall.records.outcome import latest_rank, legs_of, standing, with_first_leg
+
+
+class Refusal(Enum):
+    OVERTAKEN = auto()  # Its client has since resumed from a later event, and said that it had no more.
+    UNSETTLED = auto()  # Open legs may be sending tokens that no one pod can hand over. They may yet end.
+
+
+@dataclass(frozen=True)
+class Attach:
+    """The attempt to go on with. If its pod no longer has it, it may be made again only where `is_sure`."""
+
+    attempt: int
+    branch: int
+    outline: Outline
+    sent: frozenset[tuple[int, int]]  # The position and digest of each leg that the reply must begin with.
+    is_sure: bool  # No client can have more than those.
+    has_ended: bool  # Nothing new may be added to them.
+    completion: Fact | None
+
+
+def other_standing_legs(facts: list[Fact], own: Fact) -> list[Fact]:
+    legs = standing(with_first_leg(legs_of([*facts, own])))
+    return [leg for leg in legs if leg.leg != own.leg]
+
+
+def completion_among(legs: list[Fact]) -> Fact | None:
+    """Returns the completion that the request's outcome would count."""
+    completions = [leg for leg in legs if leg.ending == "completed"]
+    return min(completions, key=lambda leg: (leg.position, -leg.rank), default=None)
+
+
+def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: bool) -> Attach | Refusal:
+    """`facts` is a complete view. `says_latest` is the client's word that it has nothing beyond its event."""
+    if own.rank < latest_rank(facts):
+        return Refusal.OVERTAKEN
+    others = other_standing_legs(facts, own)
+    open_legs = [] if says_latest else [leg for leg in others if not leg.ending]
+    # A first leg that is not on record has not moved, or its move would be.
+    open_attempts = {leg.attempt if leg.leg else leg.attempt or 0 for leg in open_legs} - {None}
+    completion = completion_among(others)
+    source = token.stem.attempt
+    candidates = [(source.number if source else 0, source.branch if source else 0, token.stem.plan)]
+    for leg in sorted(others, key=lambda leg: (leg is completion, leg.position, leg.rank)):
+        if leg.attempt is not None and leg.plans and (leg.position >= token.position or not leg.ending):
+            plan = leg.plans[-1]
+            outline = Outline(plan.prefill_pod, plan.decode_pod, plan.transport, plan.reason)
+            candidates.append((leg.attempt, leg.branch or 0, outline))
+    if not (candidates := [each for each in candidates if open_attempts <= {each[0]}]):
+        return Refusal.UNSETTLED
+    sent = [(leg.position, leg.digest) for leg in others if leg.position > token.position or leg is completion]
+    has_failed = not says_latest and any(leg.ending == "failed" for leg in others)
+    return Attach(*candidates[-1], frozenset(sent), not open_legs, bool(completion) or has_failed, completion)
