@@ -116,6 +116,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Measuring and checking
 
+- [modelling-the-records](modelling-the-records.md): four small models of the records, and the holes that they found in its rules.
 - [peak-workload](peak-workload.md): what `peak` is made of, and which parts are assumed.
 - [tuning-the-baselines](tuning-the-baselines.md): showing each published rule at its best.
 - [real-routers-on-our-pods](real-routers-on-our-pods.md): letting other routers drive our pods, fairly.
