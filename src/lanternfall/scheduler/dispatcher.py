@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.control import STATUS_INTERVAL_S
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.reply import DIVERGED, ENGINE_DIED, EngineFailure, Refusal
+from lanternfall.protocol.reply import DIVERGED, ENGINE_DIED, UNKNOWN_EXTENT, EngineFailure, Refusal
 from lanternfall.protocol.sampling import SamplingDefaults
 from lanternfall.protocol.serving import (
     Attach,
@@ -87,11 +87,6 @@ _RIVAL_LASTS_S = 2.0
 _MAX_EXCUSED_S = 2.5  # Two lost offers.
 MAX_ENGINE_FAILURES = 7  # With no new token between them. The pauses add up to about three seconds.
 _ENGINE_BACKOFF_S = 0.05  # It doubles with each of those failures.
-_UNKNOWN_EXTENT = replace(
-    DIVERGED,
-    message="The reply's pod and a scheduler were lost, so what was sent after that event is not known. "
-    "If it is the last that you received, resume with X-Is-Latest: 1.",
-)
 _ADAPTER_AWAY = EngineFailure(502, "engine_error", "Every engine that has that adapter is out of service.")
 
 
@@ -176,7 +171,7 @@ class Dispatcher:
         may_start = not self._may_contradict(stream)
         if not (may_start or stream.hedge):
             self._sequencer.remove(stream)
-            self._sequencer.api_server.failed(stream.request, _UNKNOWN_EXTENT)
+            self._sequencer.api_server.failed(stream.request, UNKNOWN_EXTENT)
             return
         if stream.silent_until:
             self._sequencer.restore(stream)

@@ -456,8 +456,10 @@ class Scheduler(Node):
         stream = self.sequencer.find(replay.attempt)
         if stream and replay.is_last and stream.has_attempt(replay.attempt) and not stream.was_replayed:
             # An attempt that stopped short, or that the pod has forgotten, may have had a successor elsewhere.
-            stream.was_replayed = replay.running or replay.has_not_begun
-            stream.took_over = replay.running and not stream.offers
+            resume = stream.request.resume
+            is_last_attempt = bool(resume and resume.is_checked and replay.tokens and not resume.has_ended)
+            stream.was_replayed = replay.running or replay.has_not_begun or is_last_attempt
+            stream.took_over = (replay.running or is_last_attempt) and not stream.offers
         if stream and stream.hedge and stream.hedge.attempt == replay.attempt:
             self.hedging.on_replay(stream, stream.hedge, replay)
         if not (stream and stream.request.is_passthrough):  # Its tokens came just before, with their deltas.
@@ -470,6 +472,12 @@ class Scheduler(Node):
         elif not stream.pending and replay.end == GOES_ON:
             # The pod is well, so if this is a resume, it was probably the client that hung up.
             stream.was_hung_up, stream.yields_until_s = True, self.io.now_s() + RESUME_YIELDS_S
+            self._replace_stopped_attempt(stream)
+
+    def _replace_stopped_attempt(self, stream: Stream) -> None:
+        if stream.request.resume and not stream.was_granted:
+            self.api_server.attempt_stopped(stream.request)
+        if self.sequencer.holds(stream):
             self.dispatcher.fail_over(stream, None)
 
     def _on_claimed(self, sender: str, claimed: Claimed) -> None:
@@ -544,7 +552,7 @@ class Scheduler(Node):
             # A pod answers with its latest attempt of the request, which may be another connection's reply.
             self.sequencer.start_afresh(stream)
             stream.took_over = False
-            self.dispatcher.fail_over(stream, None)
+            self._replace_stopped_attempt(stream)
             return
         if ending in (Ending.STOP, Ending.LENGTH):
             self.counters.note_reply(stream.request, self.sequencer.position(stream))

@@ -677,6 +677,9 @@ class OutputProcessor:
         was_answered = request.resume is not None and request.resume.sent is not None
         return request.client is None or request.client.parsed.streamed or was_answered
 
+    def attempt_stopped(self, request: Request) -> None:
+        return
+
     def start_afresh(self, request: Request) -> None:
         request.client.start_afresh()
 
