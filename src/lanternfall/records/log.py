@@ -21,7 +21,9 @@ class Kind(StrEnum):
     FACTS = "f"
     VERDICTS = "v"
     MARKS = "m"  # And the roster. Each partition has one page of them, whose number is the partition's.
-    GAP = "gap"  # Never appended. `Log.read` gives one in place of entries that a restored store lacks.
+    GAP = (
+        "gap"  # Never appended. It stands for entries that are lost, in a partition and in its page of marks.
+    )
 
 
 class Entry(NamedTuple):
@@ -29,6 +31,11 @@ class Entry(NamedTuple):
     kind: Kind
     page: int
     body: bytes
+
+
+class Stretch(NamedTuple):
+    entries: list[Entry]
+    has_more: bool  # More are probably waiting, so the reader should not pause.
 
 
 class History(NamedTuple):
@@ -43,14 +50,14 @@ class Log(Protocol):
     async def append(self, kind: Kind, page: int, body: bytes) -> int:
         """Returns the entry's sequence number, once a majority of the store has it on disk."""
 
-    async def end(self, partition: int) -> int:
-        """Returns a sequence number that no entry confirmed before this call exceeds."""
-
-    async def read(self, partition: int, after: int) -> list[Entry]:
-        """Returns some of the entries that follow `after`, in order, from the next one that is kept."""
+    async def read(self, partition: int, after: int) -> Stretch:
+        """Returns the next entries after that one, in order."""
 
     async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
         """Returns all of a page's entries in that range. By default it ends with the last one confirmed."""
+
+    async def release(self, partition: int, before: int) -> None:
+        """Lets the store drop the entries before that one, if it needs their room."""
 
 
 class Table(Protocol):
@@ -61,8 +68,8 @@ class Table(Protocol):
     async def put(self, key: str, value: bytes, *, revision: int | None = None) -> int:
         """Returns the new revision, or 0 if the key was not at `revision`."""
 
-    async def scan(self, prefix: str) -> dict[str, bytes]:
-        """Returns the entries whose keys begin with `prefix`, which ends with a dot."""
+    async def keys_under(self, prefix: str) -> list[str]:
+        """Returns the keys that begin with `prefix`, which ends with a dot."""
 
 
 def partition_of(page: int) -> int:

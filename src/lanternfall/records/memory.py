@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from operator import attrgetter
 
 from lanternfall.protocol.node import StoreEntry
-from lanternfall.records.log import PARTITIONS, Entry, History, Kind, partition_of
+from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Stretch, partition_of
 
 # Awaited on the way to the store and again on the way back. It may sleep, or raise `StoreAway`.
 Trip = Callable[[], Awaitable[None]]
@@ -24,6 +24,7 @@ class MemoryStore:
         self.partitions: list[list[Entry]] = [[] for _ in range(PARTITIONS)]
         self.pages: defaultdict[tuple[Kind, int], list[Entry]] = defaultdict(list)
         self.table: dict[str, StoreEntry] = {}
+        self.released = [0] * PARTITIONS
         self.whole_since_ms = 0
 
     def end(self, partition: int) -> int:
@@ -44,19 +45,13 @@ class MemoryLog:
         await self._trip()
         return entry.sequence
 
-    async def end(self, partition: int) -> int:
-        await self._trip()
-        end = self._store.end(partition)
-        await self._trip()
-        return end
-
-    async def read(self, partition: int, after: int) -> list[Entry]:
+    async def read(self, partition: int, after: int) -> Stretch:
         await self._trip()
         entries = self._store.partitions[partition]
         first = bisect_right(entries, after, key=attrgetter("sequence"))
         batch = entries[first : first + _BATCH]
         await self._trip()
-        return batch
+        return Stretch(batch, has_more=len(batch) == _BATCH)
 
     async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
         await self._trip()
@@ -64,6 +59,10 @@ class MemoryLog:
         entries = [each for each in self._store.pages.get((kind, page), ()) if after < each.sequence <= last]
         await self._trip()
         return History(entries, self._store.whole_since_ms)
+
+    async def release(self, partition: int, before: int) -> None:
+        await self._trip()
+        self._store.released[partition] = before
 
 
 class MemoryTable:
@@ -86,8 +85,8 @@ class MemoryTable:
         await self._trip()
         return current + 1 if is_expected else 0
 
-    async def scan(self, prefix: str) -> dict[str, bytes]:
+    async def keys_under(self, prefix: str) -> list[str]:
         await self._trip()
-        found = {key: entry.value for key, entry in self._entries.items() if key.startswith(prefix)}
+        found = [key for key in self._entries if key.startswith(prefix)]
         await self._trip()
         return found

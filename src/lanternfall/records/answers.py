@@ -1,0 +1,123 @@
+"""Writes a request's verdict, or what is known of it so far, as the JSON of `GET /v1/requests/{id}`."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from lanternfall.protocol.placement import Placement
+from lanternfall.records.facts import Fact, Plan, RequestRef, decode_facts
+from lanternfall.records.verdicts import Verdict
+
+Answer = dict[str, Any]
+
+_NO_DEADLINE_MS = 30 * 365 * 24 * 3600 * 1000
+_OUTLINE = ("prefill_pod", "decode_pod", "transport", "reason")
+_IN_TIMELINE = ("source_pod", "prefill_pod", "decode_pod", "moved_tokens")
+_CLOCK_ERROR_MS = 250
+
+
+def answer_of(request: RequestRef, verdict: Verdict, *, is_final: bool) -> Answer:
+    named = {"tenant": verdict.tenant, "model": verdict.model}
+    if verdict.answer:
+        return msgspec.json.decode(verdict.answer, type=Answer) | named
+    legs = decode_facts(verdict.legs)
+    deciding = next((leg for leg in legs if leg.leg == verdict.deciding_leg), None)
+    return {
+        **blank_answer(request),
+        **named,
+        "status": verdict.status,
+        "final": is_final,
+        "finish_reason": verdict.reason if verdict.status == "completed" else None,
+        "error": verdict.reason if verdict.status in ("failed", "cancelled") else None,
+        "usage": {
+            "prompt_tokens": verdict.prompt_tokens,
+            "completion_tokens": verdict.completion_tokens,
+            "total_tokens": verdict.prompt_tokens + verdict.completion_tokens,
+            "prompt_tokens_details": {"cached_tokens": verdict.cached_tokens},
+        },
+        **({"usage_in_doubt": True} if verdict.is_in_doubt else {}),
+        **({"waived": True} if verdict.is_waived else {}),
+        **({"last_known": None, "unaccounted_for": []} if verdict.status == "unknown" else {}),
+        **_plans(legs, deciding, verdict.cached_tokens),
+        "timeline": _timeline(request, legs),
+    }
+
+
+def blank_answer(request: RequestRef) -> Answer:
+    """Returns what the id alone shows."""
+    has_deadline = request.deadline_ms - request.arrived_ms < _NO_DEADLINE_MS
+    return {
+        "id": request.id,
+        "object": "request",
+        "tenant": None,
+        "model": None,
+        "status": "unknown",
+        "final": False,
+        "finish_reason": None,
+        "error": None,
+        "created": request.arrived_ms // 1000,
+        "deadline": request.deadline_ms / 1000 if has_deadline else None,
+        "usage": None,
+        **dict.fromkeys(_OUTLINE),
+        "plan": None,
+        "earlier_plans": [],
+        "timeline": _timeline(request, ()),
+    }
+
+
+def _plans(legs: Sequence[Fact], deciding: Fact | None, cached_tokens: int | None) -> Answer:
+    """A leg that attached to another's attempt has only its plan's outline, and that other leg has the rest."""
+    planned = [leg for leg in (*legs, deciding) if leg and leg.plans]
+    if not planned:
+        return {}
+    latest = planned[-1].plans[-1]
+    whole = [plan for leg in legs for plan in leg.plans if _is_whole(plan)]
+    same_pods = [each for each in whole if _route(each) == _route(latest)]
+    chosen = latest if _is_whole(latest) else same_pods[-1] if same_pods else None
+    plan = chosen and _placement(chosen)
+    if plan and not plan.is_hit_known:
+        if len(whole) == 1 and cached_tokens is not None:  # The hit that is reported is the first prefill's.
+            plan = plan.with_cache_hit(cached_tokens)
+        elif plan.awaits_prefix and not plan.is_disaggregated:
+            plan = replace(plan, transport="unknown")
+    return {
+        **{name: getattr(plan or latest, name) for name in _OUTLINE},
+        "plan": plan,
+        "earlier_plans": [_placement(each) for each in whole if each is not chosen],
+    }
+
+
+def _is_whole(plan: Plan) -> bool:
+    return plan.predicted_s is not None
+
+
+def _route(plan: Plan) -> tuple[str, str, str]:
+    return plan.prefill_pod, plan.decode_pod, plan.reason
+
+
+def _placement(plan: Plan) -> Placement:
+    return msgspec.convert(asdict(plan), Placement, from_attributes=True)
+
+
+def _timeline(request: RequestRef, legs: Sequence[Fact]) -> list[Answer]:
+    steps: list[Answer] = [{"event": "arrived", "at": request.arrived_ms / 1000}]
+    left_ms = min((leg.opened_ms for leg in legs if leg.leg), default=float("inf"))
+    for leg in legs:
+        moves = [plan for plan in leg.plans if _is_whole(plan)]
+        granted = moves.pop(0) if moves and not leg.leg else None
+        opening = _step("resumed" if leg.leg else "accepted", leg.opened_ms, leg, granted)
+        middle = [_step("moved", plan.at_ms, leg, plan) for plan in moves]
+        # Only the first leg's first token is surely the request's, and not if its client had already resumed.
+        if not leg.leg and 0 < leg.first_token_ms < left_ms + _CLOCK_ERROR_MS:
+            middle.append(_step("first_token", leg.first_token_ms, leg))
+        steps += [opening, *sorted(middle, key=lambda step: step["at"])]
+        if leg.ending:
+            steps.append(_step(leg.ending, leg.at_ms, leg) | ({"reason": leg.reason} if leg.reason else {}))
+    return steps
+
+
+def _step(event: str, at_ms: int, leg: Fact, plan: Plan | None = None) -> Answer:
+    pods = {name: getattr(plan, name) for name in _IN_TIMELINE} if plan else {}
+    return {"event": event, "at": at_ms / 1000, "scheduler": leg.scheduler, **pods}

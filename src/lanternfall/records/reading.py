@@ -1,0 +1,121 @@
+"""Keeps what a node has read of the log, so that the next look-up reads only what is new."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+
+from lanternfall.records.log import Entry, History, Kind, Log, Table
+from lanternfall.records.marks import Coverage, decode_mark
+from lanternfall.records.settling import read_checkpoint
+
+_MAX_PAGES = 1024
+_MAX_BYTES = 32 * 2**20
+_KEEP_S = 60.0  # Since the last use. By size alone, a quiet fleet's memory would grow for hours.
+
+
+class _Refresher:
+    """Lets the callers that wait together share one read, which begins after each of them called."""
+
+    def __init__(self) -> None:
+        self._turn = asyncio.Lock()
+        self._begun = 0
+        self._done = 0
+
+    async def refresh(self, read: Callable[[], Awaitable[None]]) -> None:
+        too_early = self._begun
+        async with self._turn:
+            if self._done <= too_early:
+                self._begun += 1
+                await read()
+                self._done = self._begun
+
+
+@dataclass
+class _Page:
+    entries: list[Entry] = field(default_factory=list)
+    whole_since_ms: int = 0
+    size_bytes: int = 0
+    used_s: float = 0.0
+    refresher: _Refresher = field(default_factory=_Refresher)
+
+
+class PageCache:
+    def __init__(self, log: Log) -> None:
+        self._log = log
+        self._pages: OrderedDict[tuple[Kind, int], _Page] = OrderedDict()  # The least recently used is first.
+        self._size_bytes = 0
+
+    def known(self, kind: Kind, number: int) -> list[Entry]:
+        """Returns the start of the page, as far as it has been read."""
+        page = self._pages.get((kind, number))
+        return page.entries if page else []
+
+    async def read(self, kind: Kind, number: int) -> History:
+        """Returns every entry of the page that was confirmed before this call."""
+        page = self._pages.setdefault((kind, number), _Page())
+        self._pages.move_to_end((kind, number))
+        page.used_s = asyncio.get_running_loop().time()
+        self._trim(page.used_s)
+
+        async def read_on() -> None:
+            after = page.entries[-1].sequence if page.entries else 0
+            entries, whole_since_ms = await self._log.read_page(kind, number, after)
+            page.entries = page.entries + entries
+            page.whole_since_ms = whole_since_ms if not after else page.whole_since_ms
+            if self._pages.get((kind, number)) is page:
+                size_bytes = sum(len(entry.body) for entry in entries)
+                page.size_bytes += size_bytes
+                self._size_bytes += size_bytes
+
+        await page.refresher.refresh(read_on)
+        return History(page.entries, page.whole_since_ms)
+
+    def _trim(self, now_s: float) -> None:
+        while len(self._pages) > 1:
+            has_room = len(self._pages) <= _MAX_PAGES and self._size_bytes <= _MAX_BYTES
+            if has_room and next(iter(self._pages.values())).used_s > now_s - _KEEP_S:
+                return
+            self._size_bytes -= self._pages.popitem(last=False)[1].size_bytes
+
+
+@dataclass
+class _Marks:
+    coverage: Coverage = field(default_factory=Coverage)
+    through: int = 0
+    read_s: float = float("-inf")
+    refresher: _Refresher = field(default_factory=_Refresher)
+
+
+class MarkReader:
+    """Follows the partitions' marks, from their settlers' checkpoints on."""
+
+    def __init__(self, log: Log, table: Table) -> None:
+        self._log = log
+        self._table = table
+        self._partitions: dict[int, _Marks] = {}
+
+    async def coverage(self, partition: int) -> Coverage:
+        """Returns the coverage of every mark that was confirmed before this call. It never changes afterwards."""
+        marks = self._partitions.setdefault(partition, _Marks())
+
+        async def read_on() -> None:
+            now_s = asyncio.get_running_loop().time()
+            state, through = marks.coverage.state(), marks.through
+            if now_s > marks.read_s + _KEEP_S:
+                checkpoint, _ = await read_checkpoint(self._table, partition)
+                if checkpoint.through > through:
+                    state, through = checkpoint.coverage, checkpoint.through
+            coverage = Coverage.from_state(state)
+            for entry in (await self._log.read_page(Kind.MARKS, partition, through)).entries:
+                if entry.kind is Kind.GAP:
+                    coverage.void()
+                else:
+                    coverage.add(decode_mark(entry.body))
+                through = entry.sequence
+            marks.coverage = coverage
+            marks.through = through
+            marks.read_s = now_s
+
+        await marks.refresher.refresh(read_on)
+        return marks.coverage

@@ -1,0 +1,235 @@
+"""Runs settlers against the store, and chooses the nodes that do.
+
+No lease guards a partition, since two settlers can do no harm (see `settler`). Each node works out from the
+membership which partitions are its own, and a new owner carries on from the last checkpoint.
+"""
+
+import asyncio
+import logging
+import zlib
+from collections import Counter
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+
+from lanternfall.protocol.node import Member
+from lanternfall.records.facts import pack
+from lanternfall.records.log import PARTITIONS, Kind, Log, Table
+from lanternfall.records.settler import MAX_HELD, Checkpoint, Settler
+from lanternfall.records.tasks import map_concurrently
+from lanternfall.records.usage import add_usage
+from lanternfall.records.verdicts import append_verdicts
+from lanternfall.records.waivers import MAX_CHUNKS, Calls
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.store import StoreAway
+
+log = logging.getLogger(__name__)
+
+SETTLING_ROLES = ("controller", "link", "scheduler")
+_CHOOSE_S = 1.0
+_AFTER_BUG_S = 10.0
+_MAX_READS = 16  # In one round. Verdicts are then written, even if the end of the log has not been reached.
+_MAX_UNCOUNTED = 50_000
+_PAGES_AT_ONCE = 32
+
+_decode_checkpoint = msgspec.msgpack.Decoder(Checkpoint).decode
+_decode_chunk = msgspec.msgpack.Decoder(tuple[int, bytes]).decode
+
+
+class _Restored(Exception):
+    """The store has gone back to a backup, so a settler may have read and counted what it no longer has."""
+
+
+@dataclass(frozen=True)
+class Pace:
+    round_s: float = 0.5
+    usage_s: float = 5.0  # Between checkpoints, while there are verdicts to count.
+    idle_s: float = 30.0  # And while there are none.
+    max_held: int = MAX_HELD
+
+
+@dataclass
+class Progress:
+    """What a node's settlers have done, for its metrics."""
+
+    settlers: dict[int, Settler] = field(default_factory=dict)  # By partition.
+    saved_s: dict[int, float] = field(default_factory=dict)  # The loop's time of each one's last checkpoint.
+    verdicts: Counter[tuple[str, bool]] = field(default_factory=Counter)  # By status, and whether in doubt.
+    waived: int = 0
+
+
+def partitions_of(name: str, members: Collection[Member], store_regions: Collection[str]) -> set[int]:
+    """Returns that node's share. Nodes that carry no requests go first, and then those beside a store node."""
+
+    def cost(member: Member) -> tuple[bool, bool]:
+        return member.role == "scheduler", member.region not in store_regions
+
+    able = [member for member in members if member.role in SETTLING_ROLES]
+    least = min(map(cost, able), default=None)
+    names = sorted(member.name for member in able if cost(member) == least)
+    return {partition for partition in range(PARTITIONS) if names and names[partition % len(names)] == name}
+
+
+async def read_checkpoint(table: Table, partition: int) -> tuple[Checkpoint, int]:
+    """Returns it with its revision."""
+    entry = await table.get(f"checkpoint.{partition}")
+    return (
+        _decode_checkpoint(zlib.decompress(entry.value)) if entry.revision else Checkpoint()
+    ), entry.revision
+
+
+async def keep_settling(
+    records: Log, table: Table, share: Callable[[], set[int]], progress: Progress, pace: Pace | None = None
+) -> None:
+    """Runs a settler for each partition that is in `share`, for as long as it is."""
+    tasks: dict[int, asyncio.Task[None]] = {}
+    async with asyncio.TaskGroup() as group:
+        while True:
+            wanted = share()
+            for partition in sorted(tasks.keys() - wanted):
+                tasks.pop(partition).cancel()
+            for partition in sorted(wanted - tasks.keys()):
+                runner = PartitionRunner(records, table, partition, progress, pace or Pace())
+                tasks[partition] = group.create_task(runner.run())
+            await rest(_CHOOSE_S)
+
+
+class PartitionRunner:
+    """Reads one partition into a `Settler`, appends its verdicts, and saves its usage and checkpoints."""
+
+    def __init__(self, records: Log, table: Table, partition: int, progress: Progress, pace: Pace) -> None:
+        self._log = records
+        self._table = table
+        self._partition = partition
+        self._progress = progress
+        self._pace = pace
+        self._settler: Settler | None = None
+        self._written_through = 0
+        self._saved_through = 0
+        self._saved_chunks = 0
+        self._gaps: set[int] = set()
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        self._progress.saved_s[self._partition] = loop.time()
+        try:
+            while True:
+                pause_s = self._pace.round_s
+                try:
+                    if not await self.run_round():
+                        pause_s = 0
+                except StoreAway:
+                    pass
+                except (
+                    Exception
+                ):  # To skip an entry would lose a bill, so this waits for a release that reads it.
+                    log.exception("a settler failed, and starts again", extra={"partition": self._partition})
+                    self._settler = None
+                    pause_s = _AFTER_BUG_S
+                await rest(pause_s)
+        finally:
+            self._progress.settlers.pop(self._partition, None)
+            self._progress.saved_s.pop(self._partition, None)
+
+    async def run_round(self) -> bool:
+        """Returns whether it reached the end of the partition."""
+        try:
+            return await self._advance(self._settler or await self._restore())
+        except _Restored:
+            self._settler = None
+            return False
+
+    async def _advance(self, settler: Settler) -> bool:
+        if len(settler.uncounted) > _MAX_UNCOUNTED:
+            await self._save(settler)
+        is_at_end = False
+        for _ in range(_MAX_READS):
+            if is_at_end := not await self._read(settler):
+                break
+            if len(settler.uncounted) > _MAX_UNCOUNTED:
+                return False
+        now_s = asyncio.get_running_loop().time()
+        every_s = self._pace.usage_s if settler.uncounted else self._pace.idle_s
+        if now_s >= self._progress.saved_s.setdefault(self._partition, now_s) + every_s:
+            await self._save(settler)
+        if settler.through >= self._written_through:  # Otherwise it would write the same verdicts again.
+            await self._decide(settler)
+        return is_at_end
+
+    async def _save(self, settler: Settler) -> None:
+        """Writes the checkpoint last, since a successor reads the log only from there."""
+        stored, revision = await read_checkpoint(self._table, self._partition)
+        if stored.through < self._saved_through:
+            raise _Restored
+        await add_usage(self._table, self._partition, settler.uncounted, settler.through)
+        for _, verdict in settler.uncounted:
+            self._progress.verdicts[verdict.status, verdict.is_in_doubt] += 1
+            self._progress.waived += verdict.is_waived
+        settler.uncounted.clear()
+        calls = settler.calls
+        for number in range(max(self._saved_chunks, calls.first_chunk), calls.end_chunk):
+            await self._table.put(
+                self._chunk_key(number), pack((number, calls.chunks[number - calls.first_chunk]))
+            )
+            self._saved_chunks = number + 1
+        if stored.through < settler.through:
+            value = zlib.compress(pack(settler.checkpoint()), 1)
+            if await self._table.put(f"checkpoint.{self._partition}", value, revision=revision):
+                self._saved_through = settler.through
+                await self._log.release(self._partition, settler.needed_from)
+        self._progress.saved_s[self._partition] = asyncio.get_running_loop().time()
+
+    async def _restore(self) -> Settler:
+        start, _ = await read_checkpoint(self._table, self._partition)
+        numbers = range(*start.call_chunks)
+        entries = await map_concurrently(self._table.get, map(self._chunk_key, numbers))
+        calls = Calls(numbers.start)
+        for number, entry in zip(numbers, entries, strict=True):
+            stored_number, keys = _decode_chunk(entry.value) if entry.revision else (-1, b"")
+            if stored_number == number:
+                calls.add_all(keys)
+            else:  # A settler that got further has replaced the oldest.
+                calls = Calls(number + 1)
+            await rest(0)
+        calls.add_all(start.calls)
+        self._written_through = 0
+        self._saved_through = start.through
+        self._saved_chunks = numbers.stop
+        self._settler = self._progress.settlers[self._partition] = Settler(start, calls, self._pace.max_held)
+        return self._settler
+
+    async def _read(self, settler: Settler) -> bool:
+        """Returns whether more is waiting."""
+        entries, has_more = await self._log.read(self._partition, settler.through)
+        if gaps := {each.sequence for each in entries if each.kind is Kind.GAP} - self._gaps:
+            self._gaps |= gaps
+            raise _Restored
+        pages = dict.fromkeys(each.page for each in entries if each.kind in (Kind.FACTS, Kind.VERDICTS))
+        await map_concurrently(partial(self._load, settler), filter(settler.lacks, pages))
+        for entry in entries:
+            settler.apply(entry)
+            await rest(0)  # Its node has other work.
+        settler.trim()
+        return has_more
+
+    async def _load(self, settler: Settler, page: int) -> None:
+        read = partial(self._log.read_page, page=page, through=settler.through)
+        facts, verdicts = await map_concurrently(read, (Kind.FACTS, Kind.VERDICTS))
+        entries = sorted(facts.entries + verdicts.entries)
+        settler.load(page, entries, max(facts.whole_since_ms, verdicts.whole_since_ms))
+
+    async def _decide(self, settler: Settler) -> None:
+        async def settle(page: int) -> None:
+            if settler.lacks(page):
+                await self._load(settler, page)
+            verdicts = settler.decide(page)
+            settler.trim()
+            written = await append_verdicts(self._log, page, verdicts)
+            self._written_through = max(self._written_through, written)
+
+        await map_concurrently(settle, settler.begin_round(), _PAGES_AT_ONCE)
+
+    def _chunk_key(self, number: int) -> str:
+        return f"calls.{self._partition}.{number % MAX_CHUNKS}"

@@ -1,0 +1,197 @@
+"""Usage: totals of verdicts by hour of arrival, tenant and model, which the store keeps for good.
+
+One key of the table has one hour of one partition, for a sixteenth of the tenants. Its value names the last entry
+of the log that it includes, and changes only by compare-and-set. So adding verdicts twice, after a crash or
+from a second settler, changes nothing.
+"""
+
+import asyncio
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Raw, Struct
+
+from lanternfall.config.errors import InputError
+from lanternfall.records.facts import pack
+from lanternfall.records.log import Table
+from lanternfall.records.tasks import map_concurrently
+from lanternfall.records.verdicts import Verdict
+
+_HOUR_MS = 3600_000
+_GROUPS = 16  # Of tenants. It is part of the stored format.
+# A page of an export ends with the hour in which it passes either of these.
+_PAGE_ROWS = 20_000
+_PAGE_KEYS = 4096
+_KEYS_AT_ONCE = 96
+_LAST_S = 253_402_214_400  # The last day that a date can be written for.
+
+
+class Row(Struct, frozen=True, gc=False):
+    hour: str  # Its start, in ISO 8601 and UTC.
+    tenant: str
+    model: str
+    requests: int
+    prompt_tokens: int
+    cached_tokens: int
+    completion_tokens: int
+    requests_in_doubt: int  # Among `requests`. They count only the tokens that are proven.
+    requests_with_unknown_hit: int  # Among `requests`. They add nothing to `cached_tokens`.
+    waived_requests: int  # Not among `requests`, and in no other total.
+
+
+class Export(Struct, frozen=True, kw_only=True):
+    object: str = "list"
+    data: list[Row]
+    has_more: bool = False
+    next_from: str | None = None  # With `has_more`, the `from` of the next page.
+
+
+class Query(NamedTuple):
+    """It selects the hours that overlap the span of time."""
+
+    tenant: str | None = None
+    from_s: float = 0
+    to_s: float = _LAST_S
+
+
+Counts = list[int]  # The numbers of a `Row`, in its order.
+_NUMBERS = len(Row.__struct_fields__) - 3
+
+
+class _Totals(Struct, array_like=True, tag=1):
+    """One key's value. Its tag is the format's version."""
+
+    through: int = 0
+    by_tenant: dict[str, Raw] = {}  # Each is its `Counts` by model. A query decodes only its own tenant's.
+
+
+_decode_totals = msgspec.msgpack.Decoder(_Totals).decode
+_decode_models = msgspec.msgpack.Decoder(dict[str, Counts]).decode
+
+
+def read_time_s(text: str, name: str) -> float:
+    """Reads Unix seconds, or an ISO 8601 date or time, which is in UTC unless it has an offset."""
+    try:
+        if text.replace(".", "", 1).isdecimal():
+            at_s = float(text)
+        else:
+            moment = datetime.fromisoformat(text)
+            at_s = moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
+    except ValueError:
+        at_s = -1
+    if not 0 <= at_s <= _LAST_S:
+        raise InputError(f"{name} must be Unix seconds, or a date or time such as 2027-01-08T12:00Z")
+    return at_s
+
+
+async def add_usage(
+    table: Table, partition: int, verdicts: Iterable[tuple[int, Verdict]], through: int
+) -> None:
+    """Adds first verdicts, each with its sequence number. They are all from the last checkpoint to `through`."""
+    by_key: defaultdict[tuple[int, int], list[tuple[int, Verdict]]] = defaultdict(list)
+    for numbered in verdicts:
+        by_key[numbered[1].arrived_ms // _HOUR_MS, _group_of(numbered[1].tenant)].append(numbered)
+
+    async def list_day(day: int) -> None:
+        if not (await table.get(f"days.{day}")).revision:
+            await table.put(f"days.{day}", b"1")
+
+    async def add(place: tuple[int, int]) -> None:
+        day, hour = divmod(place[0], 24)
+        key = f"totals.{day}.{place[1]}.{hour}.{partition}"
+        while True:
+            entry = await table.get(key)
+            totals = _decode_totals(zlib.decompress(entry.value)) if entry.revision else _Totals()
+            if totals.through >= through:
+                return
+            _add(totals, (verdict for sequence, verdict in by_key[place] if sequence > totals.through))
+            totals.through = through
+            if await table.put(key, zlib.compress(pack(totals), 1), revision=entry.revision):
+                return
+
+    await map_concurrently(list_day, {hour // 24 for hour, _ in by_key})
+    await map_concurrently(add, by_key)
+
+
+def _add(totals: _Totals, verdicts: Iterable[Verdict]) -> None:
+    changed: dict[str, dict[str, Counts]] = {}
+    for verdict in verdicts:
+        if (by_model := changed.get(verdict.tenant)) is None:
+            stored = totals.by_tenant.get(verdict.tenant)
+            by_model = changed[verdict.tenant] = _decode_models(stored) if stored else {}
+        if (counts := by_model.get(verdict.model)) is None:
+            counts = by_model[verdict.model] = [0] * _NUMBERS
+        if verdict.is_waived:
+            counts[6] += 1
+            continue
+        counts[0] += 1
+        counts[1] += verdict.prompt_tokens
+        counts[2] += verdict.cached_tokens or 0
+        counts[3] += verdict.completion_tokens
+        counts[4] += verdict.is_in_doubt
+        counts[5] += verdict.cached_tokens is None
+    totals.by_tenant |= {tenant: Raw(pack(by_model)) for tenant, by_model in changed.items()}
+
+
+async def export_usage(table: Table, query: Query) -> Export:
+    """Returns a page of rows, by hour, tenant and model."""
+    hours = range(int(query.from_s // 3600), -int(-query.to_s // 3600))
+    days = sorted(int(key.split(".")[1]) for key in await table.keys_under("days."))
+    group = "" if query.tenant is None else f"{_group_of(query.tenant)}."
+    rows: list[Row] = []
+    keys_read = 0
+    for day in days:
+        if not hours.start // 24 <= day <= (hours.stop - 1) // 24:
+            continue
+        keys = [key for key in await table.keys_under(f"totals.{day}.{group}") if _hour_in(key) in hours]
+        for batch in _whole_hours(keys):
+            if len(rows) >= _PAGE_ROWS or keys_read >= _PAGE_KEYS:
+                return Export(data=rows, has_more=True, next_from=_written(_hour_in(batch[0])))
+            rows += await _read_rows(table, batch, query.tenant)
+            keys_read += len(batch)
+    return Export(data=rows)
+
+
+def _whole_hours(keys: list[str]) -> list[list[str]]:
+    """Divides the keys into batches, in the order of their hours, and keeps each hour's together."""
+    batches: list[list[str]] = []
+    for key in sorted(keys, key=_hour_in):
+        is_new_hour = not batches or _hour_in(batches[-1][-1]) != _hour_in(key)
+        if is_new_hour and (not batches or 2 * len(batches[-1]) >= _KEYS_AT_ONCE):
+            batches.append([])
+        batches[-1].append(key)
+    return batches
+
+
+async def _read_rows(table: Table, keys: list[str], only_tenant: str | None) -> list[Row]:
+    sums: dict[tuple[int, str, str], Counts] = {}
+    for key, entry in zip(keys, await map_concurrently(table.get, keys, _KEYS_AT_ONCE), strict=True):
+        hour, by_tenant = _hour_in(key), _decode_totals(zlib.decompress(entry.value)).by_tenant
+        for tenant in by_tenant if only_tenant is None else by_tenant.keys() & {only_tenant}:
+            for model, counts in _decode_models(by_tenant[tenant]).items():
+                before = sums.get((hour, tenant, model))
+                sums[hour, tenant, model] = (
+                    list(map(sum, zip(before, counts, strict=True))) if before else counts
+                )
+        await asyncio.sleep(0)  # The caller may be serving streams.
+    written = {hour: _written(hour) for hour in map(_hour_in, keys)}
+    return [
+        Row(written[hour], tenant, model, *sums[hour, tenant, model]) for hour, tenant, model in sorted(sums)
+    ]
+
+
+def _group_of(tenant: str) -> int:
+    return zlib.crc32(tenant.encode()) % _GROUPS
+
+
+def _hour_in(key: str) -> int:
+    _, day, _, hour, _ = key.split(".")
+    return 24 * int(day) + int(hour)
+
+
+def _written(hour: int) -> str:
+    return datetime.fromtimestamp(3600 * hour, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")

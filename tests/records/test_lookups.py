@@ -1,0 +1,164 @@
+"""What `GET /v1/requests/{id}` says, before a request's verdict and after it."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.records.facts import Plan, Resumes
+from lanternfall.records.lookups import Expired
+from lanternfall.records.memory import MemoryLog
+from lanternfall.records.reading import MarkReader
+from lanternfall.records.verdicts import Verdict, append_verdicts
+from lanternfall.runtime.store import StoreAway
+from tests.records.rig import NOON_MS, PLAN, Rig, View, ended, opened, request
+
+REF = request()
+HUNG_UP = ended(REF, ending="cancelled", position=3)
+OUTLINE = Plan(NOON_MS + 2000, PLAN.prefill_pod, PLAN.decode_pod, PLAN.transport, PLAN.reason)
+
+
+@pytest.fixture
+def rig():
+    return Rig()
+
+
+async def away():
+    raise StoreAway
+
+
+def resumed(**fields):
+    usual = {
+        "leg": 7,
+        "rank": 1,
+        "scheduler": "scheduler-1",
+        "opened_ms": NOON_MS + 2000,
+        "at_ms": NOON_MS + 4000,
+    }
+    return ended(REF, **usual | {"plans": (OUTLINE,), "cached_tokens": None} | fields)
+
+
+async def test_a_final_answer_is_the_earlier_one_and_later_facts_do_not_change_it(rig):
+    facts = [opened(REF), ended(REF, first_token_ms=NOON_MS + 100)]
+    before = await rig.look_up(REF, View(facts))
+    await rig.ship(*facts)
+    await rig.settle()
+    await rig.ship(resumed())
+    await rig.settle()
+    answer = await rig.look_up(REF)
+    assert answer == before | {"final": True} and not before["final"]
+    assert [answer[name] for name in ("status", "finish_reason", "tenant", "model", "decode_pod")] == [
+        "completed",
+        "stop",
+        "acme",
+        "lanternfall",
+        "pod-1",
+    ]
+    assert answer["usage"]["total_tokens"] == 110
+    assert answer["plan"].moved_tokens == 100
+    assert [step["event"] for step in answer["timeline"]] == [
+        "arrived",
+        "accepted",
+        "first_token",
+        "completed",
+    ]
+
+
+async def test_a_resume_shows_the_plan_and_the_hit_of_the_leg_that_it_attached_to(rig):
+    answer = await rig.look_up(REF, View([HUNG_UP, resumed()]))
+    assert (answer["plan"].cost_usd, answer["earlier_plans"]) == (PLAN.cost_usd, [])
+    assert answer["usage"]["prompt_tokens_details"] == {"cached_tokens": 0}
+    alone = await rig.look_up(REF, View([resumed()]))
+    assert (alone["plan"], alone["decode_pod"]) == (None, "pod-1")
+
+
+async def test_a_move_is_the_latest_plan(rig):
+    moved = replace(PLAN, at_ms=NOON_MS + 3000, decode_pod="pod-2")
+    answer = await rig.look_up(REF, View([HUNG_UP, resumed(plans=(OUTLINE, moved))]))
+    assert (answer["decode_pod"], [each.decode_pod for each in answer["earlier_plans"]]) == (
+        "pod-2",
+        ["pod-1"],
+    )
+    events = [step["event"] for step in answer["timeline"]]
+    assert events == ["arrived", "accepted", "cancelled", "resumed", "moved", "completed"]
+
+
+STATUSES = {
+    "a hang-up, in a complete view": (View([HUNG_UP]), (), "cancelled"),
+    "a hang-up that a silent trio may have seen completed": (View([HUNG_UP], False), (), "unknown"),
+    "a hang-up that cannot be resumed": (
+        View([ended(REF, Resumes.NEVER, "cancelled")], False),
+        (),
+        "cancelled",
+    ),
+    "a completion needs no complete view": (View([ended(REF)], False), (), "completed"),
+    "an open leg that its scheduler is serving": (View([opened(REF)]), [opened(REF, position=4)], "running"),
+    "the same, if its client may have gone elsewhere": (View([opened(REF)], False), [opened(REF)], "unknown"),
+    "the same, if it cannot": (
+        View([opened(REF, Resumes.NEVER)], False),
+        [opened(REF, Resumes.NEVER)],
+        "running",
+    ),
+    "an open leg whose scheduler has died": (View([opened(REF)]), (), "unknown"),
+    "no facts": (View([]), (), "unknown"),
+}
+
+
+@pytest.mark.parametrize(("view", "running", "status"), STATUSES.values(), ids=STATUSES)
+async def test_status_before_a_verdict(rig, view, running, status):
+    answer = await rig.look_up(REF, view, running=running)
+    assert (answer["status"], answer["final"]) == (status, False)
+    assert (answer["usage"] is None) == (status == "unknown") == ("last_known" in answer)
+    assert "usage_in_doubt" not in answer
+
+
+async def test_unknown_shows_what_was_found_and_who_is_missing(rig):
+    answer = await rig.look_up(REF, View([HUNG_UP], False, lagging=("x",)))
+    assert answer["unaccounted_for"] == ["x"]
+    assert (answer["last_known"]["status"], answer["last_known"]["usage"]["completion_tokens"]) == (
+        "cancelled",
+        3,
+    )
+
+
+async def test_a_leg_that_ends_during_the_look_up_is_not_unknown(rig):
+    assert (await rig.look_up(REF, View([opened(REF)]), View([ended(REF)])))["status"] == "completed"
+
+
+async def test_a_completion_that_may_have_a_rival_is_in_doubt(rig):
+    end = ended(REF, Resumes.ANY_REPLY)
+    assert "usage_in_doubt" not in await rig.look_up(REF, View([end]))
+    assert (await rig.look_up(REF, View([end], False)))["usage_in_doubt"]
+
+
+async def test_without_the_store_only_a_completion_is_reported(rig):
+    log = MemoryLog(rig.store, away)
+    assert (await rig.look_up(REF, View([ended(REF)], False, False), log=log))["status"] == "completed"
+    with pytest.raises(StoreAway):
+        await rig.look_up(REF, View([HUNG_UP], False, False), log=log)
+
+
+async def test_a_request_whose_records_made_room_has_expired(rig):
+    rig.store.whole_since_ms = NOON_MS + 1
+    with pytest.raises(Expired):
+        await rig.look_up(REF, View([resumed()]))
+    assert (await rig.look_up(REF, View([opened(REF), HUNG_UP])))["status"] == "cancelled"
+
+
+async def test_a_migrated_answer_is_given_as_it_was(rig):
+    old = {"id": REF.id, "status": "completed", "final": True, "timeline": []}
+    usage = {"prompt_tokens": 1, "cached_tokens": 0, "completion_tokens": 2}
+    names = {"tenant": "acme", "model": "m"}
+    answer = msgspec.json.encode(old)
+    verdict = Verdict(id=REF.id, arrived_ms=NOON_MS, status="completed", answer=answer, **usage, **names)
+    await append_verdicts(rig.log, REF.page, [verdict])
+    assert await rig.look_up(REF) == old | names
+
+
+async def test_marks_are_read_from_the_checkpoint_on(rig):
+    await rig.mark(NOON_MS)
+    await rig.settle()
+    rig.store.pages.clear()
+    reader = MarkReader(rig.log, rig.table)
+    earlier = await reader.coverage(0)
+    await rig.mark(NOON_MS + 5)
+    assert (earlier.newest_ms, (await reader.coverage(0)).newest_ms) == (NOON_MS, NOON_MS + 5)

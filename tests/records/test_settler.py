@@ -1,0 +1,289 @@
+"""When a request gets its verdict, and that usage counts it exactly once."""
+
+import asyncio
+from collections import Counter
+from contextlib import suppress
+from random import Random
+
+import pytest
+
+from lanternfall.protocol.node import Member
+from lanternfall.records.facts import Resumes
+from lanternfall.records.log import PARTITIONS, Entry, Kind, Pages, partition_of
+from lanternfall.records.settling import partitions_of
+from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, append_verdicts
+from lanternfall.records.waivers import CHUNK_BYTES, FIRST_CREDIT_TOKENS, KEY_BYTES, Calls
+from lanternfall.runtime.store import StoreAway
+from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, opened, request
+
+REF = request()
+DAY_MS = 24 * 3600_000
+ENDED_MS = NOON_MS + 1000
+FAR = request(allowed_ms=365 * DAY_MS)
+OTHER_TRIO = ("x", "y", "z")
+
+
+@pytest.fixture
+def rig():
+    return Rig()
+
+
+async def pass_time(rig, runner, from_ms, through_ms, **marks):
+    for at_ms in [*range(from_ms, through_ms, 1800_000), through_ms]:
+        await rig.mark(at_ms, **marks)
+    await rig.settle(runner)
+
+
+AT_ONCE = {
+    "a completion on engines that repeat themselves": ended(REF),
+    "a completion that cannot be resumed": ended(REF, Resumes.NEVER),
+    "a hang-up that cannot be resumed": ended(REF, Resumes.NEVER, "cancelled"),
+}
+
+
+@pytest.mark.parametrize("end", AT_ONCE.values(), ids=AT_ONCE)
+async def test_settles_with_no_mark(rig, end):
+    await rig.ship(end)
+    await rig.settle()
+    verdict = rig.verdicts()[REF.id]
+    assert (verdict.status, verdict.completion_tokens, verdict.is_in_doubt) == (end.ending, 10, False)
+
+
+LATER = {
+    "a completion on other engines": (ended(REF, Resumes.ANY_REPLY), ENDED_MS + 30_000, "completed"),
+    "a resumable hang-up": (ended(REF, ending="cancelled"), DEADLINE_MS, "cancelled"),
+    "a hang-up with a far deadline": (ended(FAR, ending="cancelled"), ENDED_MS + DAY_MS, "cancelled"),
+    "a leg that never ends": (opened(REF), DEADLINE_MS + MAX_DOUBT_MS, "unknown"),
+    "a leg that never ends, and cannot be resumed": (
+        opened(REF, Resumes.NEVER),
+        DEADLINE_MS + MAX_DOUBT_MS,
+        "unknown",
+    ),
+}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(("fact", "due_ms", "status"), LATER.values(), ids=LATER)
+async def test_settles_when_the_marks_pass(rig, fact, due_ms, status, is_restarted):
+    runner = None if is_restarted else rig.runner()
+    await rig.ship(fact)
+    await pass_time(rig, runner, NOON_MS, due_ms - 1)
+    assert not rig.verdicts()
+    assert rig.store.released[0] == 1
+    await pass_time(rig, runner, due_ms, due_ms)
+    verdict = rig.verdicts()[REF.id]
+    assert (verdict.status, verdict.is_in_doubt) == (status, status == "unknown")
+    assert rig.store.released[0] == rig.store.end(0) + 1
+
+
+async def test_a_cut_off_trio_holds_back_a_hang_up_that_it_saw_completed(rig):
+    runner = rig.runner()
+    await rig.mark(NOON_MS, OTHER_TRIO, OTHER_TRIO)
+    await rig.ship(ended(REF, ending="cancelled", position=3))
+    await pass_time(rig, runner, NOON_MS, DEADLINE_MS + 3600_000)
+    assert not rig.verdicts()
+    await rig.ship(ended(REF, leg=7, rank=1))
+    await rig.settle(runner)
+    assert rig.verdicts()[REF.id].status == "completed"
+
+
+async def test_a_trio_that_never_returns_makes_a_hang_up_unknown(rig):
+    await rig.mark(NOON_MS, OTHER_TRIO, OTHER_TRIO)
+    await rig.ship(ended(REF, ending="cancelled", position=3))
+    await pass_time(rig, None, NOON_MS, DEADLINE_MS + MAX_DOUBT_MS)
+    verdict = rig.verdicts()[REF.id]
+    assert (verdict.status, verdict.completion_tokens, verdict.is_in_doubt) == ("unknown", 3, True)
+
+
+async def test_after_a_long_outage_recorders_have_time_to_ship(rig):
+    await rig.mark(NOON_MS)
+    await rig.ship(opened(REF))
+    await rig.mark(NOON_MS + 12 * 3600_000)
+    await rig.settle()
+    assert not rig.verdicts()
+
+
+async def test_marks_do_not_speak_for_entries_that_a_restore_lost(rig):
+    await rig.mark(NOON_MS + 2000)
+    await rig.ship(ended(REF, ending="cancelled"))
+    rig.store.partitions[0].append(Entry(rig.store.end(0) + 1000, Kind.GAP, 0, b""))
+    await rig.mark(DEADLINE_MS)
+    await pass_time(rig, None, DEADLINE_MS, DEADLINE_MS + MAX_DOUBT_MS)
+    assert rig.verdicts()[REF.id].status == "unknown"
+
+
+async def test_a_fact_that_is_shipped_again_days_later_is_not_billed_again(rig):
+    runner = rig.runner()
+    await rig.ship(ended(REF))
+    await rig.settle(runner)
+    await pass_time(rig, runner, NOON_MS, NOON_MS + 2 * DAY_MS)
+    await rig.ship(opened(REF), ended(REF))
+    await rig.settle(runner)
+    assert len(rig.store.pages[Kind.VERDICTS, 0]) == 1
+    assert [row.requests for row in await rig.usage()] == [1]
+
+
+async def test_a_fact_whose_verdict_may_have_been_dropped_is_not_billed(rig):
+    rig.store.whole_since_ms = NOON_MS + 1
+    await rig.ship(ended(REF))
+    await rig.settle()
+    assert not rig.verdicts()
+
+
+async def test_a_pending_request_is_not_taken_for_dropped(rig):
+    await rig.ship(opened(REF))
+    await rig.settle()
+    rig.store.whole_since_ms = NOON_MS + 1
+    await rig.ship(ended(REF))
+    await rig.settle()
+    assert REF.id in rig.verdicts()
+
+
+async def test_only_the_first_verdict_counts(rig):
+    for tokens in (5, 6):
+        fields = {"prompt_tokens": 1, "cached_tokens": 0, "completion_tokens": tokens}
+        verdict = Verdict(
+            id=REF.id, arrived_ms=NOON_MS, tenant="acme", model="m", status="completed", **fields
+        )
+        await append_verdicts(rig.log, 0, [verdict])
+        await rig.settle()
+    assert [(row.requests, row.completion_tokens) for row in await rig.usage()] == [(1, 5)]
+    assert (await rig.look_up(REF))["usage"]["completion_tokens"] == 5
+
+
+async def test_memory_is_bounded_and_nothing_pending_is_forgotten(rig):
+    runner = rig.runner(max_held=60)
+    await rig.ship(*(ended(request(n, 4 * (n // 10)), ending="cancelled") for n in range(1000)))
+    await rig.settle(runner)
+    assert 0 < runner._settler.pending_requests <= 20
+    await pass_time(rig, runner, NOON_MS, DEADLINE_MS)
+    assert [row.requests for row in await rig.usage()] == [1000]
+
+
+async def test_a_repeated_call_is_billed_once(rig):
+    first, second, abandoned = (request(n, 4 * n) for n in range(3))
+    await rig.ship(ended(abandoned, ending="cancelled", call=b"call"), ended(first, call=b"call"))
+    await rig.settle()
+    await rig.ship(ended(first, call=b"call"), ended(second, call=b"call"), ended(request(9), call=b"other"))
+    await pass_time(rig, None, NOON_MS, DEADLINE_MS)
+    assert {name for name, each in rig.verdicts().items() if each.is_waived} == {second.id, abandoned.id}
+    [row] = await rig.usage()
+    assert (row.requests, row.waived_requests, row.prompt_tokens) == (2, 2, 200)
+    assert (await rig.look_up(second))["waived"] is True
+
+
+async def test_one_call_key_does_not_buy_unlimited_samples(rig):
+    await rig.ship(*(ended(request(n), call=b"call", position=9900) for n in range(500)))
+    await rig.ship(*(ended(request(n, 4), call=b"quiet", tenant="quiet") for n in range(2)))
+    await rig.settle()
+    greedy, quiet = await rig.usage()
+    assert 0 < 10_000 * greedy.waived_requests <= FIRST_CREDIT_TOKENS + 1000 * greedy.requests
+    assert (quiet.requests, quiet.waived_requests) == (1, 1)
+
+
+async def test_calls_are_remembered_across_a_restart(rig):
+    count = CHUNK_BYTES // KEY_BYTES + 1
+    await rig.ship(*(ended(request(n), call=b"%d" % n) for n in range(count)))
+    await rig.settle()
+    await rig.ship(*(ended(request(n, 4), call=b"%d" % n) for n in (0, count - 1, count)))
+    await rig.settle()
+    assert [row.waived_requests for row in await rig.usage()] == [2]
+
+
+def test_the_oldest_calls_are_forgotten():
+    calls, per_chunk = Calls(max_chunks=2), CHUNK_BYTES // KEY_BYTES
+    keys = [Random(n).randbytes(16) for n in range(3 * per_chunk)]
+    for key in keys:
+        calls.add(key)
+    assert [key in calls for key in keys] == [False] * per_chunk + [True] * 2 * per_chunk
+
+
+def test_tries_of_one_call_share_a_partition():
+    call = Random(1).randbytes(16)
+    assert len({partition_of(Pages().next(call, now_s)) for now_s in range(50)}) == 1
+    pages = Pages()
+    assert {partition_of(pages.next(b"", 0)) for _ in range(5000)} == set(range(PARTITIONS))
+
+
+@pytest.mark.parametrize("seed", range(30))
+async def test_rival_settlers_that_crash_and_lose_replies_count_each_request_once(rig, seed):
+    rng = Random(seed)
+    is_shipping = True
+
+    async def trip():
+        for _ in range(rng.choice((0, 1, 3, 3, 3, 100))):
+            await asyncio.sleep(0)
+        if rng.random() < 0.01:
+            raise StoreAway
+
+    async def crash_again_and_again():
+        while is_shipping:
+            running = asyncio.create_task(
+                rig.runner(trip=trip, round_s=0, max_held=rng.choice((9, 999))).run()
+            )
+            for _ in range(rng.randrange(5000)):
+                await asyncio.sleep(0)
+            running.cancel()
+            with suppress(asyncio.CancelledError):
+                await running
+
+    facts = [
+        ended(
+            request(n, 4 * rng.randrange(4), NOON_MS - rng.randrange(2)),
+            rng.choice(list(Resumes)),
+            tenant=f"tenant-{n % 40 % 3}",
+            call=b"%d" % (n % 40),
+            position=n,
+        )
+        for n in range(60)
+    ]
+    rivals = [asyncio.create_task(crash_again_and_again()) for _ in range(2)]
+    for step, fact in enumerate(rng.sample(facts * 2, 120)):
+        await rig.ship(fact)
+        await rig.mark(NOON_MS + 500 * step)
+        for _ in range(rng.randrange(200)):
+            await asyncio.sleep(0)
+    is_shipping = False
+    await asyncio.gather(*rivals)
+    assert rig.verdicts()
+    await rig.settle()
+
+    billed = [each for each in rig.verdicts().values() if not each.is_waived]
+    assert len(rig.verdicts()) == 60
+    assert sorted(each.completion_tokens % 40 for each in billed) == list(range(40))
+    expected, exported = Counter(), Counter()
+    for each in billed:
+        expected.update({(each.tenant, "requests"): 1, (each.tenant, "tokens"): each.completion_tokens})
+    for row in await rig.usage():
+        exported.update(
+            {(row.tenant, "requests"): row.requests, (row.tenant, "tokens"): row.completion_tokens}
+        )
+    assert exported == expected
+
+
+async def test_a_settler_that_outlives_a_restore_counts_again_what_the_table_lost(rig):
+    runner = rig.runner()
+    await rig.ship(ended(request(0)))
+    await rig.settle(runner)
+    backup = dict(rig.store.table)
+    await rig.ship(ended(request(1)))
+    await rig.settle(runner)
+    rig.store.table.update(backup)
+    await rig.ship(ended(request(2)))
+    await rig.settle(runner)
+    await rig.settle(runner)
+    assert [row.requests for row in await rig.usage()] == [3]
+
+
+def test_every_partition_has_one_settler_among_the_nodes_that_carry_no_requests():
+    def owners(*nodes):
+        members = [Member(name, role, region, 1) for name, role, region in nodes]
+        return {
+            each.name: share for each in members if (share := partitions_of(each.name, members, ["near"]))
+        }
+
+    scheduler, pod = ("s", "scheduler", "near"), ("p", "decode", "near")
+    gate, controller, far = ("g", "link", "near"), ("c", "controller", "near"), ("f", "link", "far")
+    assert owners(scheduler, pod, gate, controller, far) == {"c": {0, 2}, "g": {1, 3}}
+    assert owners(scheduler, pod, far) == {"f": {0, 1, 2, 3}}
+    assert owners(scheduler, pod) == {"s": {0, 1, 2, 3}}

@@ -1,0 +1,83 @@
+"""Hourly totals, and their export."""
+
+import pytest
+
+from lanternfall.config.errors import InputError
+from lanternfall.records.log import PARTITIONS
+from lanternfall.records.usage import Query, Row, add_usage, export_usage, read_time_s
+from lanternfall.records.verdicts import Verdict
+from tests.records.rig import NOON_MS, Rig, ended, request
+
+HOUR_MS = 3600_000
+NOON_S = NOON_MS // 1000
+
+
+def verdict(hour=0, tenant="acme", **fields):
+    usual = {
+        "model": "m",
+        "status": "completed",
+        "prompt_tokens": 5,
+        "cached_tokens": 2,
+        "completion_tokens": 3,
+    }
+    return Verdict(id="", arrived_ms=NOON_MS + hour * HOUR_MS, tenant=tenant, **usual | fields)
+
+
+async def test_a_row_adds_up_every_partition_by_the_hour_of_arrival():
+    rig = Rig()
+    for partition in range(PARTITIONS):
+        await rig.ship(ended(request(0, partition, NOON_MS - 1), cached_tokens=64))
+        await rig.ship(
+            ended(request(1, partition), cached_tokens=None), ended(request(2, partition), model="big")
+        )
+        await rig.settle(rig.runner(partition))
+    assert await rig.usage() == [
+        Row("2027-01-08T11:00:00Z", "acme", "lanternfall", 4, 400, 256, 40, 0, 0, 0),
+        Row("2027-01-08T12:00:00Z", "acme", "big", 4, 400, 0, 40, 0, 0, 0),
+        Row("2027-01-08T12:00:00Z", "acme", "lanternfall", 4, 400, 0, 40, 0, 4, 0),
+    ]
+
+
+async def test_adding_an_overlapping_range_counts_nothing_twice():
+    rig = Rig()
+    numbered = [(n, verdict()) for n in range(1, 6)]
+    for through in (3, 5, 2):
+        await add_usage(rig.table, 0, numbered[:through], through)
+    assert [row.requests for row in await rig.usage()] == [5]
+
+
+async def test_a_query_selects_one_tenant_and_the_hours_that_overlap_it():
+    rig = Rig()
+    await add_usage(rig.table, 0, [(1, verdict(hour, f"t{n}")) for hour in range(40) for n in range(50)], 1)
+    rows = await rig.usage(tenant="t7", from_s=NOON_S + 11.5 * 3600, to_s=NOON_S + 13 * 3600)
+    assert [(row.hour, row.tenant) for row in rows] == [
+        ("2027-01-08T23:00:00Z", "t7"),
+        ("2027-01-09T00:00:00Z", "t7"),
+    ]
+    assert await rig.usage(tenant="nobody") == []
+
+
+async def test_a_long_export_comes_in_pages_of_whole_hours():
+    rig = Rig()
+    for partition in range(2):
+        await add_usage(
+            rig.table, partition, [(1, verdict(h, f"t{n}")) for h in range(30) for n in range(1000)], 1
+        )
+    first = await export_usage(rig.table, Query())
+    second = await export_usage(rig.table, Query(from_s=read_time_s(first.next_from, "from")))
+    assert first.has_more and not second.has_more
+    assert len({(row.hour, row.tenant) for row in first.data + second.data}) == 30_000
+    assert [row.requests for row in first.data + second.data] == [2] * 30_000
+
+
+@pytest.mark.parametrize(
+    "text", [str(NOON_S), f"{NOON_S}.0", "2027-01-08T12:00", "2027-01-08 12:00:00Z", "2027-01-08T14:00+02:00"]
+)
+def test_times(text):
+    assert read_time_s(text, "from") == NOON_S
+
+
+@pytest.mark.parametrize("text", ["", "yesterday", "-5", "nan", "1e9", "9" * 400, "2027-13-01", "0001-01-01"])
+def test_bad_times(text):
+    with pytest.raises(InputError, match="from must be"):
+        read_time_s(text, "from")
