@@ -1,0 +1,139 @@
+"""Opens the state directories that earlier releases left (see `freeze.py`), and checks what they must still hold."""
+
+import json
+import subprocess
+import sys
+import tarfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import httpx2
+
+from lanternfall.cluster.local.layout import FreePorts
+from tests.cluster.bare import free_port_pair
+from tests.cluster.live import eventually
+
+FROZEN = Path(__file__).with_name("frozen")
+NAMES = sorted(path.name.removesuffix(".tar.xz") for path in FROZEN.glob("*.tar.xz"))
+_START_S = 150
+_OUTCOME = (
+    "id",
+    "final",
+    "status",
+    "finish_reason",
+    "error",
+    "usage",
+    "prefill_pod",
+    "decode_pod",
+    "transport",
+)
+
+
+class FrozenState:
+    def __init__(self, name: str, folder: Path) -> None:
+        with tarfile.open(FROZEN / f"{name}.tar.xz") as archive:
+            archive.extraction_filter = getattr(tarfile, "data_filter", None)
+            archive.extractall(folder)
+        expected = json.loads((folder / "expected.json").read_text())
+        self.keys, self.requests = expected["keys"], expected["requests"]
+        self.folder, self.state, self.is_under_up = folder, folder / "state", "-up-" in name
+        self.urls: list[str] = []
+        self.access: list[str] = []  # The options by which a command finds the running cluster.
+        self._processes: list[subprocess.Popen] = []
+
+    @property
+    def disks(self) -> list[Path]:
+        return sorted(self.state.glob("disks/store-*")) if self.is_under_up else [self.state / "store"]
+
+    def run(self, *words: str) -> str:
+        command = [sys.executable, "-m", "lanternfall", *words]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=_START_S)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        """Starts the cluster as it was started before, with this release."""
+        try:
+            self._start_up() if self.is_under_up else self._start_bare()
+            yield
+        finally:
+            while self._processes:
+                (process := self._processes.pop()).terminate()
+                process.wait(60)
+        lines = (line for log in self.state.glob("logs/*.log") for line in log.read_text().splitlines())
+        assert not [line for line in lines if '"exception":' in line]
+
+    def get(self, path: str, tenant: str, url: str = "") -> httpx2.Response:
+        return self._ask("GET", (url or self.urls[0]) + path, tenant)
+
+    def check_keys_and_settings(self) -> None:
+        """The last publication gave `search` and `batch` their keys, revoked a third, and limited `batch`."""
+        for url in self.urls:
+            statuses = {tenant: self.get("/v1/models", tenant, url).status_code for tenant in self.keys}
+            assert statuses == {"default": 200, "search": 200, "batch": 200, "revoked": 401}
+        body = {"model": "lanternfall", "prompt": [1, 2, 3], "max_tokens": 1}
+        url = f"{self.urls[0]}/v1/completions"
+        assert self._ask("POST", url, "search", body).is_success
+        assert any(self._ask("POST", url, "batch", body).status_code == 429 for _ in range(40))
+
+    def check_answers(self) -> None:
+        """An answer that had been given as final keeps every field. Only new fields may be added.
+
+        Any other request has the outcome that the earlier release reached on a copy. Its timeline may differ, since
+        that depended on which scheduler was the first to ship its leftover records.
+        """
+        for number, request in enumerate(self.requests):
+            path, url = f"/v1/requests/{request['id']}", self.urls[number % len(self.urls)]
+            final = request.get("before") or {name: request["after"][name] for name in _OUTCOME}
+            if not final["final"]:
+                continue
+
+            def final_answer(path=path, url=url, tenant=request["tenant"]) -> dict | None:
+                answer = self.get(path, tenant, url).json()
+                return answer if answer.get("final") else None
+
+            answer = eventually(final_answer, within_s=60)
+            assert {name: answer.get(name) for name in final} == final, request["story"]
+            assert self.get(path, "search" if request["tenant"] != "search" else "batch").status_code == 404
+
+    def _ask(self, method: str, url: str, tenant: str, body: dict | None = None) -> httpx2.Response:
+        headers = {"Authorization": f"Bearer {self.keys[tenant]}"}
+        try:
+            return httpx2.request(method, url, json=body, headers=headers, trust_env=False, timeout=30)
+        except httpx2.TransportError as error:
+            raise OSError(error) from None
+
+    def _spawn(self, *words: str) -> None:
+        with (self.folder / "output").open("ab") as output:
+            command = [sys.executable, "-m", "lanternfall", *words]
+            self._processes.append(
+                subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output, stderr=output)
+            )
+
+    def _until(self, condition) -> None:
+        def is_met() -> bool:
+            assert all(each.poll() is None for each in self._processes), (self.folder / "output").read_text()
+            return condition()
+
+        eventually(is_met, within_s=_START_S)
+
+    def _start_up(self) -> None:
+        self.access = [f"--state={self.state}"]
+        self._spawn("up", "--sizer=fixed", "--until-stdin-closes", *self.access)
+        self._until((manifest := self.state / "cluster.json").exists)
+        nodes = json.loads(manifest.read_text())["nodes"]
+        self.urls = [node["url"] for node in nodes if node["role"] == "scheduler"]
+
+    def _start_bare(self) -> None:
+        self._ports = FreePorts("127.0.0.1")
+        self.access = [f"--store=127.0.0.1:{free_port_pair(2000)}", f"--secret-file={self.state / 'secret'}"]
+        self._spawn("store", "--name=store", f"--state={self.disks[0]}", *self.access)
+        where = "--region=home", f"--state={self.state}", *self.access
+        self._spawn("node", "decode", "--name=home-decode-0", *where)
+        ports = [self._ports.take(), self._ports.take()]
+        for number, port in enumerate(ports):
+            self._spawn("node", "scheduler", f"--name=home-scheduler-{number}", f"--http-port={port}", *where)
+        self.urls = [f"http://127.0.0.1:{port}" for port in ports]
+        self._until(lambda: all(self.get("/health", "default", url).is_success for url in self.urls))
