@@ -1,0 +1,187 @@
+"""The record log and the usage table in the store.
+
+Each partition is one stream, with one subject for each kind and page. A full stream refuses writes. The store's
+archivers make room in it, and answer for what has left it, so every read goes through `LogReader`.
+"""
+
+import asyncio
+import logging
+import math
+import time
+import zlib
+from typing import Any
+
+import msgspec
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Stretch, partition_of
+from lanternfall.runtime import archive
+from lanternfall.runtime.archive import BATCH_BYTES, NO_LIMIT, Batch, LogReader, Message
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.store import (
+    StoreAway,
+    StoreConnection,
+    Table,
+    length_header,
+)
+
+log = logging.getLogger(__name__)
+
+USAGE_TABLE = "usage"
+_LIVE_BYTES_PER_POD = 32 * 2**20
+MIN_LIVE_BYTES = 128 * 2**20
+_MAX_LIVE_BYTES = 16 * 2**30  # About half an hour of 22,000 requests/s.
+_FULL_BATCH_MESSAGES = 256
+_CLOCK_SLACK_MS = 60_000  # The store dates messages by its own clock, and requests by the fleet's.
+_NO_STREAM = 10059
+
+
+def table_config(name: str) -> dict[str, Any]:
+    return {"name": name, "storage": "file", "max_msgs_per_subject": 1, "allow_direct": True}
+
+
+async def open_stream(connection: StoreConnection, config: dict[str, Any]) -> None:
+    new = config | {"num_replicas": await connection.ask_copies(), "first_seq": time.time_ns() // 1000}
+    if "error" in await connection.ask(f"$JS.API.STREAM.INFO.{config['name']}", b""):
+        await connection.ask(f"$JS.API.STREAM.CREATE.{config['name']}", msgspec.json.encode(new))
+
+
+def live_bytes(fleet: Fleet) -> int:
+    """Returns the most that each store node keeps in the partitions' streams together."""
+    pods = sum(region.pods for region in fleet.regions)
+    return min(max(_LIVE_BYTES_PER_POD * pods, MIN_LIVE_BYTES), _MAX_LIVE_BYTES)
+
+
+def stream_name(partition: int) -> str:
+    return f"records-{partition}"
+
+
+def stream_configs() -> list[dict[str, Any]]:
+    """Returns them at their smallest size. Writers enlarge the partitions to suit their fleet."""
+    return [*map(_partition_config, range(PARTITIONS)), _usage_config()]
+
+
+def _partition_config(partition: int) -> dict[str, Any]:
+    return {
+        "name": stream_name(partition),
+        "subjects": [f"{stream_name(partition)}.>"],
+        "storage": "file",
+        "discard": "new",
+        "max_bytes": MIN_LIVE_BYTES // PARTITIONS,
+        "allow_direct": True,
+    }
+
+
+def _usage_config() -> dict[str, Any]:
+    return table_config(USAGE_TABLE) | {"subjects": [f"{USAGE_TABLE}.>"], "allow_msg_ttl": False}
+
+
+class StoreLog:
+    def __init__(
+        self, connection: StoreConnection, size_bytes: int = MIN_LIVE_BYTES, bytes_per_s: float = math.inf
+    ) -> None:
+        """Appends may cross a link, so they are paced to `bytes_per_s`, as compressed."""
+        self._bytes_per_s = bytes_per_s
+        self._free_at_s = 0.0
+        self._turn = asyncio.Lock()
+        self._connection = connection
+        self._partition_bytes = size_bytes // PARTITIONS
+        self._readers = [LogReader(connection, stream_name(each)) for each in range(PARTITIONS)]
+        self._sized_on = [
+            0
+        ] * PARTITIONS  # The number of the connection on which each one's size was checked.
+        self._last_refusal = ""
+
+    async def append(self, kind: Kind, page: int, body: bytes) -> int:
+        partition = partition_of(page)
+        if kind is Kind.MARKS and self._sized_on[partition] != self._connection.count:
+            await self._prepare(partition)
+        message = zlib.compress(body, 1)
+        await self._await_turn(len(message))
+        reply = await self._connection.ask(_subject(kind, page), message, length_header(message))
+        if not (error := reply.get("error")):
+            self._last_refusal = ""
+            return int(reply["seq"])
+        if error.get("err_code") == _NO_STREAM:
+            await self._prepare(partition)
+        elif (refusal := error.get("description", "")) != self._last_refusal:
+            self._last_refusal = refusal
+            log.warning("the store refuses records for now: %s", refusal)
+        raise StoreAway
+
+    async def read(self, partition: int, after: int) -> Stretch:
+        batch = await self._readers[partition].read(after)
+        entries = _entries_in(batch, partition)
+        if batch.dropped:  # No settler needs what it has released, unless its checkpoint was lost.
+            last = entries[0].sequence - 1 if entries else batch.through
+            entries.insert(0, Entry(last, Kind.GAP, partition, b""))
+        size_bytes = sum(len(message.body) for message in batch.messages)
+        is_full = len(batch.messages) >= _FULL_BATCH_MESSAGES or 2 * size_bytes >= BATCH_BYTES
+        return Stretch(entries, has_more=is_full)
+
+    async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
+        reader = self._readers[partition_of(page)]
+        batch = await reader.read_all(_subject(kind, page), after, NO_LIMIT if through is None else through)
+        entries = [each for each in _entries_in(batch, page) if kind in (each.kind, Kind.MARKS)]
+        return History(entries, batch.kept_since_ms + _CLOCK_SLACK_MS if batch.dropped else 0)
+
+    async def release(self, partition: int, before: int) -> None:
+        await archive.release(self._connection, stream_name(partition), before)
+
+    async def _await_turn(self, size_bytes: int) -> None:
+        """A caller that is cancelled while it waits uses up no time."""
+        async with self._turn:
+            if (wait_s := self._free_at_s - time.monotonic()) > 0:
+                await rest(wait_s)
+            self._free_at_s = time.monotonic() + size_bytes / self._bytes_per_s
+
+    async def _prepare(self, partition: int) -> None:
+        """Makes the stream if it is missing, and enlarges it. It never shrinks, which would drop entries."""
+        count, name = self._connection.count, stream_name(partition)
+        await open_stream(self._connection, _partition_config(partition))
+        if not (config := (await self._connection.ask(f"$JS.API.STREAM.INFO.{name}", b"")).get("config")):
+            raise StoreAway
+        if config["max_bytes"] < self._partition_bytes:
+            larger = msgspec.json.encode(config | {"max_bytes": self._partition_bytes})
+            if error := (await self._connection.ask(f"$JS.API.STREAM.UPDATE.{name}", larger)).get("error"):
+                log.warning("the record log keeps its size, since: %s", error.get("description"))
+        self._sized_on[partition] = count
+
+
+class UsageTable(Table):
+    """Its keys are words joined by dots, so that the store can list those with one prefix."""
+
+    def __init__(self, connection: StoreConnection) -> None:
+        super().__init__(connection, USAGE_TABLE)
+
+    async def create(self) -> None:
+        await open_stream(self.connection, _usage_config())
+
+    async def keys_under(self, prefix: str) -> list[str]:
+        await self.connection.confirm_leader(self.name)
+        query = msgspec.json.encode({"subjects_filter": f"{self.name}.{prefix}>"})
+        reply = await self.connection.ask(f"$JS.API.STREAM.INFO.{self.name}", query)
+        if "error" in reply:
+            raise StoreAway
+        return [subject.partition(".")[2] for subject in reply["state"].get("subjects", ())]
+
+    def _subject(self, key: str) -> str:
+        return f"{self.name}.{key}"
+
+
+def _subject(kind: Kind, page: int) -> str:
+    return f"{stream_name(partition_of(page))}.{kind}.{page:x}"
+
+
+def _entries_in(batch: Batch, gaps_page: int) -> list[Entry]:
+    gaps = [Entry(min(last, batch.through), Kind.GAP, gaps_page, b"") for _, last in batch.lost]
+    return sorted([*gaps, *map(_entry_of, batch.messages)])
+
+
+def _entry_of(message: Message) -> Entry:
+    _, kind, page = message.subject.split(".")
+    try:
+        return Entry(message.seq, Kind(kind), int(page, 16), zlib.decompress(message.body))
+    except zlib.error:
+        log.error("a copy of an entry of the record log is garbled", extra={"seq": message.seq})
+        raise StoreAway from None
