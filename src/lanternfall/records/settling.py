@@ -14,7 +14,7 @@ from functools import partial
 
 import msgspec
 
-from lanternfall.protocol.node import Member
+from lanternfall.protocol.node import Member, Node, store_regions
 from lanternfall.records.facts import pack
 from lanternfall.records.log import PARTITIONS, Kind, Log, Table
 from lanternfall.records.settler import MAX_HELD, Checkpoint, Settler
@@ -58,6 +58,7 @@ class Progress:
     saved_s: dict[int, float] = field(default_factory=dict)  # The loop's time of each one's last checkpoint.
     verdicts: Counter[tuple[str, bool]] = field(default_factory=Counter)  # By status, and whether in doubt.
     waived: int = 0
+    expired_facts: int = 0
 
 
 def partitions_of(name: str, members: Collection[Member], store_regions: Collection[str]) -> set[int]:
@@ -78,6 +79,16 @@ async def read_checkpoint(table: Table, partition: int) -> tuple[Checkpoint, int
     return (
         _decode_checkpoint(zlib.decompress(entry.value)) if entry.revision else Checkpoint()
     ), entry.revision
+
+
+async def settle_own_share(node: Node, records: Log, table: Table, progress: Progress) -> None:
+    """Settles the partitions that the membership gives this node, until it is cancelled."""
+    beside_store = set(store_regions(node.config.fleet))
+
+    def share() -> set[int]:
+        return partitions_of(node.io.me.name, node.members.values(), beside_store)
+
+    await keep_settling(records, table, share, progress)
 
 
 async def keep_settling(
@@ -168,6 +179,8 @@ class PartitionRunner:
             self._progress.verdicts[verdict.status, verdict.is_in_doubt] += 1
             self._progress.waived += verdict.is_waived
         settler.uncounted.clear()
+        self._progress.expired_facts += settler.expired_facts
+        settler.expired_facts = 0
         calls = settler.calls
         for number in range(max(self._saved_chunks, calls.first_chunk), calls.end_chunk):
             await self._table.put(
