@@ -1,4 +1,4 @@
-"""Opens the state directories that earlier releases left (see `freeze.py`), and checks what they must still hold."""
+"""Opens the state directories that earlier releases left (see `freeze.py`), and checks what they hold."""
 
 import json
 import subprocess
