@@ -27,6 +27,7 @@ _COMMANDS: dict[str, list[Callable[..., None] | str]] = {
         serve.dashboard,
         operate.chat,
         operate.explain,
+        operate.usage,
         operate.drain,
         operate.calibrate,
     ],

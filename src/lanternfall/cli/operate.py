@@ -1,5 +1,6 @@
 """The commands that an operator runs against a cluster or an engine, and `reference`, which checks a reply."""
 
+import csv
 import json
 import os
 import re
@@ -71,6 +72,47 @@ def explain(
         find_cluster(state, store, secret_file, tls), lambda poller: poller.look_up(request_id)
     )
     (print_json if as_json else print_request)(record)
+
+
+def usage(
+    since: Annotated[
+        str | None,
+        Option("--from", metavar="T", help="Unix seconds, or a date or time in UTC. By default the start."),
+    ] = None,
+    until: Annotated[
+        str | None, Option("--to", metavar="T", help="Leave out the hours that begin then or later.")
+    ] = None,
+    tenant: Annotated[str | None, Option(metavar="NAME", help="By default every tenant.")] = None,
+    state: RunningState = None,
+    store: Store = None,
+    secret_file: ClusterSecret = None,
+    tls: TlsDirectory = None,
+    as_json: Json = False,
+) -> None:
+    """Print requests and tokens by hour, tenant and model, as CSV."""
+    from lanternfall.records.usage import Query, Row, read_time_s
+
+    everything = Query()
+    query = Query(
+        tenant,
+        everything.from_s if since is None else read_time_s(since, "--from"),
+        everything.to_s if until is None else read_time_s(until, "--to"),
+    )
+    if query.to_s < query.from_s:
+        raise InputError("--to is before --from")
+    # Nothing is printed until all has come, so that a failure cannot pass for a short bill.
+    rows = with_poller(find_cluster(state, store, secret_file, tls), lambda poller: poller.usage(query))
+    if as_json:
+        print_json(rows)
+        return
+    writer = csv.writer(sys.stdout, lineterminator="\n")
+    writer.writerow(Row.__struct_fields__)
+    writer.writerows(map(_as_cell, msgspec.structs.astuple(row)) for row in rows)
+
+
+def _as_cell(value: object) -> object:
+    """Keeps a spreadsheet from taking a name for a formula."""
+    return f"'{value}" if isinstance(value, str) and value.startswith(tuple("=+-@\t\r")) else value
 
 
 def drain(

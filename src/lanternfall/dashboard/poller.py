@@ -35,9 +35,11 @@ from lanternfall.dashboard.snapshot import Answers, ClusterSnapshot, SnapshotBui
 from lanternfall.protocol.links import Reading
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall.protocol.sizing import CLOUD_NODE, Listing
+from lanternfall.records.usage import Export, Query, Row, read_time_s
 from lanternfall.scheduler.state.reachability import MAX_PROBED, PROBING_S
 
 _CONNECT_S, _READ_S = 1.5, 6.0
+_EXPORT = aiohttp.ClientTimeout(sock_connect=_CONNECT_S, sock_read=30)
 _STORE_WRITE = aiohttp.ClientTimeout(total=2.0)  # As long as any node waits for one.
 
 
@@ -133,6 +135,29 @@ class Poller:
             except (aiohttp.ClientError, OSError):
                 continue
         raise NoAnswer("no scheduler can look it up just now")
+
+    async def usage(self, query: Query) -> list[Row]:
+        """Returns every page of the export."""
+        page = await self._usage_page(query)
+        rows = page.data
+        while page.next_from:
+            page = await self._usage_page(query._replace(from_s=read_time_s(page.next_from, "next_from")))
+            rows += page.data
+        return rows
+
+    async def _usage_page(self, query: Query) -> Export:
+        parameters = {"from": f"{query.from_s:f}", "to": f"{query.to_s:f}"}
+        parameters |= {} if query.tenant is None else {"tenant": query.tenant}
+        for scheduler in self.schedulers()[:3]:
+            try:
+                async with self.session.get(
+                    f"{scheduler.url}/v1/usage", params=parameters, timeout=_EXPORT
+                ) as response:
+                    if response.status == 200:
+                        return msgspec.json.decode(await response.read(), type=Export)
+            except (aiohttp.ClientError, OSError):
+                continue
+        raise NoAnswer("no scheduler can read the usage totals just now")
 
     async def tell_emulation(self, name: str, body: bytes) -> None:
         if not self.manifest.is_emulated:

@@ -82,6 +82,8 @@ def print_request(record: dict[str, Any]) -> None:
     console, usage, steps = _console(), record["usage"], record["timeline"]
     ending = record["finish_reason"] or record["error"]
     console.print(f"{record['id']}: {record['status']}" + (f" ({ending})" if ending else ""), style="bold")
+    if record.get("tenant"):
+        console.print(f"{record['tenant']}, on {record['model']}; {_standing_of(record)}")
     if usage:
         cached = usage["prompt_tokens_details"]["cached_tokens"]
         hit = "cache hit unknown" if cached is None else f"{cached:,} of them cached"
@@ -120,6 +122,12 @@ def print_request(record: dict[str, Any]) -> None:
                 "won" if plan is won else "lost", *route, *price, style=None if plan is won else "dim"
             )
         console.print(plans)
+
+
+def _standing_of(record: dict[str, Any]) -> str:
+    remarks = {"usage_in_doubt": "its usage is in doubt", "waived": "not billed, since it repeats a call"}
+    finality = "final" if record["final"] else "not final yet"
+    return "; ".join([finality, *(words for name, words in remarks.items() if record.get(name))])
 
 
 def _print_controller(console: Console, snapshot: ClusterSnapshot) -> None:

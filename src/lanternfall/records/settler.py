@@ -112,6 +112,10 @@ class Settler:
         """The first sequence number that the log must keep."""
         return min([self.through + 1, *(page.first_sequence for page in self.open_pages.values())])
 
+    def lagging_trios(self) -> list[str]:
+        expected_ms = self.now_ms - _MARKS_LAG_MS
+        return self.coverage.lagging(expected_ms, expected_ms) if self.covered_ms < expected_ms else []
+
     def checkpoint(self) -> Checkpoint:
         self.coverage.forget_before(self.now_ms - _KEEP_RUNS_MS)
         return Checkpoint(

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
+from msgspec import Struct
 
 from lanternfall.protocol.node import Member, Node, store_regions
 from lanternfall.records.facts import pack
@@ -50,15 +51,31 @@ class Pace:
     max_held: int = MAX_HELD
 
 
+class SettlerStatus(Struct, frozen=True):
+    partition: int
+    pending_requests: int  # In its memory.
+    checkpoint_age_s: float
+    lagging_trios: list[str]  # Those whose marks hold verdicts back.
+
+
 @dataclass
 class Progress:
-    """What a node's settlers have done, for its metrics."""
+    """What a node's settlers have done, for its metrics and for `lanternfall status`."""
 
     settlers: dict[int, Settler] = field(default_factory=dict)  # By partition.
     saved_s: dict[int, float] = field(default_factory=dict)  # The loop's time of each one's last checkpoint.
     verdicts: Counter[tuple[str, bool]] = field(default_factory=Counter)  # By status, and whether in doubt.
     waived: int = 0
     expired_facts: int = 0
+
+    def status(self) -> list[SettlerStatus]:
+        now_s = asyncio.get_running_loop().time()
+        return [
+            SettlerStatus(
+                number, settler.pending_requests, now_s - self.saved_s[number], settler.lagging_trios()
+            )
+            for number, settler in self.settlers.items()
+        ]
 
 
 def partitions_of(name: str, members: Collection[Member], store_regions: Collection[str]) -> set[int]:

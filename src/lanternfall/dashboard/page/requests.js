@@ -19,7 +19,10 @@ export function drawRequests({ requests, unlocked }, picked) {
 
 export const drawNoRequest = (why) => draw("request", html`<p class="empty">${why}</p>`);
 
-export function drawRequest({ status, error, usage, unaccounted_for, plan, earlier_plans, timeline }) {
+export function drawRequest(record) {
+  const { status, error, usage, unaccounted_for, plan, earlier_plans, timeline } = record;
+  const remarks = [record.tenant, record.model, record.final ? "final" : "not final yet",
+    record.usage_in_doubt && "usage in doubt", record.waived && "not billed, since it repeats a call"];
   const cached = usage?.prompt_tokens_details.cached_tokens ?? null;
   const step = (event) => html`<li><time>${duration(Math.max(event.at - timeline[0].at, 0))}</time>
     <p class="${TONES[event.event]}"><b>${event.event.replace("_", " ")}</b> <span>${detail(event)}</span></p>`;
@@ -29,6 +32,7 @@ export function drawRequest({ status, error, usage, unaccounted_for, plan, earli
   draw("request", html`
     <p><span class="pill ${TONES[status]}">${status}${error && `: ${error}`}</span>
       <span class="dim">${used}</span></p>
+    <p class="dim">${remarks.filter(Boolean).join(" · ")}</p>
     <h3>Timeline</h3><ol class="timeline">${timeline.map(step)}</ol>${plan && [...earlier_plans, plan].map(choice)}`);
 }
 
