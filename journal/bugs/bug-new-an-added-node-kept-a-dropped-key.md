@@ -1,6 +1,6 @@
 # New: A scheduler that was added to `up` kept a key that the fleet file had dropped
 
-**Status:** partly fixed
+**Status:** fixed since, by [one source of settings](../one-source-of-settings.md)
 
 **Found by:** an independent tester of the documented operations
 

@@ -1,6 +1,6 @@
 # New: An edit of the fleet file at the upgrade revived a key that 0.2.0 had revoked
 
-**Status:** open
+**Status:** fixed since, by [one source of settings](../one-source-of-settings.md)
 
 **Found by:** an independent tester of the operator's tools
 

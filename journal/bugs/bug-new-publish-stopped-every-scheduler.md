@@ -15,3 +15,5 @@
 **Cost.** One listed node with other files holds up a publication until it has stopped. The refusal names it.
 
 **Known issue.** A `publish` of another model, `stores` or first tenant is not refused if the store lists no running scheduler, as in the first seconds of a new one, and the nodes then stop or hand the cluster's key to that tenant, so after a store is made anew publish the file that they run.
+
+The cluster's key [no longer goes to another tenant](../one-source-of-settings.md) in this way.

@@ -2,25 +2,26 @@
 
 import asyncio
 import errno
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import asynccontextmanager
 from hashlib import sha256
 from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster import manifest, roles
-from lanternfall.cluster import settings as config_sync
+from lanternfall.cluster import manifest
 from lanternfall.cluster.local.layout import Layout, Setup, lay_out
 from lanternfall.cluster.manifest import BootstrapConfig
-from lanternfall.cluster.settings import SettingsFollower
+from lanternfall.cluster.settings import confirmation, follower
+from lanternfall.cluster.settings.fleet_file import FleetFile
+from lanternfall.cluster.settings.follower import SettingsFollower
 from lanternfall.config.loader import load_fleet
 from lanternfall.config.quotas import LinkQuotas
-from lanternfall.config.settings import Settings, SettingsStatus
+from lanternfall.config.settings import FileVersion, Settings, SettingsStatus, digest
 from lanternfall.link.pacer import FRAMING_BYTES
 from lanternfall.protocol.node import Member, Node, StoreEntry
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
@@ -58,6 +59,8 @@ class FakeTable:
     async def put(self, key, value, *, revision):
         if revision == self.entry.revision:
             self.entry = StoreEntry(value, revision + 1)
+            return self.entry.revision
+        return 0
 
     def restore(self, value: bytes, revision: int) -> None:
         self.entry = StoreEntry(value, revision)
@@ -112,7 +115,7 @@ class Follower:
 @pytest.fixture(autouse=True)
 def _hurried(monkeypatch):
     for name in "_POLL_S", "_ANSWER_S", "_RETRY_SAVING_S":
-        monkeypatch.setattr(config_sync, name, 0.01, raising=False)
+        monkeypatch.setattr(follower, name, 0.01)
 
 
 async def test_nodes_that_are_cut_off_from_the_store_hear_of_a_revocation_from_any_peer(tmp_path):
@@ -164,12 +167,12 @@ async def test_publish_waits_for_a_node_that_is_busy_taking_its_settings_up(tmp_
     node, is_built, polls = Follower(tmp_path, FakeTable(settings(2, "first"), 5)), asyncio.Event(), count()
     began = asyncio.Event()
     node.settings._reconfigure_api = build
-    monkeypatch.setattr(config_sync, "_AWAIT_NODES_S", 0)
-    monkeypatch.setattr(config_sync, "_status_of", status_of)
-    publication = config_sync.Publication(2, [], [Member("node", "scheduler", "us-east", 1, url="url")], [])
+    monkeypatch.setattr(confirmation, "_AWAIT_NODES_S", 0)
+    monkeypatch.setattr(confirmation, "status_of", status_of)
+    publication = confirmation.Publication(2, [], [Member("node", "scheduler", "us-east", 1, url="url")], [])
     async with node.following():
         await began.wait()
-        await config_sync._await_nodes(publication, manifest.StoreAccess([], SECRET, None))
+        await confirmation.await_nodes(publication, manifest.StoreAccess([], SECRET, None))
     assert publication.in_force_on == 1
 
 
@@ -252,7 +255,7 @@ async def test_a_disk_that_can_make_no_new_file_still_shows_that_it_missed_the_f
     async with Follower(tmp_path, table := FakeTable(), layout=UNDER_UP).following() as node:
         await until(lambda: node.settings.status().is_saved)
         monkeypatch.setattr(Path, "touch", refuse)
-        monkeypatch.setattr(config_sync, "write_atomically", lambda *_, **__: refuse(tried.append(True)))
+        monkeypatch.setattr(follower, "write_atomically", lambda *_, **__: refuse(tried.append(True)))
         tried = []
         table.restore(settings(2, "first", basis=UNDER_UP.settings_basis), 5)
         await until(lambda: tried)
@@ -266,7 +269,7 @@ async def test_a_node_waits_for_nobody_if_its_copy_is_current_or_another_cluster
     async with Follower(tmp_path, FakeTable(settings(2, "first"), 5)).following() as node:
         await until(lambda: node.settings.status() == SettingsStatus(2))
     for secret, layout in (SECRET, ALONE), (b"of another cluster", ALONE), (SECRET, UNDER_UP):
-        restarted = Follower(tmp_path, FakeTable(is_away=True), secret=secret, layout=layout)
+        restarted = Follower(tmp_path, FakeTable(is_away=True), secret=secret, layout=layout, serial=0)
         await restarted.settings.load_copy()
         await asyncio.wait_for(restarted.settings.until_current(), 30)
 
@@ -357,37 +360,90 @@ STARTS_OF_UP = {  # The basis of a publication at 100, when the file was written
 }
 
 
+class TableOfUp(FakeTable):
+    """It holds the bootstrap config of the last `up` too."""
+
+    def __init__(self, value: bytes = b"", revision: int = 0, bootstrap: bytes = b"") -> None:
+        super().__init__(value, revision)
+        self.bootstrap = bootstrap
+        self.connection.ask_time_ms = AsyncMock(return_value=1)
+
+    async def get(self, key):
+        return StoreEntry(self.bootstrap, 1) if key == manifest.BOOTSTRAP_KEY else self.entry
+
+
+async def start_up(state, table, written_at_ms=50, layout=UNDER_UP, machine=0, name="node", text="text"):
+    """Does what `up` does with its fleet file, and returns one of its schedulers, which has not read the store."""
+    state.mkdir(exist_ok=True)
+    setup = Setup(layout, SECRET, STAND_IN_ALPHABET, Cores(), state, machine, text_digest=text)
+    file = FleetFile(setup, FileVersion() if machine else FileVersion(written_at_ms, (1, written_at_ms)))
+    published = file.saved_settings() or await file.publish(table)
+    more = {"published": msgspec.msgpack.encode(published), "text_digest": text}
+    node = Follower(state, table, name, layout=layout, serial=published.serial, **more)
+    await node.settings.load_copy()
+    return node
+
+
+async def save(node):
+    async with node.following():
+        await node.settings.catch_up()
+        await until(lambda: node.settings.status().is_saved)
+
+
 @pytest.mark.parametrize(("basis", "written_at_ms", "has_guest"), STARTS_OF_UP.values(), ids=STARTS_OF_UP)
 async def test_a_later_fleet_file_replaces_a_publication_but_revives_no_key(
     basis, written_at_ms, has_guest, tmp_path
 ):
     published = settings(100, "first", "guest", basis=basis, revoked_sha256=frozenset([digest_of("leaked")]))
-    node = Follower(tmp_path, FakeTable(published, 5), layout=UNDER_UP, serial=written_at_ms)
-    await node.settings.catch_up()
-    assert [node.takes(key) for key in ("first", "guest", "leaked")] == [True, has_guest, False]
+    node = await start_up(tmp_path, TableOfUp(published, 5), written_at_ms)
+    for _ in "before it has read the store", "and after":
+        assert [node.takes(key) for key in ("first", "guest", "leaked")] == [True, has_guest, False]
+        await node.settings.catch_up()
+
+
+async def test_a_key_that_only_an_edit_of_the_file_dropped_works_again_once_it_is_put_back(tmp_path):
+    without_it = replace(UNDER_UP, fleet=replace(FLEET, tenants=FLEET.tenants[:1]))
+    table = TableOfUp()
+    for written_at_ms, layout in enumerate((UNDER_UP, without_it, UNDER_UP)):
+        node = await start_up(tmp_path, table, written_at_ms, layout)
+        table.bootstrap = msgspec.msgpack.encode(BootstrapConfig(layout, b""))
+        assert node.takes("leaked") == (layout is UNDER_UP)
 
 
 async def test_under_up_a_node_with_a_new_name_starts_on_the_newest_copy_of_its_machine(tmp_path):
     revoked = frozenset([digest_of("leaked")])
     for name, serial, more in ("long-gone", 90, {}), ("renamed", 100, {"revoked_sha256": revoked}):
         table = FakeTable(settings(serial, "first", basis="another", **more), 5)
-        async with Follower(tmp_path, table, name, layout=UNDER_UP).following() as old:
-            await old.settings.catch_up()
-            await until(lambda: old.settings.status().is_saved)
+        await save(Follower(tmp_path, table, name, layout=UNDER_UP))
     for name in "new", "long-gone":
-        node = Follower(tmp_path, FakeTable(is_away=True), name, layout=UNDER_UP)
-        await node.settings.load_copy()
+        node = await start_up(tmp_path, TableOfUp(), name=name)  # The store has lost everything.
         assert [node.takes(key) for key in ("first", "leaked")] == [True, False]
 
 
-async def test_a_file_that_replaces_a_publication_on_one_machine_does_so_on_all(tmp_path):
+async def test_up_needs_no_store_to_start_again_with_the_same_file(tmp_path):
+    await save(await start_up(tmp_path, table := TableOfUp()))
+    table.restore(settings(100, "first", basis=UNDER_UP.settings_basis), 9)
+    await save(await start_up(tmp_path, table))
+    node = await start_up(tmp_path, FakeTable(is_away=True), name="new")
+    await asyncio.wait_for(node.settings.until_current(), 30)
+    assert node.takes("first") and not node.takes("leaked")
+
+
+async def test_a_new_file_does_not_outrank_a_publication_that_only_a_damaged_copy_had(tmp_path):
+    table = FakeTable(settings(100, "first", basis=UNDER_UP.settings_basis), 5)
+    await save(Follower(tmp_path, table, layout=UNDER_UP))
+    (tmp_path / "settings/node").write_bytes(b"\xc1 damaged")
+    node = await start_up(tmp_path, TableOfUp(), 150)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(node.settings.until_current(), 0.1)
+
+
+async def test_a_file_that_replaces_a_publication_on_the_first_machine_does_so_on_all(tmp_path):
     layout = lay_out(FLEET, ["one", "other"], count(10_000).__next__)
-    published = settings(100, "first", "guest", basis=layout.settings_basis, history=(7,))
-    table = FakeTable(published, 5)
-    other = Follower(tmp_path / "other", table, layout=layout, serial=0)
-    await other.settings.catch_up()
+    table = TableOfUp(settings(100, "first", "guest", basis=layout.settings_basis, history=(7,)), 5)
+    other = await start_up(tmp_path / "other", table, 150, layout, machine=1)
     assert other.takes("guest")
-    one = Follower(tmp_path / "one", table, layout=layout, serial=150)
+    one = await start_up(tmp_path / "one", table, 150, layout)
     for node in one, other, one:
         await node.settings.catch_up()
         keys = "first", "guest", "leaked", key_for("api", SECRET)
@@ -397,110 +453,87 @@ async def test_a_file_that_replaces_a_publication_on_one_machine_does_so_on_all(
 
 async def test_a_machine_that_missed_a_revocation_does_not_outrank_it_with_its_file(tmp_path):
     layout = lay_out(FLEET, ["one", "other"], count(10_000).__next__)
-    table = FakeTable(settings(100, "first", "leaked", basis=layout.settings_basis), 5)
-    async with Follower(tmp_path, table, layout=layout).following() as before:
-        await before.settings.catch_up()
-        await until(lambda: before.settings.status().is_saved)
-    table = FakeTable(settings(120, "first", basis=layout.settings_basis), 6)
-    node = Follower(tmp_path, table, layout=layout, serial=150)
+    table = TableOfUp(settings(100, "first", "leaked", basis=layout.settings_basis), 5)
+    await save(await start_up(tmp_path, table, 50, layout))
+    table.restore(settings(120, "first", basis=layout.settings_basis), 6)
+    node = await start_up(tmp_path, table, 150, layout)
+    assert node.takes("first") and not node.takes("leaked")
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+async def test_a_publication_of_a_release_with_other_keys_in_its_fleet_files_counts_all_the_same(
+    is_edited, tmp_path
+):
+    """That release's digest of the same file differs, and it did not list the keys that it removed."""
+    old_file = msgspec.to_builtins(replace(FLEET, boot_s=7.0) if is_edited else FLEET)
+    del old_file["pod_doors"]
+    published = settings(100, "first", "guest", basis=digest(old_file))
+    table = TableOfUp(published, 5, msgspec.msgpack.encode({"layout": {"fleet": old_file}}))
+    node = await start_up(tmp_path, table)
+    assert [node.takes(key) for key in ("first", "guest", "leaked")] == [True, not is_edited, False]
+
+
+async def added_node(state, table, serial, text="text") -> Follower:
+    """As `lanternfall node` starts it, on the bootstrap config of an `up` whose settings have that serial."""
+    layout = replace(UNDER_UP, hosts=(*UNDER_UP.hosts, "its own"))
+    node = Follower(state, table, "added", layout=layout, serial=serial, text_digest=text)
     await node.settings.load_copy()
-    await node.settings.catch_up()
-    assert not node.takes("leaked")
-
-
-class TableOfUp(FakeTable):
-    """It holds a bootstrap config too."""
-
-    def __init__(self, value: bytes = b"", revision: int = 0) -> None:
-        super().__init__(value, revision)
-        self.bootstrap = FakeTable()
-
-    async def get_newer(self, key, revision):
-        table = self.bootstrap if key == manifest.BOOTSTRAP_KEY else super()
-        return await table.get_newer(key, revision)
-
-    def start_up(self, content: bytes, revision: int = 1) -> None:
-        self.bootstrap.entry = StoreEntry(content, revision)
-        self.connection.count += 1
-
-
-def bootstrap_of(serial: int, layout=UNDER_UP, text_digest="text", **changes) -> bytes:
-    layout = replace(layout, fleet=replace(FLEET, **changes))
-    return msgspec.msgpack.encode(BootstrapConfig(layout, STAND_IN_ALPHABET.tobytes(), serial, text_digest))
-
-
-async def added_node(state, table, layout=UNDER_UP, stores=("host:1",)) -> Follower:
-    """As `lanternfall node` starts it, from a fleet file that was written at 50."""
-    layout = replace(layout, hosts=(*layout.hosts, "its own"))
-    table.start_up(bootstrap_of(50, layout), 9)
-    node = Follower(state, table, layout=layout, serial=50, outside_stores=stores, text_digest="text")
-    await node.settings.catch_up()
     return node
 
 
 async def test_an_added_node_takes_up_the_keys_of_a_later_fleet_file_and_follows_its_publications(tmp_path):
-    node = await added_node(tmp_path, table := TableOfUp())
-    table.start_up(edited := bootstrap_of(150, tenants=(tenant("first"), tenant("new"))))
+    await start_up(tmp_path, table := TableOfUp())
+    node, backup = await added_node(tmp_path / "added", table, 51), table.entry.value
+    await node.settings.until_current()
+    edited = replace(UNDER_UP, fleet=replace(FLEET, tenants=(tenant("first"), tenant("new"))))
+    await start_up(tmp_path, table, 150, edited)
     await node.settings.catch_up()
     assert [node.takes(key) for key in ("first", "new", "leaked")] == [True, True, False]
-    table.start_up(bootstrap_of(50))  # The store is restored.
+    table.restore(backup, 1)
     await node.settings.catch_up()
     assert not node.takes("leaked")
-    basis = manifest.decode_bootstrap(edited).layout.settings_basis
-    table.restore(settings(200, "first", "guest", basis=basis), 7)
+    table.restore(settings(serial := 2**50, "first", "guest", basis=edited.settings_basis), 7)
     await node.settings.catch_up()
-    assert node.takes("guest") and node.settings.status().serial == 200 and not node.is_outdated
-    assert manifest.read_copy(tmp_path / "node.invitation", SECRET) == edited  # For a start with no store.
+    assert node.takes("guest") and node.settings.status().serial == serial and not node.is_outdated
 
 
-@pytest.mark.parametrize(("written_at_ms", "has_guest"), [(50, True), (150, False)])
-async def test_an_added_node_drops_a_publication_only_if_the_same_file_is_written_again(
-    written_at_ms, has_guest, tmp_path
-):
-    table = TableOfUp(settings(100, "first", "guest", basis=UNDER_UP.settings_basis), 5)
-    node = await added_node(tmp_path, table)
-    table.start_up(bootstrap_of(written_at_ms))
-    await node.settings.catch_up()
-    assert [node.takes(key) for key in ("first", "guest", "leaked")] == [True, has_guest, False]
-    assert not node.is_outdated
+async def test_an_added_node_does_not_serve_on_the_file_whose_keys_may_have_been_revoked(tmp_path):
+    node = await added_node(tmp_path, FakeTable(is_away=True), 51)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(node.settings.until_current(), 0.1)
 
 
-FOUND_IN_THE_STORE = {  # By a node that was added to `up`, and whether it stops.
-    "a later model": (bootstrap_of(150, model="another"), True),
-    "a later file and tokenizer": (bootstrap_of(150, text_digest="another"), True),
-    "a later change that needs a restart": (bootstrap_of(150, boot_s=7.0), True),
-    "a later first tenant": (bootstrap_of(150, tenants=(tenant("another"),)), True),
-    "the same file": (bootstrap_of(50), False),
-    "the same file, written again": (bootstrap_of(150), False),
-    "an earlier model, from a backup or a stale replica": (bootstrap_of(40, model="another"), False),
-    "a fleet that is not of up": (bootstrap_of(150, ALONE, model="another"), False),
-    "nothing": (b"", False),
-    "what it cannot read": (b"of another release", False),
-}
-
-
-@pytest.mark.parametrize(("content", "stops"), FOUND_IN_THE_STORE.values(), ids=FOUND_IN_THE_STORE)
-async def test_an_added_node_stops_only_for_a_later_fleet_that_it_cannot_take_up(content, stops, tmp_path):
-    node = await added_node(tmp_path, table := TableOfUp())
-    table.start_up(content, 1 if content else 0)
-    assert await node.settings.catch_up()
-    assert node.is_outdated == stops and node.takes("first")
-
-
-@pytest.mark.parametrize(("layout", "stores"), [(UNDER_UP, ()), (ALONE, ("host:1",))], ids=["up's", "no up"])
-async def test_no_other_node_follows_the_bootstrap_config(layout, stores, tmp_path):
-    node = await added_node(tmp_path, table := TableOfUp(), layout, stores)
-    table.start_up(bootstrap_of(150, model="another"))
-    table.bootstrap.is_away = True
-    assert await node.settings.catch_up() and not node.is_outdated
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the fleet file dates a start of `up`.")
 async def test_an_added_node_stops_for_another_tokenizer_under_an_untouched_fleet_file(tmp_path):
-    node = await added_node(tmp_path, table := TableOfUp())
-    table.start_up(bootstrap_of(50, text_digest="another"), 10)
+    await start_up(tmp_path, table := TableOfUp())
+    await save(node := await added_node(tmp_path / "added", table, 51))
+    backup = table.entry.value
+    assert not node.is_outdated
+    await start_up(tmp_path, table, text="another")
     await node.settings.catch_up()
     assert node.is_outdated
+    table.restore(backup, 1)  # Neither that nor its own copy stops it once it has been started again.
+    restarted = await added_node(tmp_path / "added", table, 52, "another")
+    await restarted.settings.catch_up()
+    assert not restarted.is_outdated
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+@pytest.mark.parametrize(
+    ("history", "has_moved"), [((1, 2), True), ((2,), False)], ids=["forced", "new store"]
+)
+async def test_the_clusters_key_goes_to_another_tenant_only_by_a_publication_that_knew_its_owner(
+    history, has_moved, has_restarted, tmp_path
+):
+    await save(node := Follower(tmp_path, table := FakeTable(settings(2, "first", history=(1,)), 5)))
+    table.restore(settings(3, "second", "first", history=history), 1)
+    if has_restarted:
+        node = Follower(tmp_path, table, serial=3)
+        await node.settings.load_copy()
+    await node.settings.catch_up()
+    newcomer = Follower(tmp_path, table, "newcomer", serial=3)
+    await newcomer.settings.catch_up()
+    for each in node, newcomer:
+        assert [each.takes(key) for key in ("second", key_for("api", SECRET))] == [True, has_moved]
 
 
 async def test_the_clusters_own_key_can_be_revoked(tmp_path):
@@ -515,30 +548,3 @@ async def test_a_node_that_missed_a_change_of_model_is_told_to_stop(tmp_path):
     node = Follower(tmp_path, FakeTable(settings(2, "first", model_digest="another"), 5))
     await node.settings.catch_up()
     assert node.is_outdated and "another model" in node.settings.status().refusal
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 did not say which keys it had removed.")
-def test_a_key_that_0_2_0_revoked_stays_so_though_the_fleet_file_has_been_edited():
-    published = Settings(90, "of the file before its edit", (tenant("first"),), FLEET.objectives)
-    served = config_sync._served_fleet(published, UNDER_UP, 100, b"secret")
-    assert not any(digest_of("leaked") in each.key_sha256 for each in served.tenants)
-
-
-async def test_an_added_node_that_must_stop_does_so_in_good_order(monkeypatch, capsys):
-    """After an exception it would not sign off, and `up`'s schedulers could make no hang-up final."""
-    monkeypatch.setattr(roles, "SettingsFollower", follower := Mock())
-    roles._follow_settings(Mock(), Mock(), Mock(), None, stopping := asyncio.Future())
-    *_, stop_as_outdated = follower.call_args.args
-    stop_as_outdated()
-    assert stopping.result() == 0 and "another fleet" in capsys.readouterr().err
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only one that has begun to serve is drained.")
-async def test_so_does_one_that_must_stop_before_it_has_begun_to_serve(monkeypatch):
-    stopping, server, settings = asyncio.Future(), AsyncMock(offer=Mock()), AsyncMock()
-    settings.ask_peers = lambda: stopping.set_result(0.0)
-    for name, stand_in in {"ApiServer": server, "_follow_settings": settings, "CoreMetrics": None}.items():
-        monkeypatch.setattr(roles, name, Mock(return_value=stand_in))
-    monkeypatch.setattr(roles, "REGISTRY", Mock())
-    await roles._run_scheduler(Mock(), Mock(running=nullcontext), Mock(), stopping)
-    assert server.drain.called

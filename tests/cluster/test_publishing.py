@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -22,25 +23,27 @@ from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.cli import serve
 from lanternfall.cli.options import find_cluster
-from lanternfall.cluster import settings as config_sync
 from lanternfall.cluster.local.layout import lay_out
 from lanternfall.cluster.manifest import (
     BOOTSTRAP_KEY,
+    BootstrapConfig,
     StoreAccess,
     decode_bootstrap,
     read_manifest,
     retry_in_store,
 )
-from lanternfall.cluster.settings import SETTINGS_KEY, BootstrapConfig, Settings
+from lanternfall.cluster.settings import confirmation
+from lanternfall.cluster.settings import publish as publishing
+from lanternfall.cluster.settings.order import SETTINGS_KEY
 from lanternfall.cluster.store import server
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.config.errors import InputError
-from lanternfall.config.settings import SettingsStatus, model_digest, models_agree
+from lanternfall.config.settings import Settings, SettingsStatus, model_digest, models_agree
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.store import StoreConnection, Table
 from tests.api.rig import tenant
 from tests.cluster.bare import API_KEY, SECRET, BareCluster
-from tests.cluster.live import eventually, small_fleet
+from tests.cluster.live import eventually, fetch, small_fleet
 
 FLEET = replace(small_fleet(1), stores=1, controllers=0)
 SCHEDULER, POD = "us-east-scheduler-0", "us-east-pod-0"
@@ -108,7 +111,7 @@ def test_a_fleet_with_another_number_of_stores_than_the_store_has_is_refused(bar
 @pytest.mark.live
 def test_a_fleet_of_one_store_is_refused_by_a_store_of_three(cluster):
     async def ask(table):
-        return await config_sync._require_store_of(1, table)
+        return await publishing._require_store_of(1, table)
 
     access = StoreAccess(read_manifest(cluster.path).stores, (cluster.state / "secret").read_bytes(), None)
     with pytest.raises(InputError, match="that store is 3"):
@@ -117,9 +120,9 @@ def test_a_fleet_of_one_store_is_refused_by_a_store_of_three(cluster):
 
 async def test_a_fleet_of_one_store_that_a_store_of_three_has_already_keeps_its_shards():
     table = SimpleNamespace(connection=SimpleNamespace(ask_size=AsyncMock(return_value=3)))
-    await config_sync._require_store_of(1, table, published_count=1)
+    await publishing._require_store_of(1, table, published_count=1)
     with pytest.raises(InputError, match="must stay 1"):
-        await config_sync._require_store_of(3, table, published_count=1)
+        await publishing._require_store_of(3, table, published_count=1)
 
 
 @pytest.mark.live
@@ -129,7 +132,7 @@ def test_and_keeps_them_though_the_published_fleet_is_unreadable_and_is_replaced
     old = msgspec.msgpack.encode({"layout": {"fleet": {"stores": 1}}})
     assert asyncio.run(retry_in_store(access.connection(), lambda table: table.put(BOOTSTRAP_KEY, old), 60))
     with pytest.raises(InputError, match="must stay 1"):
-        config_sync.publish(fleet, access, force=True, check=True)
+        publishing.publish(fleet, access, force=True, check=True)
 
 
 @pytest.mark.live
@@ -155,7 +158,7 @@ def test_a_publication_that_revives_a_key_of_a_later_fleet_file_is_reported_as_a
     bare.publish(FLEET)
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
     assert asyncio.run(retry_in_store(access.connection(1), leave_as_up_would, 60))
-    assert config_sync.publish(fleet, access, check=True).changed_keys == ["tenants"]
+    assert publishing.publish(fleet, access, check=True).changed_keys == ["tenants"]
 
 
 @pytest.mark.live
@@ -190,9 +193,9 @@ def test_a_publisher_whose_clock_is_behind_revokes_a_key_after_the_store_is_rest
     with_store_stopped(shutil.copytree)
     bare.publish(fleet_with("late"))
     with_store_stopped(lambda disk, backup: (shutil.rmtree(disk), backup.rename(disk)))
-    monkeypatch.setattr(config_sync, "time", SimpleNamespace(time_ns=lambda: 0, monotonic=time.monotonic))
+    monkeypatch.setattr(publishing, "time", SimpleNamespace(time_ns=lambda: 0, monotonic=time.monotonic))
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
-    assert config_sync.publish(fleet_with(), access).in_force_on == 1
+    assert publishing.publish(fleet_with(), access).in_force_on == 1
     keys = "first", "early", "late", API_KEY
     assert [bare.get(SCHEDULER, "/v1/models", key).status_code for key in keys] == [200, 401, 401, 401]
 
@@ -208,9 +211,9 @@ CLOCKS = {  # How far ahead the publisher's is, before the store loses its disk 
 def test_a_publication_that_only_absent_nodes_have_revives_no_key(before_s, after_s, bare, monkeypatch):
     def publish(ahead_s, *keys):
         clock = SimpleNamespace(time_ns=lambda: time.time_ns() + ahead_s * 10**9, monotonic=time.monotonic)
-        monkeypatch.setattr(config_sync, "time", clock)
+        monkeypatch.setattr(publishing, "time", clock)
         access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
-        return config_sync.publish(replace(FLEET, tenants=tuple(map(tenant, keys))), access).serial
+        return publishing.publish(replace(FLEET, tenants=tuple(map(tenant, keys))), access).serial
 
     def statuses():
         return [bare.get(SCHEDULER, "/v1/models", key).status_code for key in ("first", "leaked", "new")]
@@ -239,9 +242,9 @@ def test_a_key_stays_revoked_at_a_node_that_restarts_alone_with_its_disk_still_f
     bare.node("scheduler", SCHEDULER, "us-east")
     eventually((copy := bare.folder / "settings" / SCHEDULER).exists)
     copy.with_name(f".{SCHEDULER}.draft").mkdir()
-    monkeypatch.setattr(config_sync, "_AWAIT_NODES_S", 0)
+    monkeypatch.setattr(confirmation, "_AWAIT_NODES_S", 0)
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
-    config_sync.publish(replace(FLEET, tenants=(tenant("first"),)), access)
+    publishing.publish(replace(FLEET, tenants=(tenant("first"),)), access)
     log = bare.folder / "logs" / f"{SCHEDULER}.log"
     eventually(lambda: "could not save the settings" in log.read_text())
     bare.stop(SCHEDULER)
@@ -265,10 +268,10 @@ ANSWERS = {
 
 @pytest.mark.parametrize(("status", "trouble"), ANSWERS.values(), ids=ANSWERS)
 async def test_only_a_node_that_has_this_very_publication_is_counted(status, trouble, monkeypatch):
-    monkeypatch.setattr(config_sync, "_AWAIT_NODES_S", 0)
-    monkeypatch.setattr(config_sync, "_status_of", AsyncMock(return_value=status))
-    publication = config_sync.Publication(5, [], [Member("node", "scheduler", "us-east", 1, url="url")], [])
-    await config_sync._await_nodes(publication, StoreAccess([], SECRET, None))
+    monkeypatch.setattr(confirmation, "_AWAIT_NODES_S", 0)
+    monkeypatch.setattr(confirmation, "status_of", AsyncMock(return_value=status))
+    publication = confirmation.Publication(5, [], [Member("node", "scheduler", "us-east", 1, url="url")], [])
+    await confirmation.await_nodes(publication, StoreAccess([], SECRET, None))
     assert not trouble or list(getattr(publication, trouble)) == ["node"]
     assert publication.in_force_on == (trouble is None)
 
@@ -323,7 +326,7 @@ def test_a_model_that_the_store_cannot_tell_is_compared_with_that_of_the_running
     bare.node("decode", POD, "us-east")
     eventually(lambda: bare.get(POD, "/health").json()["store"])
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
-    eventually(lambda: config_sync.publish(fleet, access, check=True).members)
+    eventually(lambda: publishing.publish(fleet, access, check=True).members)
     write_tokenizer(path, "two", "one")
     copy = write_tokenizer(bare.folder / "copy/tokenizer.json", "two", "one")  # A path is read only once.
     other_digest = text_digest(replace(fleet, tokenizer=copy))
@@ -343,7 +346,7 @@ def test_and_with_that_of_a_node_that_has_yet_to_reach_a_new_store(bare):
     bare.start_store()
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
     with pytest.raises(InputError, match="cannot change while nodes run"):
-        config_sync.publish(replace(FLEET, model="another"), access, check=True)
+        publishing.publish(replace(FLEET, model="another"), access, check=True)
 
 
 @pytest.mark.live
@@ -361,10 +364,10 @@ def test_a_publication_waits_until_up_has_put_its_fleet_back_in_a_store_that_los
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
     put(b"")
     with ThreadPoolExecutor() as pool:
-        publishing = pool.submit(config_sync.publish, FLEET, access, is_under_up=True)
-        assert not wait([publishing], 3).done
+        pending = pool.submit(publishing.publish, FLEET, access, is_under_up=True)
+        assert not wait([pending], 3).done
         put(msgspec.msgpack.encode(bootstrap))
-        publishing.result()
+        pending.result()
     stored = asyncio.run(retry_in_store(access.connection(1), lambda table: table.get(SETTINGS_KEY), 60))
     assert msgspec.msgpack.decode(stored.value, type=Settings).basis == layout.settings_basis
 
@@ -381,7 +384,7 @@ def test_a_store_with_no_fleet_keeps_the_number_of_shards_that_schedulers_have_m
     assert asyncio.run(retry_in_store(access.connection(1), leave_one_shard_alone, 60))
     monkeypatch.setattr(StoreConnection, "ask_size", AsyncMock(return_value=5))
     with pytest.raises(InputError, match="must stay 3"):
-        config_sync.publish(replace(FLEET, stores=5), access, check=True)
+        publishing.publish(replace(FLEET, stores=5), access, check=True)
 
 
 def test_nodes_that_would_shard_the_request_log_differently_do_not_run_together():
@@ -396,11 +399,11 @@ def test_a_store_that_has_lost_the_settings_does_not_let_another_tenant_be_first
     bare.publish(fleet := replace(FLEET, tenants=(tenant("first"), tenant("second"))))
     bare.node("scheduler", SCHEDULER, "us-east")
     access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
-    eventually(lambda: config_sync.publish(fleet, access, check=True).members)
+    eventually(lambda: publishing.publish(fleet, access, check=True).members)
     assert asyncio.run(retry_in_store(access.connection(1), lose, 60))["success"]
     with pytest.raises(InputError, match="must begin with first"):
-        config_sync.publish(replace(fleet, tenants=fleet.tenants[::-1]), access)
-    assert config_sync.publish(fleet, access).in_force_on == 1
+        publishing.publish(replace(fleet, tenants=fleet.tenants[::-1]), access)
+    assert publishing.publish(fleet, access).in_force_on == 1
 
 
 @pytest.mark.live
@@ -418,16 +421,48 @@ def test_a_dead_node_that_the_store_lists_is_named_or_passed_over(bare, monkeypa
         model_digest="of an earlier model",
     )
     records = [SimpleNamespace(member=dead, state="joined")]
-    monkeypatch.setattr(config_sync, "_read_all_members", AsyncMock(return_value=records))
+    monkeypatch.setattr(publishing, "_read_all_members", AsyncMock(return_value=records))
 
     layout = lay_out(FLEET, ["127.0.0.1"], count(10_000).__next__)
     under_up = BootstrapConfig(
         layout, load_tokenizer(FLEET.tokenizer).alphabet.tobytes(), 1, text_digest(FLEET)
     )
     change_store(lambda table: table.put(BOOTSTRAP_KEY, msgspec.msgpack.encode(under_up)))
-    assert not config_sync.publish(FLEET, access, check=True, is_under_up=True).changed_keys
+    assert not publishing.publish(FLEET, access, check=True, is_under_up=True).changed_keys
 
     change_store(lambda table: table.connection.ask(f"$JS.API.STREAM.DELETE.{table.name}", b""))
-    monkeypatch.setattr(config_sync, "_AWAIT_ELECTION_S", 8)
+    monkeypatch.setattr(publishing, "_AWAIT_ELECTION_S", 8)
     with pytest.raises(InputError, match=f"{SCHEDULER} .* --force"):
-        config_sync.publish(FLEET, access)
+        publishing.publish(FLEET, access)
+
+
+def test_a_fleet_that_is_too_large_for_the_store_is_refused_at_once_by_its_size():
+    fleet = replace(FLEET, tenants=tuple(tenant(f"team-{number}") for number in range(40_000)))
+    with pytest.raises(InputError, match="bytes to publish, and the store takes at most"):
+        publishing.publish(fleet, StoreAccess([], SECRET, None))
+
+
+@pytest.mark.live
+def test_a_key_is_revoked_while_the_store_has_no_majority_and_is_stored_later(start_cluster, monkeypatch):
+    def stored_serial():
+        entry = asyncio.run(retry_in_store(access.connection(3), lambda table: table.get(SETTINGS_KEY), 60))
+        return msgspec.msgpack.decode(entry.value, type=Settings).serial
+
+    cluster = start_cluster(fleet := replace(FLEET, stores=3, tenants=(tenant("first"), tenant("leaked"))))
+    stores = read_manifest(cluster.path).stores
+    access = StoreAccess(stores[:1], (cluster.state / "secret").read_bytes(), None)
+    models = f"{cluster.nodes('scheduler')[0].url}/v1/models"
+    assert fetch(cluster, models, key="leaked")
+    monkeypatch.setattr(publishing, "_FIRST_WAIT_S", 0)
+    frozen = [node.pid for node in cluster.nodes("store") if node.name != "store-0"]
+    try:
+        for pid in frozen:
+            os.kill(pid, signal.SIGSTOP)
+        done = publishing.publish(replace(fleet, tenants=fleet.tenants[:1]), access, is_under_up=True)
+        assert not done.is_stored and done.in_force_on == len(done.members)
+        with pytest.raises(OSError, match="401"):
+            fetch(cluster, models, key="leaked")
+    finally:
+        for pid in frozen:
+            os.kill(pid, signal.SIGCONT)
+    eventually(lambda: stored_serial() == done.serial, within_s=90)

@@ -9,8 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cli import serve
-from lanternfall.cluster import settings as config_sync
 from lanternfall.cluster.local import up as launch
+from lanternfall.cluster.settings import fleet_file
+from lanternfall.cluster.settings import publish as publishing
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import version_of
 from tests.api.rig import tenant
@@ -52,7 +53,7 @@ def test_a_fleet_file_that_is_written_after_a_publication_lets_in_only_its_own_u
     published = replace(FLEET, tenants=(tenant("first"), tenant("guest")))
     (path := cluster.state / "new.json").write_bytes(msgspec.json.encode(published))
     ahead = SimpleNamespace(time_ns=lambda: time.time_ns() + 3600 * 10**9, monotonic=time.monotonic)
-    monkeypatch.setattr(config_sync, "time", ahead)
+    monkeypatch.setattr(publishing, "time", ahead)
     monkeypatch.setenv("LANTERNFALL_STORE", "127.0.0.1:1")  # Another cluster's, as is the secret.
     monkeypatch.setenv("LANTERNFALL_SECRET_FILE", str(path))
     serve.publish(str(path), state=cluster.state)
@@ -66,7 +67,7 @@ def test_a_fleet_file_that_is_written_after_a_publication_lets_in_only_its_own_u
 def test_a_publication_stays_replaced_when_its_fleet_comes_back_but_outlasts_a_chmod(tmp_path):
     def start(basis):
         time.sleep(0.02)
-        return launch.note_start(tmp_path, basis, version_of(str(path)))
+        return fleet_file.note_start(tmp_path, basis, version_of(str(path)))
 
     (path := tmp_path / "fleet.toml").touch()
     start("first")
@@ -90,7 +91,7 @@ def test_a_key_that_0_2_0_removed_is_listed_as_revoked_by_the_next_publication(s
 
     cluster, without_it = start_cluster(FLEET), replace(FLEET, tenants=(tenant("first"),))
     with monkeypatch.context() as old:
-        old.setattr(config_sync, "_keys_of", lambda _: frozenset())
+        old.setattr(publishing, "keys_of", lambda *_: frozenset())
         publish()
     publish()
     cluster.stop()
@@ -116,9 +117,8 @@ def test_a_wrong_clock_neither_drops_a_publication_nor_brings_one_back(tmp_path,
             path.write_text("# Edited.")
         with monkeypatch.context() as wrong:
             now_ns = time.time_ns() + error_s * 10**9
-            wrong.setattr(launch, "time_ns", lambda: now_ns)
             wrong.setattr(time, "time_ns", lambda: now_ns)
-            return launch.note_start(tmp_path, basis, version_of(str(path)))
+            return fleet_file.note_start(tmp_path, basis, version_of(str(path)))
 
     path = tmp_path / "fleet.toml"
     start("first", True, 0)

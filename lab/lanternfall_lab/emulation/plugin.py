@@ -8,7 +8,7 @@ from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.local.supervisor import Supervisor, SupervisorPipe
 from lanternfall.cluster.roles import BackgroundJob, Emulation
-from lanternfall.cluster.settings import Reconfigure
+from lanternfall.cluster.settings.follower import Reconfigure
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import Node, NodeIO
 from lanternfall.runtime.node import NodeRuntime

@@ -340,7 +340,7 @@ def publish(
     ] = False,
 ) -> None:
     """Write a fleet to the store. Running nodes apply its tenants, keys, limits and SLOs at once."""
-    from lanternfall.cluster import settings as config_sync
+    from lanternfall.cluster.settings import publish as publishing
     from lanternfall.config.loader import load_fleet
     from lanternfall.dashboard.text import in_runs
 
@@ -349,11 +349,13 @@ def publish(
     if isinstance(access, Path):
         access = _store_of(access, secret_file)
     try:
-        done = config_sync.publish(chosen, access, force=force, check=check, is_under_up=is_under_up)
-    except config_sync.MayBePublishedError as error:
+        done = publishing.publish(chosen, access, force=force, check=check, is_under_up=is_under_up)
+    except publishing.MayBePublishedError as error:
         raise failure(str(error)) from None
     changes = f", which changes {', '.join(done.changed_keys)}" if done.changed_keys else ""
     print(f"{'Would publish' if check else 'Published'} {chosen.name}{changes}.")
+    if not done.is_stored:
+        print("The store has no majority. The schedulers take this directly, and store it when they can.")
     if done.members and not check:
         count = len(done.members) + len(done.out_of_touch)
         print(f"Its tenants and objectives are in force on {done.in_force_on} of {count} nodes.")

@@ -130,7 +130,9 @@ class BootstrapConfig(Struct):
 
     layout: Layout
     alphabet: bytes
-    serial: int = 0  # Of the live settings in its fleet. Under `up`, when its fleet file was written.
+    serial: int = (
+        0  # No node serves on older live settings. Except under `up`, its fleet has those very ones.
+    )
     text_digest: str = ""
 
     @property

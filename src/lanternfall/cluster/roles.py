@@ -8,7 +8,6 @@ comes from the lab through `Emulation`.
 import asyncio
 import logging
 import signal
-import sys
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from functools import cache, partial
@@ -24,7 +23,7 @@ from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.local.supervisor import HURRY, Supervisor, SupervisorPipe
 from lanternfall.cluster.manifest import BootstrapConfig, keep_published
-from lanternfall.cluster.settings import Reconfigure, SettingsFollower
+from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
 from lanternfall.cluster.store.rejoin import become_store
 from lanternfall.cluster.store.server import store_site
 from lanternfall.config import plugins
@@ -178,16 +177,9 @@ def _follow_settings(
     def stop_as_outdated() -> None:
         """Until then it would serve its own clients from the old model, or hold a lease that nobody hears of."""
         if not stopping.done():
-            what = "another model, tokenizer or chat template was published"
-            if setup.layout.nodes:
-                what = "`up` was started with another fleet"
-            why = f"{what}; it takes that up if it is started again"
+            why = "another model, tokenizer or chat template was published; a restart takes that up"
             log.error("stopping, since %s", why)
-            if setup.layout.nodes:  # The cluster goes on, and would wait for a node that had not signed off.
-                print(f"lanternfall: {why}", file=sys.stderr, flush=True)
-                stopping.set_result(0.0)
-            else:
-                stopping.set_exception(InputError(why))
+            stopping.set_exception(InputError(why))
 
     return SettingsFollower(
         setup, core, runtime.control, reconfigure_api, runtime.io.heard_lately, stop_as_outdated
@@ -211,6 +203,8 @@ def _offer_operations(
         return stopping.done() or monotonic() < leaving_until_s
 
     server.offer("settings", settings.status)
+    server.offer("published", settings.content)
+    server.offer("publish", settings.hear, bytes)
     server.offer("leaving", is_leaving, float | None)
     server.offer("drain", drain, float | None)
 

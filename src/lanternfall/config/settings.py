@@ -37,7 +37,7 @@ class Settings(Struct, frozen=True):
     """
 
     serial: int  # Rises with each publication, so an old copy or a lagging replica never undoes a newer one.
-    # Under `up`, a digest of the fleet that it was started with. An `up` with another keeps only `revoked_sha256`.
+    # Under `up`, a digest of the fleet that it was started with. An `up` with another publishes that one.
     basis: str
     tenants: tuple[Tenant, ...]
     objectives: Objectives
@@ -61,7 +61,7 @@ class SettingsStatus(Struct, frozen=True):
     publication_id: int = 0  # The last of their `history`.
 
 
-def digest(fleet: Fleet) -> str:
+def digest(fleet: Fleet | dict[str, object]) -> str:
     return blake2s(msgspec.json.encode(fleet, order="sorted"), digest_size=8).hexdigest()
 
 

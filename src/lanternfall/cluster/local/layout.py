@@ -277,6 +277,7 @@ class Setup:
     outside_stores: Sequence[str] = ()  # For a layout that has none of its own.
     is_dynamic: bool = False
     settings_serial: int = 0  # As in `BootstrapConfig`.
+    published: bytes = b""  # The settings of that serial, for the nodes that `up` runs.
     text_digest: str = ""
     is_founding: bool = False  # As in `ClusterConfig`.
     min_incarnation: int = 0  # As in `Site`.

@@ -20,8 +20,8 @@ import signal
 import socket
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from time import monotonic
@@ -58,7 +58,7 @@ class SupervisorPipe:
     def report(self, kind: str, detail: str = "") -> None:
         if self._sock:
             with suppress(OSError):
-                self._sock.send(f"{kind} {detail}\n".encode())
+                self._sock.sendall(f"{kind} {detail}\n".encode())
 
     def exit_when_closed(self) -> None:
         if self._sock:
@@ -105,6 +105,31 @@ def _run_child(
             pipe.report("failed", (str(error) if isinstance(error, InputError) else repr(error))[:500])
     finally:
         os._exit(status)
+
+
+@asynccontextmanager
+async def in_a_child(act: Callable[[], bytes], stderr: Path) -> AsyncIterator[asyncio.Task[bytes]]:
+    """Runs `act` in a forked process, where it may use threads. The task fails with an `InputError`."""
+    pid, pipe = fork(lambda pipe: pipe.report("result", act().hex()), stderr)
+
+    async def result() -> bytes:
+        report = bytearray()
+        while piece := await asyncio.get_running_loop().sock_recv(pipe, 2**20):
+            report += piece
+        kind, _, detail = report.decode().strip().partition(" ")
+        if kind != "result":
+            raise InputError(f"{detail or 'a process was killed'} (see {stderr})")
+        return bytes.fromhex(detail)
+
+    reading = asyncio.create_task(result())
+    try:
+        yield reading
+    finally:
+        reading.cancel()
+        await asyncio.wait([reading])
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+        pipe.close()
 
 
 def die_with(parent: int) -> None:
@@ -160,7 +185,7 @@ class Supervisor:
         run_node: Callable[[Setup, Spec, SupervisorPipe], None],
         on_change: Callable[[], None],
     ) -> None:
-        self._setup, self._run_node, self._on_change = setup, run_node, on_change
+        self.setup, self._run_node, self._on_change = setup, run_node, on_change
         self._loop = asyncio.get_running_loop()
         # By node, over its processes that have exited.
         self.spent_cpu_s: defaultdict[str, float] = defaultdict(float)
@@ -168,7 +193,7 @@ class Supervisor:
 
     def entries(self) -> list[NodeEntry]:
         def entry(child: Child) -> NodeEntry:
-            spec, url = child.spec, self._setup.url_of(child.spec)
+            spec, url = child.spec, self.setup.url_of(child.spec)
             return NodeEntry(
                 spec.name, spec.role, spec.region, child.pid, url, spec.machine, bool(child.pipe)
             )
@@ -223,7 +248,7 @@ class Supervisor:
             child.signal(signal.SIGCONT)
 
     def _restart(self, child: Child) -> None:
-        setup, spec = self._setup, child.spec
+        setup, spec = self.setup, child.spec
         if not child.pid and spec.role in ("link", "controller") and len(setup.layout.hosts) == 1:
             setup = dataclasses.replace(
                 setup, is_founding=True

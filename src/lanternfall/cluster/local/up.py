@@ -14,12 +14,12 @@ import shutil
 import signal
 import socket
 import sys
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, aclosing, suppress
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
-from time import monotonic, time_ns
+from time import monotonic
 
 import msgspec
 import numpy as np
@@ -46,7 +46,7 @@ from lanternfall.cluster.local.layout import (
     own_secret,
     saying_why_it_cannot_run,
 )
-from lanternfall.cluster.local.supervisor import Fault, Supervisor, SupervisorPipe
+from lanternfall.cluster.local.supervisor import Fault, Supervisor, SupervisorPipe, in_a_child
 from lanternfall.cluster.manifest import (
     MANIFEST_FILE,
     BootstrapConfig,
@@ -57,12 +57,12 @@ from lanternfall.cluster.manifest import (
     next_incarnation,
 )
 from lanternfall.cluster.roles import check_up_can_run, find_emulation, run_core, run_node, vllm_pod
-from lanternfall.cluster.settings import highest_serial_in
+from lanternfall.cluster.settings.fleet_file import FleetFile, publish_when_possible
 from lanternfall.cluster.store.disk import require_capacity, vouch_if_all_new
 from lanternfall.cluster.store.server import store_admin, stores_served_by
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.settings import FileVersion
+from lanternfall.config.settings import FileVersion, Settings
 from lanternfall.native import describe_missing
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
 from lanternfall.providers.commands import is_rented_name
@@ -202,6 +202,7 @@ class Machine:
     def __init__(
         self,
         setup: Setup,
+        fleet_file: FleetFile,
         ports: FreePorts | CountedPorts,
         run_dashboard: RunDashboard,
         on_serving: Callable[[ClusterManifest], None],
@@ -215,6 +216,7 @@ class Machine:
                 run_node(setup, spec, pipe)
 
         self._setup, self._ports, self._started_s = setup, ports, monotonic()
+        self._fleet_file = fleet_file
         self._uncompared = {
             url for machine, url in enumerate(setup.supervisor_urls) if machine != setup.machine
         }
@@ -277,15 +279,32 @@ class Machine:
         for spec in reversed(mine):  # Each store dials those after it.
             if spec.role == "store":
                 supervisor.start(spec)
-        if any(spec.role == "scheduler" for spec in mine):
-            # Built while the store holds its election, and then shared by every scheduler that is forked.
-            load_tokenizer(setup.layout.fleet.tokenizer).warm(setup.layout.fleet)
+        async with self._publishing(mine[0].region if mine else setup.layout.world.region):
+            if any(spec.role == "scheduler" for spec in mine):
+                # Built while the store holds its election, and then shared by every scheduler that is forked.
+                load_tokenizer(setup.layout.fleet.tokenizer).warm(setup.layout.fleet)
         for spec in mine:
             if spec.name not in supervisor.children:
                 supervisor.start(spec)
         await self._until_ready()
         await asyncio.sleep(_SETTLE_S)
         await self._manifest.run()
+
+    @asynccontextmanager
+    async def _publishing(self, region: str) -> AsyncIterator[None]:
+        """Publishes the fleet file meanwhile, if it is new. Nodes that start afterwards have the settings."""
+        setup = self._setup
+        if saved := self._fleet_file.saved_settings():
+            yield
+            published = msgspec.msgpack.encode(saved)
+        else:
+            publish = partial(publish_when_possible, self._fleet_file, setup, region)
+            async with in_a_child(publish, setup.directory("logs") / "supervisor.stderr") as result:
+                yield
+                await self._until_ready(result)
+                published = result.result()
+        serial = msgspec.msgpack.decode(published, type=Settings).serial
+        self._supervisor.setup = dataclasses.replace(setup, settings_serial=serial, published=published)
 
     async def _compare_models(self) -> None:
         """Each machine reads its own files. Nodes that differ never speak, but each half would serve by itself.
@@ -312,12 +331,15 @@ class Machine:
     def _uptime_s(self) -> float:
         return monotonic() - self._started_s
 
-    async def _until_ready(self) -> None:
+    async def _until_ready(self, *tasks: asyncio.Task[bytes]) -> None:
         """Stores do not report: the nodes that join through them are the proof."""
         children, logs = self._supervisor.children, self._setup.state / "logs"
         complain_at_s = monotonic() + AWAIT_OTHERS_S
         needed = {n: c for n, c in children.items() if n != DASHBOARD_NODE}  # Serving never waits for a page.
-        while not all(child.ready or child.spec.role == "store" for child in needed.values()):
+        while not (
+            all(child.ready or child.spec.role == "store" for child in needed.values())
+            and all(task.done() for task in tasks)
+        ):
             for name, child in needed.items():
                 if child.failure:
                     raise InputError(f"{name} could not start: {child.failure} (see {logs})")
@@ -432,42 +454,17 @@ def up(
     unfinished_run = _begin_run(state, layout)
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
+    setup = dataclasses.replace(setup, text_digest=text_digest(fleet))
     # Only the first machine's file has a date, or a machine that is replaced would drop what was published.
-    serial = note_start(state, layout.settings_basis, FileVersion() if machine else file)
-    setup = dataclasses.replace(setup, settings_serial=serial, text_digest=text_digest(fleet))
+    fleet_file = FleetFile(setup, FileVersion() if machine else file)
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")
     _warn_of_missing_native_modules()
 
     async def run() -> None:
-        await Machine(setup, ports, run_dashboard, on_serving).run(until_stdin_closes)
+        await Machine(setup, fleet_file, ports, run_dashboard, on_serving).run(until_stdin_closes)
 
     asyncio.run(run())  # Not uvloop, whose state does not survive a fork.
     unfinished_run.unlink()
-
-
-class _Start(Struct):
-    basis: str = ""
-    file: FileVersion = FileVersion()
-    at_ms: int = 0
-    serial: int = 0
-
-
-def note_start(state: Path, basis: str, file: FileVersion) -> int:
-    """Gives the serial up to which publications do not count. It never falls, and `publish` goes above it.
-
-    Serials are times, but the clock may be behind them. A file that has changed is then taken to be the later.
-    """
-    path, last, now_ms = state / "started.json", _Start(), time_ns() // 1_000_000
-    with suppress(msgspec.DecodeError):
-        last = msgspec.json.decode(read_if_present(path) or b"", type=_Start)
-    had = highest_serial_in(state / "settings")
-    serial = last.serial if basis == last.basis else max(last.serial, last.at_ms)
-    if file.identity != last.file.identity:
-        serial = max(serial, had if had > now_ms else file.written_at_ms)
-    if (basis, file.identity, serial) != (last.basis, last.file.identity, last.serial):
-        start = _Start(basis, file, max(now_ms, had), serial)
-        write_atomically(path, msgspec.json.encode(start), durably=True)
-    return serial
 
 
 def stores_kept_in(state: Path) -> int | None:

@@ -1,0 +1,93 @@
+"""Asks the running nodes what they have made of a publication."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from contextlib import aclosing, suppress
+from dataclasses import dataclass, field
+
+import msgspec
+
+from lanternfall.cluster.admin import AdminClient, Unreachable
+from lanternfall.cluster.manifest import (
+    StoreAccess,
+)
+from lanternfall.config.settings import (
+    SettingsStatus,
+)
+from lanternfall.protocol.node import Member
+
+_AWAIT_NODES_S, _AWAIT_BUSY_S = 15.0, 600.0
+
+
+@dataclass
+class Publication:
+    """What `publish` changed, and what the running nodes made of it."""
+
+    serial: int
+    changed_keys: list[str]  # Against what was published before.
+    members: list[Member]  # Those that were running.
+    needs_restart: list[str]
+    refusals: dict[str, str] = field(default_factory=dict)  # By node.
+    unconfirmed: list[str] = field(default_factory=list)  # They do not answer.
+    behind: list[str] = field(default_factory=list)  # They answer, and have the older settings still.
+    overtaken: list[str] = field(default_factory=list)  # They have settings with a higher serial.
+    unsaved: list[str] = field(default_factory=list)  # They have these in force, but not on their disks.
+    out_of_touch: list[str] = field(default_factory=list)  # Schedulers that may be serving without the store.
+    is_stored: bool = True  # If not, the store had no majority, and the schedulers were given it directly.
+
+    @property
+    def in_force_on(self) -> int:
+        return len(self.members) - sum(
+            map(len, (self.refusals, self.unconfirmed, self.behind, self.overtaken))
+        )
+
+
+async def status_of(member: Member, client: AdminClient) -> SettingsStatus | None:
+    status: SettingsStatus | None = None
+    with suppress(Unreachable, msgspec.DecodeError):
+        status = await client.call(member.url, "settings", None, SettingsStatus)
+    return status
+
+
+async def statuses_of(members: Sequence[Member], access: StoreAccess) -> dict[Member, SettingsStatus]:
+    """The status of each member that answers."""
+    async with aclosing(AdminClient(access)) as client:
+        statuses = await asyncio.gather(*(status_of(member, client) for member in members))
+    return {member: status for member, status in zip(members, statuses, strict=True) if status}
+
+
+async def await_nodes(publication: Publication, access: StoreAccess) -> None:
+    give_up_s, serial = time.monotonic() + _AWAIT_NODES_S, publication.serial
+
+    def is_settled(status: SettingsStatus | None) -> bool:
+        if status is None:
+            return False
+        return (
+            status.serial > serial
+            or status.refused_serial == serial
+            or (status.serial == serial and status.is_saved)
+        )
+
+    async def confirm(member: Member) -> None:
+        status, until_s = await status_of(member, client), give_up_s
+        while member.url and not is_settled(status) and time.monotonic() < give_up_s + _AWAIT_BUSY_S:
+            if status and status.is_busy:
+                until_s = time.monotonic() + _AWAIT_NODES_S
+            elif time.monotonic() >= until_s:
+                break
+            await asyncio.sleep(0.3)
+            status = await status_of(member, client)
+        if status is None:
+            publication.unconfirmed.append(member.name)
+        elif status.serial > serial:
+            publication.overtaken.append(member.name)
+        elif status.serial == serial:
+            publication.unsaved += [] if status.is_saved else [member.name]
+        elif status.refused_serial == serial:
+            publication.refusals[member.name] = status.refusal
+        else:
+            publication.behind.append(member.name)
+
+    async with aclosing(AdminClient(access)) as client:
+        await asyncio.gather(*map(confirm, publication.members))

@@ -1,0 +1,152 @@
+"""How `up` publishes its fleet file, before it starts any node that follows the settings.
+
+The file replaces the last publication if `up` had another fleet then, or if the file was written later. It revives
+no key that `publish` removed. Of several machines, only the first one's file replaces a publication, unless the
+model has changed.
+"""
+
+import asyncio
+import math
+import secrets
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from lanternfall.cluster.local.layout import Setup
+from lanternfall.cluster.manifest import (
+    BOOTSTRAP_KEY,
+    StoreAccess,
+    retry_in_store,
+)
+from lanternfall.cluster.settings.copies import highest_serial_in, newest_copy_in
+from lanternfall.cluster.settings.order import (
+    SETTINGS_KEY,
+    followed_by,
+    is_rival,
+    keys_of,
+    newer_of,
+    revoking,
+    with_common_keys,
+)
+from lanternfall.cluster.settings.publish import MAX_PUBLISHED_BYTES
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.settings import (
+    FileVersion,
+    Settings,
+    digest,
+    models_agree,
+)
+from lanternfall.runtime.process import read_if_present, write_atomically
+from lanternfall.runtime.store import StoreAway, Table
+
+
+class _Start(Struct):
+    basis: str = ""
+    file: FileVersion = FileVersion()
+    at_ms: int = 0
+    serial: int = 0
+
+
+def note_start(state: Path, basis: str, file: FileVersion) -> int:
+    """Returns the serial up to which the file replaces publications. It never falls, and `publish` goes above it.
+
+    Serials are times, but the clock may be behind them. A file that has changed is then taken to be the later.
+    """
+    path, last, now_ms = state / "started.json", _Start(), time.time_ns() // 1_000_000
+    with suppress(msgspec.DecodeError):
+        last = msgspec.json.decode(read_if_present(path) or b"", type=_Start)
+    had = highest_serial_in(state / "settings")
+    serial = last.serial if basis == last.basis else max(last.serial, last.at_ms)
+    if file.identity != last.file.identity:
+        serial = max(serial, had if had > now_ms else file.written_at_ms)
+    if (basis, file.identity, serial) != (last.basis, last.file.identity, last.serial):
+        start = _Start(basis, file, max(now_ms, had), serial)
+        write_atomically(path, msgspec.json.encode(start), durably=True)
+    return serial
+
+
+class FleetFile:
+    """Works out the settings that one start of `up` serves."""
+
+    def __init__(self, setup: Setup, file: FileVersion) -> None:
+        self._setup = setup
+        self._fleet = setup.layout.fleet
+        self._basis = setup.layout.settings_basis
+        self._replaces_up_to = note_start(setup.state, self._basis, file)
+        self._saved = newest_copy_in(setup.state / "settings", setup.secret)
+
+    def saved_settings(self) -> Settings | None:
+        """What this machine's nodes last had, if that is still in force. They can then start without the store."""
+        return self._saved if self._saved and self._stays(self._saved) else None
+
+    async def publish(self, table: Table) -> Settings:
+        """Returns the settings in force, once the store has them. Raises `StoreAway` if it must be tried again."""
+        entry, bootstrap = await table.get(SETTINGS_KEY), await table.get(BOOTSTRAP_KEY)
+        last = self._last_publication(entry.value)
+        if self._stays(last):
+            return last
+        serial = max(last.serial + 1, self._replaces_up_to + 1, await table.connection.ask_time_ms())
+        if last.serial < highest_serial_in(self._setup.state / "settings", self._setup):
+            serial = last.serial + 1  # A node has had a later publication, and must go on waiting for that.
+        settings = self._successor(last, _fleet_files_in(bootstrap.value), serial)
+        content = msgspec.msgpack.encode(settings)
+        if len(content) > MAX_PUBLISHED_BYTES:  # The nodes' own copies must do.
+            return settings
+        if not await table.put(SETTINGS_KEY, content, revision=entry.revision):
+            raise StoreAway
+        return settings
+
+    def _last_publication(self, stored_content: bytes) -> Settings:
+        """The newest that the store or this machine's disk has, or else the file with the serial 0."""
+        last = self._saved or Settings(0, self._basis, self._fleet.tenants, self._fleet.objectives)
+        with suppress(msgspec.DecodeError):
+            stored = msgspec.msgpack.decode(stored_content, type=Settings)
+            if stored.basis:
+                last = newer_of(last, stored)
+                return with_common_keys(last, stored) if is_rival(stored, last) else last
+        return last
+
+    def _stays(self, last: Settings) -> bool:
+        is_of_this_file = last.basis == self._basis and last.serial > self._replaces_up_to
+        is_same_model = models_agree(last.model_digest, self._setup.config.model_digest)
+        return is_same_model and (is_of_this_file or self._setup.machine > 0)
+
+    def _successor(self, last: Settings, earlier_files: dict[str, Fleet], serial: int) -> Settings:
+        secret, revoked = self._setup.secret, last.revoked_sha256
+        its_file = (earlier_files | {self._basis: self._fleet}).get(last.basis)
+        if its_file:  # Not every release listed the keys that a publication removed.
+            revoked |= keys_of(its_file, secret) - keys_of(last.over(its_file), secret)
+        is_kept = its_file == self._fleet and last.serial > self._replaces_up_to
+        fleet = last.over(self._fleet) if is_kept else revoking(self._fleet, revoked, secret)
+        return Settings(
+            serial=serial,
+            basis=self._basis,
+            tenants=fleet.tenants,
+            objectives=fleet.objectives,
+            model_digest=self._setup.config.model_digest,
+            revoked_sha256=revoked,
+            history=followed_by(secrets.randbits(32), last.history),
+        )
+
+
+def _fleet_files_in(bootstrap: bytes) -> dict[str, Fleet]:
+    """The fleet that the last `up` had, by the digest that its own release gave it.
+
+    A release that adds a key to fleet files gives the same file another digest.
+    """
+    try:
+        stored = msgspec.msgpack.decode(bootstrap)["layout"]["fleet"]
+        return {digest(stored): msgspec.convert(stored, Fleet)}
+    except (msgspec.DecodeError, LookupError, TypeError):
+        return {}
+
+
+def publish_when_possible(file: FleetFile, setup: Setup, region: str) -> bytes:
+    """Waits for a majority of the store, and returns the settings in force, encoded."""
+    connection = StoreAccess(setup.layout.stores_from(region), setup.secret, setup.tls).connection(
+        setup.layout.fleet.stores
+    )
+    return msgspec.msgpack.encode(asyncio.run(retry_in_store(connection, file.publish, math.inf)))

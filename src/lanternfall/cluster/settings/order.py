@@ -1,0 +1,93 @@
+"""The order of publications, and what is in force where that order is in doubt.
+
+A publication has a serial, and the higher one is in force. It also lists the publications that its author knew of.
+Serials come from clocks and from the store, and both can go back. So of two publications that know nothing of each
+other, the one with the lower serial may be the later. Nodes then merge the two into a third, which errs towards
+refusing a key, and which is the same at every node that works it out.
+"""
+
+import zlib
+from collections.abc import Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from lanternfall.cluster.local.layout import with_cluster_key
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.settings import (
+    Settings,
+)
+
+SETTINGS_KEY = "settings"
+_MAX_HISTORY = 1000
+
+
+def newer_of(one: Settings, other: Settings) -> Settings:
+    """Of two with one serial, it prefers the one that has a history, and then the first."""
+    return max(one, other, key=lambda each: (each.serial, bool(each.history)))
+
+
+def is_rival(stored: Settings, newest: Settings) -> bool:
+    """Whether the store's publication may be the later one, although its serial is not the higher."""
+    return stored.serial <= newest.serial and _is_unknown_to(newest, stored)
+
+
+def moves_cluster_key(earlier: Settings, later: Settings) -> bool:
+    """Whether the later publication gives the cluster's own API key to another tenant, unaware of its owner."""
+    first = later.tenants[0]
+    is_moved = first.name != earlier.tenants[0].name and first.has_cluster_key is not False
+    return is_moved and _is_unknown_to(later, earlier)
+
+
+def _is_unknown_to(settings: Settings, other: Settings) -> bool:
+    return bool(settings.history and other.history) and other.history[-1] not in settings.history
+
+
+def with_common_keys(newest: Settings, rival: Settings) -> Settings:
+    """Merges two publications into one in which only the keys of both work."""
+    keys = {(tenant.name, key) for tenant in rival.tenants for key in tenant.key_sha256}
+    first, *others = (
+        replace(tenant, key_sha256=tuple(key for key in tenant.key_sha256 if (tenant.name, key) in keys))
+        for tenant in newest.tenants
+    )
+    if rival.tenants[0].has_cluster_key is False or rival.tenants[0].name != first.name:
+        first = replace(first, has_cluster_key=False)
+    return _following_both(replace(newest, tenants=(first, *others)), rival)
+
+
+def without_cluster_key(newest: Settings, earlier: Settings) -> Settings:
+    """Merges two publications into the newest, except that no tenant has the cluster's own API key."""
+    first, *others = newest.tenants
+    return _following_both(replace(newest, tenants=(replace(first, has_cluster_key=False), *others)), earlier)
+
+
+def _following_both(newest: Settings, other: Settings) -> Settings:
+    history = (*newest.history, *other.history)
+    return replace(
+        newest,
+        serial=newest.serial + 1,
+        revoked_sha256=newest.revoked_sha256 | other.revoked_sha256,
+        history=followed_by(zlib.crc32(msgspec.msgpack.encode(history)), history, newest.history[-1]),
+    )
+
+
+def followed_by(own_id: int, history: Sequence[int], *latest: int) -> tuple[int, ...]:
+    """The history of a new publication. Each id is listed once, in its last place."""
+    backwards = list(dict.fromkeys(reversed((*history, *latest, own_id))))
+    return tuple(reversed(backwards[:_MAX_HISTORY]))
+
+
+def keys_of(fleet: Fleet, secret: bytes) -> frozenset[str]:
+    """The digest of every key that works in that fleet, the cluster's own included."""
+    return frozenset(key for tenant in with_cluster_key(fleet, secret).tenants for key in tenant.key_sha256)
+
+
+def revoking(fleet: Fleet, revoked: frozenset[str], secret: bytes) -> Fleet:
+    """The fleet without those keys."""
+    first, *others = (
+        replace(tenant, key_sha256=tuple(key for key in tenant.key_sha256 if key not in revoked))
+        for tenant in fleet.tenants
+    )
+    if revoked & keys_of(replace(fleet, tenants=(first,)), secret):
+        first = replace(first, has_cluster_key=False)
+    return replace(fleet, tenants=(first, *others))

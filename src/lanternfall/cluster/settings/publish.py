@@ -1,0 +1,347 @@
+"""`lanternfall publish`: writes a fleet to the store, if the running cluster can take it.
+
+There are two writes. The bootstrap config has the whole fleet, for nodes that start later. The live settings are
+what every running node follows. Both carry one serial, and a node keeps the highest that it has seen. So a
+publication that is cut short, or races another, leaves no node on older settings than it had.
+"""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import aclosing, suppress
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
+from lanternfall.api.request_log.archive import count_shards
+from lanternfall.cluster.admin import AdminClient, Unreachable
+from lanternfall.cluster.local.layout import Layout
+from lanternfall.cluster.manifest import (
+    BOOTSTRAP_KEY,
+    BootstrapConfig,
+    StoreAccess,
+    decode_bootstrap,
+    retry_in_store,
+)
+from lanternfall.cluster.settings.confirmation import Publication, await_nodes, statuses_of
+from lanternfall.cluster.settings.order import (
+    SETTINGS_KEY,
+    followed_by,
+    keys_of,
+    revoking,
+)
+from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import STORE_COUNTS, Fleet
+from lanternfall.config.settings import (
+    LIVE_KEYS,
+    Settings,
+    SettingsStatus,
+    changed_keys,
+    incompatibilities,
+    models_agree,
+    startup_digest,
+)
+from lanternfall.protocol.node import Member, starting_nodes
+from lanternfall.runtime.members import MemberRecord, read_members
+from lanternfall.runtime.node import MEMBERS_TABLE
+from lanternfall.runtime.store import StoreAway, Table
+
+_MODEL_FILES = "the content of `tokenizer` or `chat_template`"
+_MODEL = f"the model, `stores`, and {_MODEL_FILES}"  # A digest does not say which of them differs.
+_AWAIT_ELECTION_S = 60.0
+_FIRST_WAIT_S = 15.0  # Longer than an election usually takes. Nodes are then tried in the store's place.
+MAX_PUBLISHED_BYTES = MAX_MESSAGE_BYTES - 4096  # The rest is for a message's headers.
+
+
+class MayBePublishedError(Exception):
+    """A write was sent, so unlike an `InputError` this does not say that nothing has changed."""
+
+
+def publish(
+    fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bool = False, is_under_up: bool = False
+) -> Publication:
+    """Publishes the fleet, and waits for the nodes to confirm it.
+
+    With `check`, it only validates. With `force`, it assumes that the listed nodes have stopped.
+    """
+    publisher = _Publisher(fleet, access, force, check, is_under_up)
+    try:
+        return asyncio.run(publisher.run())
+    except InputError as error:
+        if publisher.has_written:
+            raise MayBePublishedError(
+                f"it may be published in part or whole, so publish again: {error}"
+            ) from None
+        raise
+
+
+class _Publisher:
+    def __init__(
+        self, fleet: Fleet, access: StoreAccess, force: bool, check: bool, is_under_up: bool
+    ) -> None:
+        self._fleet = fleet
+        self._access = access
+        self._force = force
+        self._check = check
+        self._is_under_up = is_under_up
+        alphabet = load_tokenizer(fleet.tokenizer).alphabet.tobytes()
+        self._wanted = BootstrapConfig(Layout(fleet, (), (), (), {}), alphabet, 0, text_digest(fleet))
+        _require_room_for(self._wanted)
+        self.has_written = False
+        self._obstacle = access.complaint("no store there answers to this secret")
+
+    async def run(self) -> Publication:
+        publication = await self._retry(self._through_store, min(_FIRST_WAIT_S, _AWAIT_ELECTION_S))
+        publication = publication or await self._retry(self._either_way, _AWAIT_ELECTION_S - _FIRST_WAIT_S)
+        if publication is None:
+            raise self._obstacle
+        if not self._check:
+            await await_nodes(publication, self._access)
+        return publication
+
+    async def _retry(
+        self, act: Callable[[Table], Awaitable[Publication | None]], within_s: float
+    ) -> Publication | None:
+        return await retry_in_store(self._access.connection(self._fleet.stores), act, within_s)
+
+    async def _either_way(self, table: Table) -> Publication | None:
+        try:
+            return await self._through_store(table)
+        except StoreAway:
+            return await self._straight_to_nodes(table)
+
+    async def _through_store(self, table: Table) -> Publication | None:
+        if table.connection.is_up:
+            self._obstacle = self._access.complaint(
+                f"the store answers, but no majority of {self._fleet.stores} nodes takes writes"
+            )
+        stored_bootstrap, stored_settings = await table.get(BOOTSTRAP_KEY), await table.get(SETTINGS_KEY)
+        records = await _read_all_members(Table(table.connection, MEMBERS_TABLE))
+        members = _running(records)
+        before = _published(stored_bootstrap.value, self._force) or self._wanted
+        if self._is_under_up and not before.layout.nodes:
+            self._obstacle = InputError("the store has lost its fleet, and `up` has not yet put it back")
+            return None
+        is_lost = not (stored_bootstrap.value or stored_settings.value or self._force)
+        if is_lost and (schedulers := [member.name for member in members if member.role == "scheduler"]):
+            await table.create()  # They then put their settings back, which say which tenant is first.
+            self._obstacle = InputError(
+                f"the store has lost its settings; if {schedulers[0]} has stopped, add --force"
+            )
+            return None
+        if not before.layout.nodes:
+            shards = _stores_in(stored_bootstrap.value) or await count_shards(table.connection)
+            await _require_store_of(self._fleet.stores, table, shards)
+        publication = self._checked(before, stored_settings.value, records)
+        if self._check:
+            return publication
+        statuses = await statuses_of(members, self._access)
+        settings = await self._successor(before, stored_settings.value, statuses, table)
+        publication.serial = settings.serial
+        if not before.layout.nodes:
+            bootstrap = replace(self._wanted, serial=settings.serial)
+            if not await self._put(table, BOOTSTRAP_KEY, bootstrap, stored_bootstrap.revision):
+                return None
+        is_written = await self._put(table, SETTINGS_KEY, settings, stored_settings.revision)
+        return publication if is_written else None
+
+    async def _straight_to_nodes(self, table: Table) -> Publication | None:
+        """Hands live settings to the nodes that one store node lists. Schedulers store them when they can."""
+        stored_bootstrap = await table.get_newer(BOOTSTRAP_KEY, 0)
+        records = await read_members(Table(table.connection, MEMBERS_TABLE)) or []
+        statuses = await statuses_of(_running(records), self._access)
+        if not (stored_bootstrap and statuses) or self._force:
+            return None
+        before = decode_bootstrap(stored_bootstrap.value)
+        async with aclosing(AdminClient(self._access)) as client:
+            best_informed = max(statuses, key=lambda member: statuses[member].serial)
+            try:
+                in_force = await client.call(best_informed.url, "published", None, bytes)
+            except Unreachable:
+                return None
+            publication = self._checked(before, in_force, records)
+            if not set(publication.changed_keys) <= set(LIVE_KEYS):
+                return None
+            publication.is_stored = False
+            if self._check:
+                return publication
+            settings = await self._successor(before, in_force, statuses, table)
+            publication.serial = settings.serial
+            self.has_written = True
+            content = msgspec.msgpack.encode(settings)
+            calls = (client.call(member.url, "publish", content) for member in statuses)
+            answers = await asyncio.gather(*calls, return_exceptions=True)
+        takers = [member.role for member, error in zip(statuses, answers, strict=True) if error is None]
+        return publication if "scheduler" in takers else None
+
+    def _checked(
+        self, before: BootstrapConfig, in_force: bytes, records: Sequence[MemberRecord]
+    ) -> Publication:
+        """Says what would change, or raises `InputError` if the running nodes could not take that up."""
+        fleet, members, is_under_up = self._fleet, _running(records), bool(before.layout.nodes)
+        old_fleet = _settings_in(in_force, before, self._access.secret).over(before.layout.fleet)
+        changes = changed_keys(old_fleet, fleet)
+        # The store's digest may be missing, restored, or of an earlier release. The nodes know what they serve.
+        digests = [before.model_digest, *(member.model_digest for member in members if not is_under_up)]
+        is_same_model = all(models_agree(each, self._wanted.model_digest) for each in digests)
+        if not (is_same_model or any(incompatibilities(old_fleet, fleet))):
+            changes.append(_MODEL_FILES)
+        if is_under_up or not self._force:
+            _require_same_first_tenant(old_fleet, fleet)
+        if is_under_up:
+            _require_only_live_changes(changes)
+        elif not self._force:
+            _require_compatible(old_fleet, self._wanted, members, is_same_model)
+        current = startup_digest(fleet)
+        outdated = sorted(member.name for member in members if member.fleet_digest != current)
+        return Publication(
+            0, changes, members, outdated, out_of_touch=_schedulers_out_of_touch(old_fleet, records)
+        )
+
+    async def _successor(
+        self,
+        before: BootstrapConfig,
+        in_force: bytes,
+        statuses: Mapping[Member, SettingsStatus],
+        table: Table,
+    ) -> Settings:
+        """The new settings. They outrank those of every node too, since the store may have gone back."""
+        fleet, secret, old = (
+            self._fleet,
+            self._access.secret,
+            _settings_in(in_force, before, self._access.secret),
+        )
+        serials = [max(each.serial, each.refused_serial) for each in statuses.values()]
+        now_ms = (
+            await table.connection.ask_time_ms()
+        )  # Under `up`, that is the clock that dates the fleet file.
+        revoked = frozenset[str]()
+        if before.layout.nodes:
+            file = before.layout.fleet
+            known = old.revoked_sha256 | keys_of(file, secret) | keys_of(old.over(file), secret)
+            revoked = known - keys_of(fleet, secret)
+        else:
+            now_ms = max(now_ms, time.time_ns() // 1_000_000)
+        return Settings(
+            serial=max(max(before.serial, old.serial, *serials) + 1, now_ms),
+            basis=before.layout.settings_basis,
+            tenants=fleet.tenants,
+            objectives=fleet.objectives,
+            model_digest=self._wanted.model_digest,
+            revoked_sha256=revoked,
+            history=followed_by(
+                secrets.randbits(32), old.history, *(each.publication_id for each in statuses.values())
+            ),
+        )
+
+    async def _put(self, table: Table, key: str, value: Struct, revision: int) -> bool:
+        _require_room_for(value)
+        had_written = self.has_written
+        self.has_written = True  # A write that is not answered may still land.
+        is_written = bool(await table.put(key, msgspec.msgpack.encode(value), revision=revision))
+        self.has_written = had_written or is_written
+        return is_written
+
+
+def _settings_in(content: bytes, bootstrap: BootstrapConfig, secret: bytes) -> Settings:
+    """The settings in force. The bootstrap config has them if the stored ones are unreadable or older."""
+    fleet = bootstrap.layout.fleet
+    initial = Settings(bootstrap.serial, bootstrap.layout.settings_basis, fleet.tenants, fleet.objectives)
+    try:
+        stored = msgspec.msgpack.decode(content, type=Settings)
+    except msgspec.DecodeError:
+        return initial
+    if stored.serial >= bootstrap.serial and bool(stored.basis) == bool(initial.basis):
+        return stored
+    tenants = revoking(fleet, stored.revoked_sha256, secret).tenants
+    return replace(initial, tenants=tenants, revoked_sha256=stored.revoked_sha256, history=stored.history)
+
+
+def _running(records: Sequence[MemberRecord]) -> list[Member]:
+    return [record.member for record in records if record.state == "joined"]
+
+
+def _require_room_for(value: Struct) -> None:
+    if (size_bytes := len(msgspec.msgpack.encode(value))) > MAX_PUBLISHED_BYTES:
+        raise InputError(
+            f"this fleet takes {size_bytes:,} bytes to publish, and the store takes at most "
+            f"{MAX_PUBLISHED_BYTES:,}; it needs fewer `tenants` or keys"
+        )
+
+
+async def _read_all_members(table: Table) -> list[MemberRecord]:
+    """Any replica gives the records, and one that is behind must not pass for a cluster that has stopped."""
+    names, records = await table.keys(), await read_members(table) or []
+    if len(records) < len(names):
+        raise StoreAway
+    return records
+
+
+def _schedulers_out_of_touch(fleet: Fleet, records: Sequence[MemberRecord]) -> list[str]:
+    """A scheduler that is cut off still accepts the old keys. One in the fleet file may even start that way."""
+    if all(record.state == "left" for record in records):
+        return []  # The cluster has not started, or has stopped.
+    named = {name for name, role, _ in starting_nodes(fleet) if role == "scheduler"}
+    states = {record.member.name: record.state for record in records if record.member.role == "scheduler"}
+    expired = {name for name, state in states.items() if state == "expired"}
+    return sorted(name for name in named | expired if states.get(name) != "joined")
+
+
+def _published(content: bytes, force: bool) -> BootstrapConfig | None:
+    try:
+        return decode_bootstrap(content) if content else None
+    except InputError as error:
+        if force:
+            return None
+        raise InputError(f"{error}; --force replaces it") from None
+
+
+def _stores_in(bootstrap: bytes) -> int:
+    """Even if the rest of it is no longer a valid fleet. 0 if it does not say."""
+    with suppress(msgspec.DecodeError, LookupError, TypeError, ValueError):
+        return int(msgspec.msgpack.decode(bootstrap)["layout"]["fleet"]["stores"])
+    return 0
+
+
+def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
+    """Otherwise whoever holds the cluster's own API key would become another tenant, and could read its records."""
+    if (name := old.tenants[0].name) != new.tenants[0].name:
+        raise InputError(
+            f"`tenants` must begin with {name}, since the cluster's own API key is the first tenant's"
+        )
+
+
+def _require_only_live_changes(changes: Sequence[str]) -> None:
+    if others := [key if key == _MODEL_FILES else f"`{key}`" for key in changes if key not in LIVE_KEYS]:
+        raise InputError(
+            f"under `lanternfall up` only tenants and objectives can change, and this changes {', '.join(others)}"
+        )
+
+
+async def _require_store_of(count: int, table: Table, published_count: int = 0) -> None:
+    """It is also the number of the request log's shards. So a fleet that 0.2.0 let have too few keeps them."""
+    size = await table.connection.ask_size()
+    if published_count in STORE_COUNTS and published_count <= (size or 3):
+        if count != published_count:
+            raise InputError(
+                f"`stores` is {count}, but must stay {published_count}, or the request log would be lost"
+            )
+    elif count != size and (size or count == 1):
+        raise InputError(f"`stores` is {count}, but the number of nodes in that store is {size or 'higher'}")
+
+
+def _require_compatible(
+    old: Fleet, wanted: BootstrapConfig, members: Sequence[Member], is_same_model: bool
+) -> None:
+    """Nodes may have the new fleet already, if the store was restored to one from before it."""
+    new, digests = wanted.layout.fleet, (startup_digest(wanted.layout.fleet), wanted.model_digest)
+    others = [member for member in members if (member.fleet_digest, member.model_digest) != digests]
+    if others and (what := next(incompatibilities(old, new), None if is_same_model else _MODEL)):
+        raise InputError(f"{what} cannot change while nodes run, such as {others[0].name}; stop them first")
+    for member in members:
+        if member.region not in new.region_named:
+            raise InputError(f"`regions` leaves out {member.region}, where {member.name} runs; stop it first")
