@@ -25,6 +25,7 @@ from lanternfall.protocol.placement import Alternative, Placement
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import ChangeReplicaHolder, Granted, Hop, Offer, Reply, Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
+from lanternfall.scheduler.routing.reasons import price_reason, recovery_reason
 from lanternfall.scheduler.routing.scoring import (
     Option,
     OverlapScores,
@@ -47,9 +48,7 @@ from lanternfall.scheduler.streams.stream import (
 _LOSERS_KEPT = 2
 
 
-def plan_from(
-    options: list[Option], context_tokens: int, local: RegionState, *, decode_keeps: bool = False
-) -> Plan:
+def plan_from(options: list[Option], context_tokens: int, reason: str, *, decode_keeps: bool = False) -> Plan:
     """`options` are cheapest first. With `decode_keeps`, the decode pod is to be the KV owner."""
     best = options[0]
     pod, decode = best.prefill.pod, best.decode
@@ -59,7 +58,7 @@ def plan_from(
         kv_owner=(pod if pod.region is decode.region and not decode_keeps else decode).name,
         predicted_s=best.predicted_s,
         cost_usd=best.cost_usd,
-        reason=_reason(options, local),
+        reason=reason,
         alternatives=tuple([_loser(lost, context_tokens) for lost in options[1 : 1 + _LOSERS_KEPT]]),
         prefill_s=best.prefill.work_s,
     )
@@ -80,30 +79,6 @@ def _route(option: Option, *, decode_keeps: bool) -> tuple[Hop, ...]:
 def _loser(lost: Option, context_tokens: int) -> Alternative:
     transport = lost.transport(context_tokens)
     return Alternative(lost.prefill.pod.name, lost.decode.name, transport, lost.predicted_s, lost.cost_usd)
-
-
-def _reason(options: list[Option], local: RegionState) -> str:
-    """What set the winner apart from the next best."""
-    if len(options) == 1:
-        return "the only plan that could be on time"
-    best, second = options[0], options[1]
-    if best.prefill.cached_blocks > second.prefill.cached_blocks:
-        edge = "more of the prompt is cached there"
-    elif best.decode.region is not second.decode.region:
-        edge = (
-            "it stays in the client's region"
-            if best.decode.region is local
-            else "lanes are cheaper in that region"
-        )
-    elif best.prefill.own_blocks > second.prefill.own_blocks:
-        edge = "its prefill pod already holds the prefix"
-    elif best.prefill.pod is not second.prefill.pod:
-        edge = "its prefill pod is less busy"
-    elif best.prefill.pod is best.decode:
-        edge = "no cache has to move"
-    else:
-        edge = "its decode pod has more room, or more of the prefix"
-    return f"cheapest of {len(options)} plans: {edge}"
 
 
 _USUAL_DECODE_LANE_S = 0.1
@@ -172,14 +147,15 @@ class JointPlanner(Planner):
         if not options:
             return None
         if routing.urgency is Urgency.RECOVERY:
-            self._recovery.choose(routing, overlap, options)
+            reason = recovery_reason(self._recovery.choose(routing, overlap, options))
         else:
             options.sort(key=attrgetter("cost_usd"))
+            reason = price_reason(options, routing, self.pricing)
         prefill = options[0].prefill
         prefill.pod.add_prefill(prefill.work_s)
         options[0].decode.add_stream(routing.context_tokens)
         decode_keeps = self._decode_keeps(routing, options[0])
-        plan = plan_from(options, routing.context_tokens, self.cluster_state.local, decode_keeps=decode_keeps)
+        plan = plan_from(options, routing.context_tokens, reason, decode_keeps=decode_keeps)
         if alternates := self._alternates(routing, options[0]):
             plan.alternates, plan.first_block = alternates, 0
         return plan
@@ -427,7 +403,7 @@ def with_prefill_on(plan: Plan, pod: str) -> Plan:
         return replace(plan, route=(Hop(pod, computes=True),), kv_owner="", reason=reason)
     prefill = msgspec.structs.replace(plan.route[1], pod=pod, expected_blocks=0)
     return replace(
-        plan, route=(decode, prefill), kv_owner=pod, reason=f"{plan.route[1].pod} was full, and this was next"
+        plan, route=(decode, prefill), kv_owner=pod, reason=f"{plan.route[1].pod} declined, and this was next"
     )
 
 

@@ -227,6 +227,9 @@ class Pricing:
         penalty_s = self._hurried_penalty_s if routing.budget_s < _HURRIED_S else self._penalty_s
         return penalty_s * self._lane_usd_per_s * self._cluster_state.unit_factor
 
+    def region_usd(self, routing: RoutingRequest, decode: PodState) -> float:
+        return 0.0 if decode.region is self._cluster_state.local else self.cross_region_penalty_usd(routing)
+
     def _memory_usd(self, blocks: float) -> float:
         """The cost of evicting as much KV cache as would take `blocks` to recompute."""
         return blocks * self._block_usd * self._cluster_state.unit_factor
@@ -328,8 +331,7 @@ class Pricing:
         decode_usd = share_of_lane * reply_s * decode.decode_usd_per_s
         predicted_s = prefill.likely_s + after_s
         usd = prefill.usd + handoff.usd + decode_usd + predicted_s * self.delay_usd_per_s
-        if decode.region is not self._cluster_state.local:
-            usd += self.cross_region_penalty_usd(routing)
+        usd += self.region_usd(routing, decode)
         return Option(usd, predicted_s, prefill, decode, decode_blocks, handoff)
 
     def _handoff(
@@ -442,9 +444,13 @@ class Recovery:
         pods = self._rng.sample(pods, min(len(pods), _RECOVERY_DRAWS))
         return min(pods, key=lambda pod: (self._of(pod).fabric_in_s, pod.decode_fill), default=None)
 
-    def choose(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> None:
-        """Sorts the options with the best first, and adds the best to its pods' backlogs."""
-        options.sort(key=lambda option: self._score_s(routing, overlap, option))
+    def choose(
+        self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]
+    ) -> list[tuple[float, float, float]]:
+        """Sorts the options best first, adds the best to its pods' backlogs, and returns their scores."""
+        scored = [(self._score_s(routing, overlap, option), option) for option in options]
+        scored.sort(key=lambda each: sum(each[0]))
+        options[:] = [option for _, option in scored]
         best = options[0]
         prefill, pod = best.prefill, best.prefill.pod
         best.predicted_s = self._pause_s(routing, overlap, best)
@@ -454,6 +460,7 @@ class Recovery:
         holder = prefill.source or pod
         self._of(holder).host_link_s += times * _load_s(overlap, holder)
         self._of(best.decode).fabric_in_s += times * _handoff_s(routing, best)
+        return [score_s for score_s, _ in scored]
 
     def _pause_s(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> float:
         prefill, pod, decode = option.prefill, option.prefill.pod, option.decode
@@ -465,13 +472,16 @@ class Recovery:
         lands_s = 0.0 if decode is pod else option.handoff.seconds + self._of(decode).fabric_in_s
         return prefilled_s + lands_s + decode.objectives.first_step_s + decode.region.rtt_s
 
-    def _score_s(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> float:
+    def _score_s(
+        self, routing: RoutingRequest, overlap: OverlapScores, option: Option
+    ) -> tuple[float, float, float]:
+        """The pause, the delay to other requests, and a penalty for a decode pod that may not keep pace."""
         decode = option.decode
         penalty_s = _PREFILL_SERVER_PENALTY_S * (decode.current_role is CurrentRole.PREFILL)
         late_s = decode.load.slowdown * decode.profile.step_s(0, 0) - decode.objectives.tpot_s
         penalty_s += max(late_s, 0.0) * routing.expected_output_tokens  # A slow pod delays every token.
         penalty_s += _NO_ROOM_PENALTY_S * (not _has_room(decode))
-        return self._pause_s(routing, overlap, option) + _WORK_WEIGHT * option.prefill.work_s + penalty_s
+        return self._pause_s(routing, overlap, option), _WORK_WEIGHT * option.prefill.work_s, penalty_s
 
     def _of(self, pod: PodState) -> RecoveryBacklog:
         backlog = self._backlogs.get(pod.number)
