@@ -8,10 +8,11 @@
 
 **Cause.** The prefix index has 16,383 numbers for pods, and the search for a free one had no way out.
 
-**Fix.** Free numbers are kept in a queue. A pod that finds none gets one beyond the index: it serves as any other, but that scheduler does
-not follow its cache.
+**Fix.** Each further 16,383 pods get another table (`scheduler/state/prefix_index.py`). The first fix only stopped the hang, and left
+those pods out of the index: 53% of 35,000. Wider numbers were rejected, since they would shorten every fingerprint or double every
+table, in small fleets too. A departed pod's keys are now swept out before its number is reused. They used to stay for ever, so churn
+filled the table, and a number's next owner inherited them.
 
-**Test.** `tests/scheduler/test_large_regions.py::test_more_pods_than_the_prefix_index_has_numbers_for_are_all_known`.
-`scheduler_hangs_at_the_16384th_pod` exits with 0.
+**Tests.** `tests/scheduler/test_large_regions.py`: `test_the_caches_of_35000_pods_are_all_followed`, and the one on long churn.
 
-**Cost.** Pods beyond the 16,383rd get cache hits only by chance.
+**Cost.** Each further table takes as much memory as the first, and one more look-up for each plan.

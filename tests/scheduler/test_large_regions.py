@@ -12,7 +12,9 @@ from lanternfall.protocol.node import Member
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import Urgency
 from lanternfall.scheduler.routing.planner import JointPlanner
+from lanternfall.scheduler.routing.scoring import OverlapScores
 from lanternfall.scheduler.state.pods import ClusterState, CurrentRole, PodState
+from lanternfall.scheduler.state.prefix_index import PrefixIndex
 from lanternfall.scheduler.streams.stream import RoutingRequest
 from lanternfall_lab.fuzz.run import _cpu_limit as cpu_limit
 from lanternfall_lab.native.clock import Clock
@@ -84,13 +86,34 @@ def test_the_smallest_context_window_follows_the_pods_that_come_and_go():
     assert cluster_state.window_tokens() == 32_000
 
 
-def test_more_pods_than_the_prefix_index_has_numbers_for_are_all_known():
+def key_of(number):
+    return Random(number).randbytes(8)
+
+
+def test_the_caches_of_35000_pods_are_all_followed():
     cluster_state = ClusterState(FLEET, "us-east")
     with cpu_limit(10):
-        pods = [cluster_state.report(cluster_state.local, load_of(number), 0.0) for number in range(17_000)]
-    first, last = b"a" * 8, b"b" * 8
-    cluster_state.prefix_index.note(pods[0].number, first, b"")
-    cluster_state.prefix_index.note(pods[-1].number, last, b"")
+        pods = [cluster_state.report(cluster_state.local, load_of(number), 0.0) for number in range(35_000)]
+    for number, pod in enumerate(pods):
+        cluster_state.prefix_index.note(pod.number + number % 2, key_of(number), b"")
     cluster_state.prefix_index.apply()
-    assert len({pod.number for pod in pods}) == len(pods)
-    assert [cluster_state.prefix_index.holders(key) for key in (first, last)] == [{pods[0].number: 1}, {}]
+    for number, pod in enumerate(pods):
+        assert OverlapScores(cluster_state, key_of(number)).blocks == {pod: 1}
+
+
+def test_long_churn_neither_fills_the_prefix_index_nor_credits_a_pod_with_anothers_keys():
+    cluster_state = ClusterState(FLEET, "us-east")
+    cluster_state.prefix_index = index = PrefixIndex(4000)
+    steady, steady_keys = cluster_state.report(cluster_state.local, load_of(0), 0.0), Random(0).randbytes(800)
+    index.note(steady.number, steady_keys, b"")
+    for incarnation in range(1, 40_000):
+        pod = cluster_state.report(cluster_state.local, replace(load_of(1), incarnation=incarnation), 0.0)
+        index.note(pod.number + incarnation % 2, key_of(incarnation), b"")
+        if incarnation % 100 == 0:
+            index.apply()
+            older = b"".join([key_of(incarnation - back) for back in range(1, 200)])
+            assert pod not in OverlapScores(cluster_state, older).blocks
+            assert OverlapScores(cluster_state, key_of(incarnation)).blocks == {pod: 1}
+    assert pod.number < 1000
+    for at in range(0, len(steady_keys), 8):
+        assert OverlapScores(cluster_state, steady_keys[at : at + 8]).blocks == {steady: 1}

@@ -1,6 +1,6 @@
 from random import Random
 
-from lanternfall.scheduler.state.pods import PrefixIndex
+from lanternfall.scheduler.state.prefix_index import PrefixIndex
 
 HASHES = Random(0).randbytes(8 * 20)
 

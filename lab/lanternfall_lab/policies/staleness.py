@@ -1,6 +1,7 @@
 """For the `stale-directory` scenario: late KV events, pods that do not confirm a hit, and a reference policy."""
 
 import dataclasses
+from collections.abc import Callable
 from random import Random
 from weakref import WeakValueDictionary
 
@@ -14,7 +15,8 @@ from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.state.pods import ClusterState, PrefixIndex
+from lanternfall.scheduler.state.pods import ClusterState
+from lanternfall.scheduler.state.prefix_index import PrefixIndex
 from lanternfall.scheduler.streams.stream import Plan, RoutingRequest
 from lanternfall_lab.policies.baselines.exact_index import ExactIndex
 from lanternfall_lab.workloads.stale_directory import LAG_S
@@ -33,6 +35,9 @@ class _Late(PrefixIndex):
 
     def forget(self, pod: int, keys: bytes) -> None:
         self._prefix_index.forget(pod, keys)
+
+    def retire(self, pod: int, on_swept: Callable[[], None]) -> None:
+        self._prefix_index.retire(pod, on_swept)
 
     def holders(self, hashes: bytes) -> dict[int, int]:
         return self._prefix_index.holders(hashes)

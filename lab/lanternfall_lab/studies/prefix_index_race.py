@@ -13,7 +13,7 @@ import numpy as np
 
 from lanternfall.protocol.serving import DeclineReason
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.state.pods import PrefixIndex
+from lanternfall.scheduler.state.prefix_index import PrefixIndex
 from lanternfall_lab.options import Options
 from lanternfall_lab.report import shown
 from lanternfall_lab.sim.run import Simulation
@@ -58,7 +58,7 @@ def _time(owner: object, method: str, spent_ns: Counter[str], use: str) -> None:
 
 def _size_bytes(value: object) -> int:
     """Of arrays and of containers of numbers. It follows no reference out of the prefix index."""
-    if isinstance(value, PrefixIndex):
+    if isinstance(value, PrefixIndex) or type(value).__module__ == PrefixIndex.__module__:
         return sum(map(_size_bytes, vars(value).values()))
     if isinstance(value, np.ndarray):
         return value.nbytes

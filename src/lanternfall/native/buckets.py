@@ -1,6 +1,6 @@
 """The prefix index's table: buckets of four words, each a key's fingerprint and a pod's number.
 
-A key's first half picks its bucket and its second half gives its fingerprint. See `scheduler.cluster_state`.
+A key's first half picks its bucket and its second half gives its fingerprint. See `scheduler.state.prefix_index`.
 """
 
 import numpy as np

@@ -3,7 +3,7 @@
 from collections.abc import Container
 
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.scheduler.state.pods import PrefixIndex
+from lanternfall.scheduler.state.prefix_index import PrefixIndex
 
 _APPLIES_BETWEEN_SWEEPS = 1500  # About five minutes.
 

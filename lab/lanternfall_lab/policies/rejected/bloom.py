@@ -14,7 +14,7 @@ from lanternfall.engine.simulated.prefix_cache import PrefixCache
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control import KeyChanges
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.scheduler.state.pods import PrefixIndex
+from lanternfall.scheduler.state.prefix_index import PrefixIndex
 
 _MAX_BITS = 2**20  # 15 for each block of a full pod. A smaller filter is repeated to fill its column.
 _BITS_PER_KEY = 12

@@ -7,7 +7,7 @@ from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.state.pods import PrefixIndex
+from lanternfall.scheduler.state.prefix_index import PrefixIndex
 from lanternfall_lab.policies.baselines.exact_index import EveryBlock, ExactIndex
 from lanternfall_lab.policies.rejected.bloom import BloomIndex, FilterPod
 from lanternfall_lab.policies.rejected.homes import HomePlanner, MutePod

@@ -8,23 +8,21 @@ from the region's smoothed occupancy, which is what a lane second is worth there
 queue, which spreads work inside the region.
 """
 
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from itertools import count, pairwise
+from functools import partial
+from itertools import pairwise
 from math import ceil
 from operator import attrgetter
 from statistics import median_low
 
-import numpy as np
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Profile
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.objectives import Objectives, pays_to_split
-from lanternfall.native import buckets
-from lanternfall.native.buckets import POD_BITS
 from lanternfall.protocol.control import Load
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.serving import DeclineReason, Urgency
@@ -32,57 +30,7 @@ from lanternfall.protocol.sizing import Prices
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.scheduler.fleet_model import FleetModel
 from lanternfall.scheduler.routing.backpressure import RegionBackpressure
-
-# A table is usually under a third full. Past this many buckets (64 MB) it is left to run half full instead,
-# which loses a few keys in a hundred and cost no hits (journal/simulator-speed.md).
-_MAX_ROOMY_BUCKETS = 2**22
-_INDEXED_NUMBERS = (
-    2**POD_BITS
-)  # A pod with a higher number serves as any other, but its cache is not followed.
-
-
-class PrefixIndex:
-    """Which pods hold a prompt's prefix: a fixed table of announced keys that is allowed to forget.
-
-    Each key goes in a bucket of four words, each a fingerprint and a pod's number. Looking up a whole prompt is
-    one call to `native.buckets`, and so are a tick's additions from all pods. A full bucket overwrites, and a lost
-    removal leaves a stale entry; either costs one recompute or one more offer, because the pod has the last word.
-    """
-
-    def __init__(self, expected_keys: int) -> None:
-        rows = 1 << max(expected_keys // 2, 1024).bit_length()
-        if rows > _MAX_ROOMY_BUCKETS:
-            rows //= 2
-        self._table = np.zeros((rows, buckets.WAYS), np.uint32)
-        self._added: buckets.Changes = []
-        self._removed: buckets.Changes = []
-
-    def note(self, pod: int, added: bytes, removed: bytes) -> None:
-        """Takes effect at the next `apply`."""
-        if pod >= _INDEXED_NUMBERS:
-            return
-        if added:
-            self._added.append((pod, added))
-        if removed:
-            self._removed.append((pod, removed))
-
-    def apply(self) -> None:
-        if self._added:
-            buckets.put(self._table, self._added)
-            self._added = []
-        if self._removed:
-            buckets.remove(self._table, self._removed)
-            self._removed = []
-
-    def forget(self, pod: int, keys: bytes) -> None:
-        """Removes keys at once, since the pod has just said that it does not have them."""
-        if pod < _INDEXED_NUMBERS:
-            buckets.remove(self._table, [(pod, keys)])
-
-    def holders(self, hashes: bytes) -> dict[int, int]:
-        """For each pod that is known to hold some of this prefix, at least how many blocks."""
-        return buckets.holders(self._table, hashes)
-
+from lanternfall.scheduler.state.prefix_index import PodNumbers, PrefixIndex
 
 _TARGET_FILL = 0.98  # The rest absorbs the streams that schedulers send before the next report.
 FULL_MEMORY = 0.95  # A pod takes no new stream beyond this.
@@ -343,8 +291,7 @@ class ClusterState:
         pods = max(region.pods for region in fleet.regions)
         self.prefix_index = PrefixIndex(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
         self.fleet_model = FleetModel()
-        self._free_numbers = deque(range(2, _INDEXED_NUMBERS, 2))  # The longest unused first.
-        self._unindexed_numbers = count(_INDEXED_NUMBERS, 2)
+        self._numbers = PodNumbers()
         self._pods_by_window: Counter[int] = Counter()  # So that no request has to look at every pod.
 
     def report(self, region: RegionState, load: Load, now_s: float) -> PodState:
@@ -417,13 +364,12 @@ class ClusterState:
         return dialling_s + sum([self.fleet.rtt_s(*hop) for hop in pairwise(regions)])
 
     def drop(self, pod: PodState) -> None:
-        """Forgets a pod. Its entries in the prefix index no longer match any pod's number."""
+        """Forgets a pod. Its number is free again once its keys have been swept from the prefix index."""
         pod.up = False
         self.waking.discard(pod.name)
         self._pods_by_window[pod.load.window_tokens] -= 1
         del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]
-        if pod.number < _INDEXED_NUMBERS:
-            self._free_numbers.append(pod.number)
+        self.prefix_index.retire(pod.number, partial(self._numbers.give_back, pod.number))
 
     def rank(self, region: RegionState, pods: list[PodState]) -> None:
         """Redraws a region's short lists and prices from all of its pods."""
@@ -495,7 +441,7 @@ class ClusterState:
     def _add(self, region: RegionState, load: Load, now_s: float) -> PodState:
         if old := self.pods.get(load.pod):
             self.drop(old)
-        number = self._free_numbers.popleft() if self._free_numbers else next(self._unindexed_numbers)
+        number = self._numbers.take()
         pod = PodState(load.pod, number, region, load, now_s, self.fleet.objectives)
         pod.adapters = old.adapters if old else ()
         self.pods[load.pod] = self.by_number[number] = self.by_number[number + 1] = pod

@@ -1,0 +1,125 @@
+"""Which pods hold a prompt's prefix: tables of announced keys, which are allowed to forget.
+
+Each key goes in a bucket of four words, each a fingerprint and a pod's number. Looking up a whole prompt is one
+call to `native.buckets`, and so are a tick's additions from all pods. A full bucket overwrites, and a lost
+removal leaves a stale entry. Either costs one recompute or one more offer, because the pod has the last word.
+
+A word has room for the numbers of 16,383 pods, so each further 16,383 get a table of their own. The entries of a
+pod that has gone are swept out before its number is used again. Otherwise they would crowd out the living pods'
+keys, and be credited to the number's next owner.
+"""
+
+from collections import deque
+from collections.abc import Callable
+
+import numpy as np
+
+from lanternfall.native import buckets
+
+_NUMBERS_PER_TABLE = 1 << buckets.POD_BITS
+# A table is usually under a third full. Past this many buckets (64 MB) it is left to run half full instead,
+# which loses a few keys in a hundred and cost no hits (journal/simulator-speed.md).
+_MAX_ROOMY_BUCKETS = 2**22
+_SWEPT_BUCKETS = 2**15  # At each `apply`, which then takes about half a millisecond longer.
+
+
+class PodNumbers:
+    """Gives each pod an even number for its GPU memory. The odd one after it stands for its host memory."""
+
+    def __init__(self) -> None:
+        self._free: deque[int] = deque()
+        self._unused = 2
+
+    def take(self) -> int:
+        if self._free:
+            return self._free.popleft()
+        if self._unused % _NUMBERS_PER_TABLE == 0:  # A table's number 0 marks an empty word.
+            self._unused += 2
+        self._unused += 2
+        return self._unused - 2
+
+    def give_back(self, number: int) -> None:
+        self._free.append(number)
+
+
+class _Table:
+    """The keys of one range of pod numbers, which it counts from the start of that range."""
+
+    def __init__(self, rows: int) -> None:
+        self.words = np.zeros((rows, buckets.WAYS), np.uint32)
+        self.added: buckets.Changes = []
+        self.removed: buckets.Changes = []
+        self.retired: dict[int, Callable[[], None]] = {}  # The pods that wait for the next sweep.
+        self._sweeping: dict[int, Callable[[], None]] = {}
+        self._is_kept = np.ones(_NUMBERS_PER_TABLE, np.bool_)
+        self._swept_rows = 0
+
+    def apply(self) -> None:
+        if self.added:
+            buckets.put(self.words, self.added)
+            self.added = []
+        if self.removed:
+            buckets.remove(self.words, self.removed)
+            self.removed = []
+        if self.retired and not self._sweeping:
+            self._start_sweep()
+        if self._sweeping:
+            self._sweep()
+
+    def _start_sweep(self) -> None:
+        self._sweeping = self.retired
+        self.retired = {}
+        self._swept_rows = 0
+        self._is_kept[:] = True
+        for number in self._sweeping:
+            self._is_kept[number : number + 2] = False
+
+    def _sweep(self) -> None:
+        words = self.words[self._swept_rows : self._swept_rows + _SWEPT_BUCKETS]
+        words *= self._is_kept.take(words & np.uint32(_NUMBERS_PER_TABLE - 1))
+        self._swept_rows += _SWEPT_BUCKETS
+        if self._swept_rows >= len(self.words):
+            for on_swept in self._sweeping.values():
+                on_swept()
+            self._sweeping = {}
+
+
+class PrefixIndex:
+    def __init__(self, expected_keys: int) -> None:
+        self._rows = 1 << max(expected_keys // 2, 1024).bit_length()
+        if self._rows > _MAX_ROOMY_BUCKETS:
+            self._rows //= 2
+        self._tables = [_Table(self._rows)]
+
+    def note(self, pod: int, added: bytes, removed: bytes) -> None:
+        """Records a pod's changes of keys. They take effect at the next `apply`."""
+        table = self._table_of(pod)
+        if added:
+            table.added.append((pod % _NUMBERS_PER_TABLE, added))
+        if removed:
+            table.removed.append((pod % _NUMBERS_PER_TABLE, removed))
+
+    def apply(self) -> None:
+        for table in self._tables:
+            table.apply()
+
+    def forget(self, pod: int, keys: bytes) -> None:
+        """Removes keys at once, since the pod has just said that it does not have them."""
+        buckets.remove(self._table_of(pod).words, [(pod % _NUMBERS_PER_TABLE, keys)])
+
+    def retire(self, pod: int, on_swept: Callable[[], None]) -> None:
+        """Removes all keys of a pod and of its host memory, a part at each `apply`, and then calls back."""
+        self._table_of(pod).retired[pod % _NUMBERS_PER_TABLE] = on_swept
+
+    def holders(self, hashes: bytes) -> dict[int, int]:
+        """For each pod that is known to hold some of this prefix, at least how many blocks."""
+        found = buckets.holders(self._tables[0].words, hashes)
+        for place in range(1, len(self._tables)):
+            for number, blocks in buckets.holders(self._tables[place].words, hashes).items():
+                found[place * _NUMBERS_PER_TABLE + number] = blocks
+        return found
+
+    def _table_of(self, pod: int) -> _Table:
+        while pod >= len(self._tables) * _NUMBERS_PER_TABLE:
+            self._tables.append(_Table(self._rows))
+        return self._tables[pod // _NUMBERS_PER_TABLE]
