@@ -1,6 +1,7 @@
 import kubernetes_validate
 import pytest
 
+from lanternfall.cluster.store.placement import placement_warning
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import starting_nodes, store_regions
 from lanternfall.providers.kubernetes import read_places
@@ -31,6 +32,7 @@ def test_the_regions_together_run_exactly_the_nodes_that_the_links_shares_allow_
             }
     assert names == {(name, region) for name, _, region in starting_nodes(fleet) if "-pod-" not in name}
     assert store_regions(fleet) == list(REGIONS) == list(read_places(DEPLOY / "kubernetes/base/places.toml"))
+    assert not placement_warning(fleet)
 
 
 def test_the_job_publishes_again_only_if_it_has_written_nothing():

@@ -131,6 +131,7 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     # See journal/the-engine-makes-the-prompt.md.
     engines_parse_reasoning: bool = False  # They run with a reasoning parser, so every chat is a passthrough.
     stores: Count = 3
+    store_regions: tuple[Name, ...] = ()  # One for each store node. By default, the first regions in turn.
     controllers: Size = 2
     boot_s: Delay = 120.0
     role_change_s: Delay = 10.0

@@ -125,6 +125,10 @@ def problems(fleet: Fleet) -> Iterator[str]:
             yield f"`tenants[{index}].has_cluster_key` can be true only for the first tenant"
     if fleet.stores not in STORE_COUNTS:
         yield "`stores` must be odd, so that a majority exists, and at most 5"
+    if fleet.store_regions and len(fleet.store_regions) != fleet.stores:
+        yield f"`store_regions` must name a region for each of the {fleet.stores} `stores`"
+    for name in sorted(set(fleet.store_regions) - fleet.region_named.keys()):
+        yield f"`store_regions` names {name}, which is not in `regions`"
 
 
 def _unmeetable_objectives(fleet: Fleet) -> Iterator[str]:

@@ -151,4 +151,5 @@ def engine_urls(fleet: Fleet) -> dict[str, str]:
 
 def store_regions(fleet: Fleet) -> list[str]:
     """The region of each store node."""
-    return [fleet.regions[n % len(fleet.regions)].name for n in range(fleet.stores)]
+    in_turn = (fleet.regions[n % len(fleet.regions)].name for n in range(fleet.stores))
+    return list(fleet.store_regions or in_turn)
