@@ -36,7 +36,8 @@ _REST_OF_HEADERS = re.compile(rb"[ -~\r\n]{0,200}\r\n\r\n")
 MIN_FREE_BYTES = 32 * 2**20  # For a server to recover its streams, and begin a new block of each.
 TIMEOUT_S = PROBE_S = 2.0
 DISK_SIZES = "replicas.disks"  # Each node's keeper answers under its rank.
-_PROBED_TABLE = "control"
+FOUNDING_TABLE = "control"  # Every store has it. Its configuration holds the store's id.
+UNOPENED = "unopened"  # The first word of the only subject of a stream that is still being made.
 _RETRY_S = 0.2
 _RETRY_NEAREST_S = 30.0
 _WRONG_LAST_SEQUENCE, NO_MESSAGE, _NO_STREAM = 10071, 10037, 10059
@@ -300,9 +301,9 @@ class StoreConnection:
 
 async def _reaches_leader(client: Client) -> bool:
     """Only a leader says that a key, or the table, is missing."""
-    query = msgspec.json.encode({"last_by_subj": f"{_PROBED_TABLE}.nothing"})
+    query = msgspec.json.encode({"last_by_subj": f"{FOUNDING_TABLE}.nothing"})
     try:
-        reply = await client.request(f"$JS.API.STREAM.MSG.GET.{_PROBED_TABLE}", query, TIMEOUT_S)
+        reply = await client.request(f"$JS.API.STREAM.MSG.GET.{FOUNDING_TABLE}", query, TIMEOUT_S)
     except (OSError, NatsError):
         return False
     finally:
@@ -321,8 +322,77 @@ async def _close(client: Client | None) -> None:
             await asyncio.wait_for(client.close(), _RETRY_S)
 
 
+def table_config(name: str) -> dict[str, Any]:
+    """Returns the configuration of a stream that keeps the last value of each key."""
+    return {
+        "name": name,
+        "subjects": [f"{name}.*"],
+        "storage": "file",
+        "max_msgs_per_subject": 1,
+        "allow_direct": True,
+        "allow_msg_ttl": True,
+    }
+
+
+async def open_stream(connection: StoreConnection, config: dict[str, Any]) -> None:
+    """Makes the stream unless it exists, and returns once it takes writes. Otherwise it raises `StoreAway`.
+
+    A stream gets its subjects only when every node has an entry in its Raft log. NATS elects no leader without
+    every vote if most logs are empty, so a write that came sooner could be stranded by one lost disk.
+    """
+    name, closed = config["name"], [f"{UNOPENED}.{config['name']}"]
+
+    async def call(verb: str, body: bytes = b"") -> dict[str, Any]:
+        reply = await connection.ask(f"$JS.API.STREAM.{verb}.{name}", body)
+        if "error" in reply and (verb, reply["error"].get("err_code")) != ("INFO", _NO_STREAM):
+            raise StoreAway(reply["error"].get("description", ""))
+        return reply
+
+    if "error" in (info := await call("INFO")):
+        copies = await connection.ask_copies()
+        # Numbering from the clock keeps sequence numbers rising even if every disk is lost.
+        new = {"first_seq": time.time_ns() // 1000} | config | {"num_replicas": copies}
+        if copies > 1:
+            new["subjects"] = closed
+        if name == FOUNDING_TABLE:
+            new["metadata"] = {"store_id": secrets.token_hex(16)}
+        info = await call("CREATE", msgspec.json.encode(new))
+        if copies == 1:
+            return
+    if info["config"]["subjects"] != closed:
+        return
+    await call("PURGE", PURGE_NOTHING)
+    give_up_at_s = time.monotonic() + TIMEOUT_S
+    while not _is_on_every_node(info := await call("INFO")):
+        if time.monotonic() > give_up_at_s:
+            raise StoreAway("a new stream needs every node of the store")
+        await rest(_RETRY_S / 10)
+    if info["config"]["subjects"] == closed:
+        await call("UPDATE", msgspec.json.encode(info["config"] | {"subjects": config["subjects"]}))
+
+
+def _is_on_every_node(info: dict[str, Any]) -> bool:
+    cluster = info.get("cluster", {})
+    level = [each for each in cluster.get("replicas", ()) if each["current"] and not each.get("lag")]
+    return bool(cluster.get("leader")) and len(level) + 1 == info["config"]["num_replicas"]
+
+
+def store_id_in(founding_config: dict[str, Any]) -> str:
+    """Returns the id of the store whose founding table has that configuration.
+
+    A store from before there were ids is known by the microsecond at which that table was made.
+    """
+    return str(founding_config.get("metadata", {}).get("store_id") or f"{founding_config['first_seq']:x}")
+
+
+async def ask_store_id(connection: StoreConnection) -> str:
+    if "config" not in (info := await connection.ask(f"$JS.API.STREAM.INFO.{FOUNDING_TABLE}", b"")):
+        raise StoreAway
+    return store_id_in(info["config"])
+
+
 class Table:
-    """A replicated stream that keeps the last value of each key. Its first writer creates it."""
+    """A replicated stream that keeps the last value of each key. If it is missing, its first writer makes it."""
 
     def __init__(self, connection: StoreConnection, name: str) -> None:
         self.connection, self.name = connection, name
@@ -397,17 +467,7 @@ class Table:
 
     async def create(self) -> None:
         """Harmless if the stream exists."""
-        config = {
-            "name": self.name,
-            "subjects": [f"{self.name}.*"],
-            "num_replicas": await self.connection.ask_copies(),
-            "storage": "file",
-            "max_msgs_per_subject": 1,
-            "allow_direct": True,
-            "allow_msg_ttl": True,
-            "first_seq": time.time_ns() // 1000,  # So revisions keep rising even if every disk is lost.
-        }
-        await self.connection.ask(f"$JS.API.STREAM.CREATE.{self.name}", msgspec.json.encode(config))
+        await open_stream(self.connection, table_config(self.name))
 
     def _subject(self, key: str) -> str:
         return f"{self.name}.{quote(key, safe='').replace('.', '%2E')}"

@@ -231,11 +231,11 @@ async def test_a_node_hears_the_leader_though_a_deaf_replica_always_answers_firs
         listeners[:] = [cb]
         return AsyncMock()
 
-    async def publish(subject, *_):
+    async def publish(subject, body, *_):
         answers = [{"cluster": cluster, "state": state} for cluster in ({}, {"leader": "store-1"})]
-        for answer in answers if ".INFO." in subject else [{"streams": ["log"]}]:
+        for answer in answers if ".INFO." in subject else [{"streams": [] if body else ["log"]}]:
             advisory = {"subject": subject, "client": {"name": "me"}, "response": json.dumps(answer)}
-            await listeners[0](SimpleNamespace(data=json.dumps(advisory)))
+            await listeners[0](SimpleNamespace(data=json.dumps(advisory | {"request": body.decode()})))
 
     client = SimpleNamespace(subscribe=subscribe, publish=publish, new_inbox=str)
     async with asyncio.timeout(10):

@@ -149,7 +149,7 @@ class Faults:
         else:
             self._kill(node, for_s)
             if act == "outage":
-                _age(self.disks[node], is_copy=_is_copy(self.disks[node]))
+                _age(self.disks[node])
         self.healed_at_s = max(self.healed_at_s, time.monotonic() + for_s)
         await asyncio.sleep(then_wait_s)
 
@@ -208,7 +208,7 @@ class Faults:
         spare.mkdir()
         if act != "wipe":
             shutil.copytree(self._backups[node], spare, dirs_exist_ok=True)
-            _age(spare, is_copy=act == "restore")
+            _age(spare)
         self._kill(node, for_s)
         discarded = disk.rename(self._cluster.state / "discarded")
         spare.rename(disk)
@@ -230,23 +230,8 @@ class Faults:
         self._cluster._call(read_manifest(self._cluster.path).supervisors[0], "fault", fault)
 
 
-def _is_sealed(disk: Path) -> bool:
-    return (disk / "sealed").exists() and (disk / "sealed").read_text()[:1].isdigit()
-
-
-def _is_copy(disk: Path) -> bool:
-    seal = disk / "sealed"
-    return _is_sealed(disk) and abs(seal.stat().st_ctime - float(seal.read_text())) > 2
-
-
-def _age(disk: Path, is_copy: bool) -> None:
-    """Moves today's writes back by a day. That touches the seal, which must not make an original look a copy."""
-
-    def aged(time_s: float) -> float:
-        return time_s - _DAY_S * (time.time() - time_s < _DAY_S)
-
-    seal, times_s = disk / "sealed", {path: aged(path.stat().st_mtime) for path in disk.rglob("*")}
-    if _is_sealed(disk):
-        seal.write_text(str(aged(float(seal.read_text())) if is_copy else time.time()))
-    for path in sorted(times_s, key=lambda path: path != seal):
-        os.utime(path, (times_s[path], times_s[path]))
+def _age(disk: Path) -> None:
+    """Moves today's writes back by a day."""
+    for path in disk.rglob("*"):
+        if time.time() - (written_s := path.stat().st_mtime) < _DAY_S:
+            os.utime(path, (written_s - _DAY_S, written_s - _DAY_S))

@@ -33,7 +33,7 @@ from lanternfall.cluster.store import s2
 from lanternfall.config.errors import InputError
 from lanternfall.native.highway import highway_hash
 from lanternfall.runtime.process import read_if_present, write_atomically
-from lanternfall.runtime.store import MIN_FREE_BYTES
+from lanternfall.runtime.store import FOUNDING_TABLE, MIN_FREE_BYTES, store_id_in
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +42,7 @@ META_GROUP = "_meta_"  # The Raft group that lists the streams. Each stream has 
 _SEAL, _VOUCHER, _DATA = "sealed", "vouched", "jetstream"
 _GROUPS, _STREAMS = "$SYS/_js_", "$G/streams"
 _TERM = "tav.idx"  # In a group's folder: the latest term that it knows of, and its vote in that term.
+_SEAL_VERSION = 1
 _LEARNING = b"learning"  # In place of a seal.
 
 _RECORD = struct.Struct("<IQqH")  # Its length, its sequence number, its date, and the length of its subject.
@@ -66,6 +67,11 @@ _STREAM_STATE = b"\x2a\x01"  # Then varints: the count of messages, their bytes,
 _POLL_S = 0.5
 LONG_TAIL = 8  # Entries of a log. NATS undoes so many in about the time that a restart takes.
 ERA_TERMS = 2**30  # A store that starts from cold passes so many terms for each second since 1970.
+
+
+class _Seal(msgspec.Struct):
+    version: int
+    store_id: str
 
 
 class LogPosition(NamedTuple):
@@ -429,9 +435,28 @@ def seal(disk: Path) -> None:
     """Marks the disk as caught up. It removes `vouched`, so that no snapshot of a running node holds that."""
     (disk / _VOUCHER).unlink(missing_ok=True)
     damage_note(disk).unlink(missing_ok=True)
-    if not is_sealed(disk):
-        (disk / _DATA).mkdir(mode=0o700, exist_ok=True)
-        write_atomically(disk / _SEAL, str(time.time()).encode(), durably=True)
+    (disk / _DATA).mkdir(mode=0o700, exist_ok=True)
+    stamp(disk)
+
+
+def stamp(disk: Path) -> None:
+    """Writes the seal, with the store's id if that is known."""
+    content = msgspec.json.encode(_Seal(_SEAL_VERSION, store_id(disk)))
+    if read_if_present(disk / _SEAL) != content:
+        write_atomically(disk / _SEAL, content, durably=True)
+
+
+def store_id(disk: Path) -> str:
+    """Returns the id of the store whose data this disk has, or nothing if that is not known yet.
+
+    The data's own word comes first, since a backup of it may have been put beside another store's seal.
+    """
+    if config := read_config(disk / _DATA / _STREAMS / FOUNDING_TABLE):
+        return store_id_in(msgspec.json.decode(config))
+    with suppress(ValueError, msgspec.DecodeError):  # The seal of an earlier release holds only a date.
+        if is_sealed(disk):
+            return msgspec.json.decode(read_if_present(disk / _SEAL) or b"", type=_Seal).store_id
+    return ""
 
 
 def damage_note(disk: Path) -> Path:

@@ -31,6 +31,7 @@ from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, unt
 from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
 from lanternfall.cluster.store.roster import Roster, read_roster
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads, lifelines
+from lanternfall.cluster.store.streams import open_all
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import DISK_SIZES, StoreAway
 from lanternfall.runtime.tls import key_for
@@ -266,6 +267,7 @@ class Keeper:
                 self._restart_if_superseded,
                 self._restart_if_replayed,
                 self._keep_every_stream_on_every_node,
+                self._open_streams,
             )
             jobs = [group.create_task(chore()) for chore in chores]
             # After a crash NATS cuts each stream back to its snapshot, and replays the rest once there is a leader.
@@ -282,6 +284,15 @@ class Keeper:
         """Only a node that was vouched for gets this far with data that it has set aside."""
         if disk.leftovers(self._site.disk):
             await salvage.give_back(self._connection, self._site.disk, self._reader.read())
+
+    async def _open_streams(self) -> None:
+        """Makes the streams that the store lacks, and stamps the disk with the store's id."""
+        await rest(self._site.rank * _LOOK_S)  # Any node may, but two at once only hinder each other.
+        await open_all(self._connection)
+        while not disk.store_id(self._site.disk):
+            await rest(_POLL_S)
+        with suppress(OSError):
+            disk.stamp(self._site.disk)
 
     async def _end_if_a_twin(self) -> None:
         """NATS takes two servers of one name for one voter. The later ends, and `rejoin` will refuse it."""

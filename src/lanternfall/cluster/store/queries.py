@@ -15,16 +15,30 @@ from nats.errors import Error as NatsError
 
 from lanternfall.cluster.store.replicas import Replica, Replicas
 from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import NO_MESSAGE, PURGE_NOTHING, TIMEOUT_S, StoreAway, StoreConnection
+from lanternfall.runtime.store import (
+    NO_MESSAGE,
+    PURGE_NOTHING,
+    TIMEOUT_S,
+    UNOPENED,
+    StoreAway,
+    StoreConnection,
+)
 
 _RETRY_S = 0.2
+_NAMES = "$JS.API.STREAM.NAMES"
 _FOR_CLIENTS = {
     "Nats-Request-Info": '{"acc": "$G"}'
 }  # Whose streams a call from NATS's own account is about.
 
 
 async def list_streams(connection: StoreConnection) -> set[str]:
-    return set((await _ask_leader(connection, "$JS.API.STREAM.NAMES", b"")).get("streams") or ())
+    """Returns those that are open. One that is still being made has confirmed nothing, and may need every vote."""
+
+    async def names(query: bytes) -> set[str]:
+        return set((await _ask_leader(connection, _NAMES, query)).get("streams") or ())
+
+    unopened = await names(msgspec.json.encode({"subject": f"{UNOPENED}.*"}))
+    return await names(b"") - unopened
 
 
 async def commit_to_all(
@@ -134,6 +148,10 @@ async def _ask_leader(connection: StoreConnection, subject: str, body: bytes) ->
     async def hear(message: Msg) -> None:
         advisory = msgspec.json.decode(message.data)
         is_ours = (advisory["subject"], advisory["client"].get("name")) == (subject, connection.name)
+        if (
+            subject == _NAMES
+        ):  # It is asked in two ways, and a late answer to one must not pass for the other.
+            is_ours = is_ours and advisory.get("request", "").encode() == body
         if not is_ours or "error" in (answer := msgspec.json.decode(advisory["response"])):
             return
         # A replica that knows of no leader describes the stream too.

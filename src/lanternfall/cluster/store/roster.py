@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from lanternfall.cluster.store.disk import META_GROUP, groups_in
+from lanternfall.cluster.store.disk import META_GROUP, groups_in, store_id
 from lanternfall.runtime.process import read_if_present
 
 _DIGITS = string.digits + string.ascii_uppercase + string.ascii_lowercase
@@ -23,6 +23,7 @@ class Roster(Struct, frozen=True):
 
     addresses: tuple[str, ...] = ()  # In order of rank.
     voters: frozenset[str] = frozenset()  # The ids in its list of streams' Raft group. None on an empty disk.
+    store_id: str = ""
 
 
 def voter_id(name: str) -> str:
@@ -36,7 +37,7 @@ def read_roster(disk: Path, addresses: Sequence[str]) -> Roster:
     files = (read_if_present(folder / "peers.idx") for folder in groups_in(disk) if folder.name == META_GROUP)
     ids = (next(files, None) or b"")[_HEADER_BYTES:].decode("ascii", errors="replace")
     starts = range(0, len(ids) - _ID_BYTES + 1, _ID_BYTES)
-    return Roster(tuple(addresses), frozenset(ids[at : at + _ID_BYTES] for at in starts))
+    return Roster(tuple(addresses), frozenset(ids[at : at + _ID_BYTES] for at in starts), store_id(disk))
 
 
 def objection(name: str, rank: int, addresses: Sequence[str], answers: Mapping[str, Roster]) -> str:
