@@ -431,9 +431,9 @@ class Table:
             raise StoreAway
         return None
 
-    async def keys(self) -> list[str]:
+    async def keys(self, pattern: str = "*") -> list[str]:
         await self.connection.confirm_leader(self.name)
-        query = msgspec.json.encode({"subjects_filter": f"{self.name}.*"})
+        query = msgspec.json.encode({"subjects_filter": f"{self.name}.{pattern}"})
         reply = await self.connection.ask(f"$JS.API.STREAM.INFO.{self.name}", query)
         if reply.get("error", {}).get("err_code") == _NO_STREAM:
             return []
