@@ -11,8 +11,15 @@ class MarkSource(Protocol):
 
 
 class Clock(Protocol):
-    def now_s(self) -> float:
-        """Returns the fleet's time, in seconds since the Unix epoch."""
+    """The fleet clock."""
+
+    is_settled: bool  # Whether other nodes have confirmed it.
+
+    def now_s(self) -> float: ...
+
+    def now_ms(self) -> int: ...
+
+    def keep_after(self, floor_s: float) -> None: ...
 
 
 class Disk(Protocol):

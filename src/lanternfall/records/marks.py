@@ -15,8 +15,11 @@ import msgspec
 from msgspec import Struct
 
 FOREVER_MS = 2**62
-# Facts reach the log ahead of the marks that speak for them, by at most this much of stamp time.
+# Facts reach the log ahead of the marks that speak for them, by at most this much of stamp time. A mark that was
+# on its way when the store was lost is not as far ahead of the others.
 _AHEAD_OF_MARKS_MS = 10_000
+# In place of a trio's name, in a mark that only tells the time. Schedulers write those while no recorder marks.
+NO_TRIO = ""
 OPERATOR = ""  # In place of a recorder's name, in the mark that retires a trio whose recorders are gone.
 
 
@@ -71,6 +74,7 @@ class Coverage:
 
     def __init__(self, marks: Iterable[Mark] = (), voids: Iterable[Gap] = ()) -> None:
         self._voids: list[Gap] = []
+        self._newest_ms = 0
         self._runs: dict[str, dict[tuple[str, str, int], Mark]] = {}
         self._gaps: dict[str, list[Gap]] = {}  # Worked out on demand, for each trio.
         for mark in marks:
@@ -86,14 +90,25 @@ class Coverage:
 
     @property
     def newest_ms(self) -> int:
-        """How far the furthest mark has got, or 0. It is a lower bound on the fleet's time."""
-        return max((mark.through_ms for mark in self.marks), default=0)
+        """How far the furthest open mark has got, or 0. The fleet's time is past it, and no coverage is."""
+        return self._newest_ms
+
+    def marks_of(self, trio: str) -> list[Mark]:
+        return list(self._runs.get(trio, {}).values())
+
+    def open_trios(self) -> list[str]:
+        """Returns the trios that have neither closed nor been retired."""
+        return [trio for trio in self._runs if self._covered_through_ms(trio, FOREVER_MS) < FOREVER_MS]
 
     def void(self) -> None:
-        """Notes that the log has lost entries here, so later marks may speak for facts that it lacks."""
-        trios = ([mark for mark in runs.values() if not mark.is_closing] for runs in self._runs.values())
-        lasts_ms = [max(mark.through_ms for mark in marks) for marks in trios if marks]
-        self._voids.append((max(min(lasts_ms, default=0) - _AHEAD_OF_MARKS_MS, 0), FOREVER_MS))
+        """Notes that the log has lost entries here, so later marks may speak for facts that it lacks.
+
+        The void runs from where coverage had got to, until a little after the marks next move on.
+        """
+        open_gaps = (self._gaps_of(trio)[-1:] for trio in self._runs if trio != NO_TRIO)
+        reached_ms = [after for gaps in open_gaps for after, end in gaps if end == FOREVER_MS]
+        if not (self._voids and self._voids[-1][1] == FOREVER_MS):
+            self._voids.append((min([self._newest_ms, *reached_ms]), FOREVER_MS))
 
     @property
     def marks(self) -> list[Mark]:
@@ -101,8 +116,12 @@ class Coverage:
         return [mark for runs in self._runs.values() for mark in runs.values()]
 
     def add(self, mark: Mark) -> None:
-        until_ms = mark.through_ms + _AHEAD_OF_MARKS_MS
-        self._voids = [(after, until_ms if end == FOREVER_MS else end) for after, end in self._voids]
+        if self._voids and self._voids[-1][1] == FOREVER_MS:
+            after_ms = self._voids[-1][0]
+            if mark.through_ms > max(self._newest_ms, after_ms + _AHEAD_OF_MARKS_MS):
+                self._voids[-1] = after_ms, mark.through_ms + _AHEAD_OF_MARKS_MS
+        if not mark.is_closing:
+            self._newest_ms = max(self._newest_ms, mark.through_ms)
         runs = self._runs.setdefault(mark.trio, {})
         known = runs.get(mark.key)
         if not known or (mark.is_closing, mark.through_ms) > (known.is_closing, known.through_ms):
@@ -116,7 +135,7 @@ class Coverage:
     def covered_through_ms(self, from_ms: int) -> int:
         """Returns how far the coverage runs unbroken from that moment, or less than it if it is not covered."""
         ends_ms = [self._covered_through_ms(trio, from_ms) for trio in self._runs]
-        return min(min(ends_ms, default=from_ms - 1), _before_next(self._voids, from_ms))
+        return min(self._newest_ms, _before_next(self._voids, from_ms), *ends_ms)
 
     def lagging(self, from_ms: int, through_ms: int) -> list[str]:
         """Returns the trios that have not covered that stretch."""
@@ -132,9 +151,14 @@ class Coverage:
                     self._gaps.pop(trio, None)
 
     def _covered_through_ms(self, trio: str, from_ms: int) -> int:
+        if trio == NO_TRIO:
+            return FOREVER_MS
+        return _before_next(self._gaps_of(trio), from_ms)
+
+    def _gaps_of(self, trio: str) -> list[Gap]:
         if (gaps := self._gaps.get(trio)) is None:
-            gaps = self._gaps[trio] = _gaps_of(trio, list(self._runs[trio].values()))
-        return _before_next(gaps, from_ms)
+            gaps = self._gaps[trio] = _find_gaps(trio, self.marks_of(trio))
+        return gaps
 
 
 def _before_next(gaps: list[Gap], from_ms: int) -> int:
@@ -145,12 +169,12 @@ def _reach_ms(mark: Mark, marks: Iterable[Mark]) -> int:
     """Returns the last moment that a mark speaks for. A closing mark holds until its recorder starts again."""
     if not mark.is_closing:
         return mark.through_ms
-    later_runs = (each for each in marks if each.started_ms > mark.started_ms)
+    later_runs = (each for each in marks if each.started_ms > mark.started_ms and not each.is_closing)
     starts_ms = (each.started_ms for each in later_runs if mark.recorder in (each.recorder, OPERATOR))
     return min(starts_ms, default=FOREVER_MS)
 
 
-def _gaps_of(trio: str, marks: list[Mark]) -> list[Gap]:
+def _find_gaps(trio: str, marks: list[Mark]) -> list[Gap]:
     size, quorum = len(recorders_of(trio)), quorum_of(trio)
     reaches = [(mark, _reach_ms(mark, marks)) for mark in marks]
 
@@ -165,4 +189,8 @@ def _gaps_of(trio: str, marks: list[Mark]) -> list[Gap]:
         return len(shipped) == size and len(intact) >= quorum
 
     edges_ms = {ms for mark, reach_ms in reaches for ms in (mark.from_ms, mark.intact_from_ms, reach_ms)}
-    return [gap for gap in pairwise(sorted({0, FOREVER_MS, *edges_ms})) if not is_covered(gap[1])]
+    gaps: list[Gap] = []
+    for after, through in pairwise(sorted({0, FOREVER_MS, *edges_ms})):
+        if not is_covered(through):
+            gaps.append((gaps.pop()[0] if gaps and gaps[-1][1] == after else after, through))
+    return gaps

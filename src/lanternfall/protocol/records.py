@@ -1,0 +1,70 @@
+"""The messages of recorders, of the schedulers that write to them and ask them, and of the fleet clock."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from lanternfall.protocol.message import Amount, Id, Message, Quantity
+
+RequestName = Annotated[str, Meta(max_length=64)]
+
+
+class PackedFact(Struct, frozen=True, array_like=True, gc=False):
+    """A fact with what is needed to file it. Recorders keep it on disk in this form, and never look inside."""
+
+    request_id: RequestName
+    page: Annotated[int, Meta(ge=0)]
+    packed: bytes
+
+
+class SaveFacts(Message, tag="SaveFacts"):
+    batch: Id  # Random, and new with each stamp.
+    stamp_ms: Amount  # The fleet's time, if tokens wait for these facts. Otherwise 0.
+    holders: tuple[str, ...]  # The recorders that were sent it. The first ships it, and tells the others.
+    facts: list[PackedFact]
+
+
+class FactsSaved(Message, tag="FactsSaved"):
+    trio: str
+    batches: list[Id]
+
+
+class FactsRefused(Message, tag="FactsRefused"):
+    batch: Id
+
+
+class FactsShipped(Message, tag="FactsShipped"):
+    """A receipt: the log has those batches."""
+
+    batches: list[Id]
+
+
+class RecorderBeat(Message, tag="RecorderBeat"):
+    """What a recorder tells the other two, whether or not it has caught up."""
+
+    trio: str
+    now_ms: Amount
+    highest_mark_ms: Amount
+    listed: tuple[str, ...]  # The recorders of the trio that it knows the log to have an open mark of.
+
+
+class AskFacts(Message, tag="AskFacts"):
+    question: Id
+    request_ids: list[RequestName]
+
+
+class TellFacts(Message, tag="TellFacts"):
+    question: Id
+    facts: list[PackedFact]  # Those that the sender has not yet seen into the log.
+    mark: bytes  # Which stamps the answer speaks for, as an encoded `Mark`. Empty if it may lack some facts.
+
+
+class AskClock(Message, tag="AskClock"):
+    asked_s: Quantity  # On the asker's monotonic clock.
+
+
+class TellClock(Message, tag="TellClock"):
+    asked_s: Quantity
+    wall_s: Quantity
+    fleet_s: Quantity  # The fleet's time if the sender has settled on it, and else 0.
+    floor_s: Quantity  # A time that recorders' marks have passed.

@@ -1,0 +1,242 @@
+"""What one recorder may promise: which stamps it takes, and the marks that it puts in the log.
+
+A *run* speaks only for the time since it started, so a restart with an old or empty disk is like any other. Before
+it takes a stamp, it catches up: it learns its trio's highest mark, from the log or from both peers, and has a peer
+confirm the time.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.records import RecorderBeat
+from lanternfall.records.interfaces import Clock, Disk, MarkSource
+from lanternfall.records.marks import FOREVER_MS, OPERATOR, Mark, recorders_of
+from lanternfall.records.shipping import Shipper
+from lanternfall.runtime.store import StoreAway
+
+log = logging.getLogger(__name__)
+
+MARK_FILE = "mark"
+TRAIL_MS = 2000  # How far a mark stays behind the time, and so how old a stamp may be when it arrives.
+CLOCK_ERROR_MS = 500  # How far a stamp, or a peer's clock, may be from this node's clock.
+MARK_EVERY_S = 2.0
+BEAT_EVERY_S = 0.5
+_RETRY_S = 0.1
+_FRESH_BEAT_S = 3 * BEAT_EVERY_S
+_DISK_WAIT_S = 1.0
+
+Progress = tuple[int, int]  # A mark's `started_ms` and `through_ms`, which order one recorder's marks.
+_NONE: Progress = (0, 0)
+
+
+class _OnDisk(Struct, frozen=True, tag=1):
+    """Written before each mark is sent. Against the log, it shows whether the disk or the log has gone back."""
+
+    mark: Mark
+    confirmed: Progress  # Of the last mark that the log had confirmed.
+
+
+def _progress(mark: Mark | None) -> Progress:
+    return (mark.started_ms, mark.through_ms) if mark else _NONE
+
+
+class Marker:
+    def __init__(
+        self, io: NodeIO, trio: str, clock: Clock, disk: Disk, shipper: Shipper, source: MarkSource
+    ) -> None:
+        self._io = io
+        self._trio = trio
+        self._clock = clock
+        self._disk = disk
+        self._shipper = shipper
+        self._source = source
+        self._peers = [name for name in recorders_of(trio) if name != io.me.name]
+        self._beats: dict[str, tuple[RecorderBeat, float]] = {}  # Each peer's last, and when it came.
+        self._listed: set[str] = set()  # The recorders that the log is known to have an open mark of.
+        self._highest_mark_ms = 0
+        self._inherited: _OnDisk | None = None  # Until it has been compared with the log.
+        self._has_read_log = False
+        self._confirmed = _NONE  # This recorder's last mark that the log is known to have.
+        self._run: Mark | None = None  # None until it has caught up.
+        self._refuses_through_ms = FOREVER_MS
+
+    @property
+    def is_caught_up(self) -> bool:
+        return self._refuses_through_ms < FOREVER_MS
+
+    def takes(self, stamp_ms: int) -> bool:
+        return self._refuses_through_ms < stamp_ms <= self._confirmed_now_ms() + CLOCK_ERROR_MS
+
+    def answer(self) -> Mark | None:
+        """Returns the stamps for which the log and this recorder's memory together have all that it has taken."""
+        return replace(self._run, through_ms=FOREVER_MS) if self._run and self.is_caught_up else None
+
+    def on_loss(self) -> None:
+        """The disk has lost facts, so this recorder no longer speaks for the past."""
+        self._inherited = None
+        if self._run:
+            self._start_run()
+
+    async def load(self) -> None:
+        try:
+            kept = self._inherited = msgspec.msgpack.decode(await self._disk.read(MARK_FILE), type=_OnDisk)
+        except FileNotFoundError:
+            return
+        except (OSError, msgspec.DecodeError) as error:
+            log.error("the recorder's last mark cannot be read, so its disk counts as new: %s", error)
+            return
+        self._learn_of_mark(kept.mark.through_ms)
+        if kept.confirmed != _NONE and not kept.mark.is_closing:
+            self._listed.add(self._io.me.name)
+
+    def beat(self) -> None:
+        listed = tuple(sorted(self._listed))
+        beat = RecorderBeat(self._trio, self._clock.now_ms(), self._highest_mark_ms, listed)
+        self._io.broadcast(self._peers, beat)
+
+    def on_beat(self, sender: str, beat: RecorderBeat) -> None:
+        if sender not in self._peers:
+            return
+        is_news = self._beats.get(sender, (beat, -_FRESH_BEAT_S))[1] + _FRESH_BEAT_S <= self._io.now_s()
+        self._beats[sender] = beat, self._io.now_s()
+        self._learn_of_mark(beat.highest_mark_ms)
+        if is_news:
+            self.beat()
+        self._catch_up_from_peers()
+
+    async def keep_marking(self, shipped_through_ms: Callable[[], int]) -> None:
+        """`shipped_through_ms` gives the time up to which the log has all that this recorder has taken."""
+        while True:
+            self._catch_up_from_peers()
+            try:
+                await self._check_log()
+                await self._mark(shipped_through_ms)
+            except StoreAway:
+                await asyncio.sleep(BEAT_EVERY_S)
+                continue
+            # Requests that span a restart of the whole trio wait for its first marks, so those come sooner.
+            has_marked = self._run and self._confirmed >= (self._run.started_ms, self._run.from_ms)
+            await asyncio.sleep(MARK_EVERY_S if has_marked else BEAT_EVERY_S if self._run else _RETRY_S)
+
+    async def close(self) -> None:
+        """Tells the log that this recorder takes nothing more. Its disk must have been shipped."""
+        marks = (await self._source.coverage(0)).marks_of(self._trio)
+        last = self._compare_with_log(marks)
+        if last and not last.is_closing:
+            run = self._start_run(self._intact_from_ms(last), after_ms=last.started_ms)
+            await self._send(replace(run, through_ms=run.from_ms, is_closing=True))
+
+    def _learn_of_mark(self, through_ms: int) -> None:
+        self._highest_mark_ms = max(self._highest_mark_ms, through_ms)
+        if through_ms:
+            self._clock.keep_after((through_ms + TRAIL_MS) / 1000)
+
+    def _peer_times_ms(self) -> list[int]:
+        """Returns the peers' times, of those that have been heard lately and agree with this node's clock."""
+        now_s, now_ms = self._io.now_s(), self._clock.now_ms()
+        ages = [(beat, now_s - heard_s) for beat, heard_s in self._beats.values()]
+        times_ms = [beat.now_ms + int(age_s * 1000) for beat, age_s in ages if age_s < _FRESH_BEAT_S]
+        return [time_ms for time_ms in times_ms if abs(time_ms - now_ms) <= CLOCK_ERROR_MS]
+
+    def _confirmed_now_ms(self) -> int:
+        """Returns a time that this clock and a peer's have both reached, or 0 if no peer agrees with it."""
+        return min(self._clock.now_ms(), max(self._peer_times_ms(), default=0 if self._peers else FOREVER_MS))
+
+    def _is_time_confirmed(self) -> bool:
+        return self._confirmed_now_ms() > 0
+
+    def _is_known_as_listed(self) -> bool:
+        me = self._io.me.name
+        return me in self._listed or any(me in beat.listed for beat, _ in self._beats.values())
+
+    def _is_ahead(self, run: Mark) -> bool:
+        """Whether the clock has been corrected since that run started, which can happen until it is settled."""
+        return run.started_ms > self._clock.now_ms() + TRAIL_MS
+
+    def _catch_up_from_peers(self) -> None:
+        if self._has_read_log or (self._run and not (self.is_caught_up and self._is_ahead(self._run))):
+            return
+        if len(self._beats) == len(self._peers) and self._is_known_as_listed() and self._is_time_confirmed():
+            self._refuses_through_ms = self._start_run().started_ms
+
+    def _start_run(self, intact_from_ms: int = FOREVER_MS, *, after_ms: int = 0) -> Mark:
+        """An earlier run may have taken a stamp ahead of its clock, and its clock may have been ahead of ours."""
+        times_ms = [self._clock.now_ms(), self._highest_mark_ms, *self._peer_times_ms()]
+        started_ms = max(*times_ms, after_ms + 1, self._confirmed[0] + 1)
+        from_ms = started_ms + 2 * CLOCK_ERROR_MS
+        self._run = Mark(self._trio, self._io.me.name, started_ms, from_ms, min(intact_from_ms, from_ms), 0)
+        self._refuses_through_ms = max(self._refuses_through_ms, started_ms)
+        return self._run
+
+    def _compare_with_log(self, marks: list[Mark]) -> Mark | None:
+        """Notes who is listed and how far they have marked, and returns this recorder's last mark."""
+        last = {mark.recorder: mark for mark in sorted(marks, key=_progress)}
+        retired_ms = last[OPERATOR].started_ms if OPERATOR in last else 0
+        self._listed = {
+            name for name, mark in last.items() if not mark.is_closing and mark.started_ms > retired_ms
+        }
+        self._learn_of_mark(max((mark.through_ms for mark in marks if not mark.is_closing), default=0))
+        return last.get(self._io.me.name)
+
+    def _intact_from_ms(self, last: Mark | None) -> int:
+        """Believes the disk if it knows the log's last mark, and the log has kept all that it confirmed."""
+        kept = self._inherited
+        is_intact = kept and kept.confirmed <= _progress(last) <= _progress(kept.mark)
+        return kept.mark.intact_from_ms if kept and is_intact else FOREVER_MS
+
+    async def _check_log(self) -> None:
+        """Lists a new run, unless the log lists the present one and has kept its marks."""
+        me = self._io.me.name
+        marks = (await self._source.coverage(0)).marks_of(self._trio)
+        was_listed = self._is_known_as_listed()
+        last = self._compare_with_log(marks)
+        run = self._run
+        if run and last and self.is_caught_up and me in self._listed and _progress(last) >= self._confirmed:
+            if self._has_read_log:
+                return
+            if last.started_ms < run.started_ms and not self._is_ahead(run):  # It caught up from its peers.
+                self._run = replace(run, intact_from_ms=min(self._intact_from_ms(last), run.from_ms))
+                self._confirmed = _progress(last)
+                self._has_read_log = True
+                return
+        if not (self._clock.is_settled and self._is_time_confirmed()):
+            return
+        if not run or self.is_caught_up:  # Otherwise the store did not answer the last try at listing it.
+            runs_ms = [mark.started_ms for mark in marks if mark.recorder in (me, OPERATOR)]
+            run = self._start_run(self._intact_from_ms(last), after_ms=max(runs_ms, default=0))
+            if not (last or was_listed):  # So no earlier run has taken a stamp.
+                run = self._run = replace(run, from_ms=0, intact_from_ms=0)
+            self._confirmed = _progress(last)
+        self._refuses_through_ms = FOREVER_MS
+        self._has_read_log = False
+        await self._send(run)
+        # Settlers may not have waited for this trio until now, so it takes no stamp that any mark has passed.
+        newest_ms = (await self._source.coverage(0)).newest_ms
+        self._refuses_through_ms = max(run.started_ms, newest_ms, self._clock.now_ms() - CLOCK_ERROR_MS)
+        self._has_read_log = True
+        self._listed.add(me)
+
+    async def _mark(self, shipped_through_ms: Callable[[], int]) -> None:
+        if not (self._run and self._has_read_log and self._clock.is_settled):
+            return
+        through_ms = min(self._confirmed_now_ms() - TRAIL_MS, shipped_through_ms())
+        if (self._run.started_ms, through_ms) > self._confirmed and through_ms > 0:
+            self._refuses_through_ms = max(self._refuses_through_ms, through_ms)
+            self._learn_of_mark(through_ms)
+            await self._send(replace(self._run, through_ms=through_ms))
+
+    async def _send(self, mark: Mark) -> None:
+        # If the disk does not take it, the next run finds the disk behind the log, and does not believe it.
+        with suppress(OSError):
+            async with asyncio.timeout(_DISK_WAIT_S):
+                await self._disk.replace(MARK_FILE, msgspec.msgpack.encode(_OnDisk(mark, self._confirmed)))
+        await self._shipper.mark(mark)
+        self._confirmed = _progress(mark)
+        self._inherited = None

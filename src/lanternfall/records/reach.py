@@ -1,0 +1,79 @@
+"""Which recorders a scheduler writes to, given which of them have been answering."""
+
+from collections.abc import Collection, Iterable
+
+from lanternfall.protocol.node import Node
+from lanternfall.records.trios import Trio, nearest_first
+
+_PROBE_EVERY_S = 1.0
+_SLACK_S = 0.1  # For gathering and syncing, on top of a round trip.
+
+
+class Reach:
+    """A recorder is *silent* from when it misses or refuses a batch until it next takes one."""
+
+    def __init__(self, node: Node, trios: list[Trio]) -> None:
+        self._io = node.io
+        fleet, me = node.config.fleet, node.io.me
+        self._trios = nearest_first(trios, fleet, me)
+        # Each trio's last recorder carries no requests, so it is the first choice to ship and to keep far copies.
+        far_trios = [trio for trio in self._trios if trio.region != me.region]
+        self._far_rtt_s = {
+            name: fleet.rtt_s(me.region, trio.region)
+            for trio in far_trios
+            for name in reversed(trio.recorders)
+        }
+        self._silent: set[str] = set()
+        self._probed_at_s = -_PROBE_EVERY_S
+        self._choose()
+
+    @property
+    def has_trio(self) -> bool:
+        return self._trio is not None
+
+    @property
+    def has_far_region(self) -> bool:
+        return bool(self._far)
+
+    def hold_s(self, usual_s: float) -> float:
+        """Returns how long to wait for a batch, which is longer only if the nearest region is very far."""
+        return max(usual_s, self._far_rtt_s.get(self._far, 0.0) + _SLACK_S)
+
+    def holders(self, *, with_far_copy: bool = False) -> tuple[str, ...]:
+        """Returns whom to send a batch to, its shipper first. Now and then that includes the silent."""
+        holders = self._with_far_copy if with_far_copy else self._holders
+        if self._silent and self._io.now_s() >= self._probed_at_s + _PROBE_EVERY_S:
+            self._probed_at_s = self._io.now_s()
+            return tuple(dict.fromkeys([*holders, *sorted(self._silent)]))
+        return holders
+
+    def another_trio(self, tried: Collection[str]) -> tuple[str, ...]:
+        """Returns the recorders of the nearest trio that answers and has not been tried, if there is one."""
+        untried = (trio for trio in self._trios if not all(name in tried for name in trio.recorders))
+        return next((trio.recorders for trio in untried if self._answers(trio)), ())
+
+    def note_answer(self, name: str) -> bool:
+        """Returns whether that recorder is in another region."""
+        if name in self._silent:
+            self._silent.remove(name)
+            self._choose()
+        return name in self._far_rtt_s
+
+    def note_silent(self, names: Iterable[str]) -> None:
+        if added := set(names) - self._silent:
+            self._silent |= added
+            self._choose()
+
+    def _answers(self, trio: Trio) -> bool:
+        return sum(name not in self._silent for name in trio.recorders) >= trio.quorum
+
+    def _choose(self) -> None:
+        self._trio = next(filter(self._answers, self._trios), None)
+        self._far = next((name for name in self._far_rtt_s if name not in self._silent), "")
+        # The nearest trio is always sent a batch, so that it is used again as soon as it can be.
+        trios = [trio for trio in (self._trio, *self._trios[:1]) if trio]
+        names = dict.fromkeys(name for trio in trios for name in reversed(trio.recorders))
+        self._holders = tuple(sorted(names, key=lambda name: name in self._silent))
+        self._with_far_copy = tuple(
+            dict.fromkeys([*self._holders, self._far] if self._far else self._holders)
+        )

@@ -1,0 +1,251 @@
+"""A recorder: it appends batches of facts to its disk, answers once they are synced, and ships them to the log.
+
+Recorders have no leader and never copy from each other. A writer sends each batch to several, and names the one
+that ships it. The others ship it too if no receipt comes.
+"""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.records import (
+    AskFacts,
+    FactsRefused,
+    FactsSaved,
+    FactsShipped,
+    RecorderBeat,
+    SaveFacts,
+    TellFacts,
+)
+from lanternfall.records.interfaces import Clock, Disk, MarkSource
+from lanternfall.records.marking import BEAT_EVERY_S, MARK_FILE, Marker
+from lanternfall.records.marks import FOREVER_MS, encode_mark
+from lanternfall.records.shipping import Shipper
+from lanternfall.records.spool import Batch, Spool, SpoolLimits
+from lanternfall.runtime.store import StoreAway
+
+log = logging.getLogger(__name__)
+
+SHIP_EVERY_S = 0.25
+AWAIT_RECEIPT_S = 1.25  # For the first that stands in for a batch's shipper. Each further one waits longer.
+_NEXT_STAND_IN_S = 0.5
+_SHIPMENT_BYTES = 4 * 2**20
+_RECEIPTS_AT_ONCE = 2000
+_RETRY_DISK_S = 1.0
+_READ_TRIES = 5
+# An answer must fit in the largest message that its sender's link quota allows.
+_ANSWER_BYTES = {"scheduler": 400_000}
+_SMALL_ANSWER_BYTES = 24_000
+_FACT_OVERHEAD_BYTES = 80
+
+
+class Recorder:
+    def __init__(
+        self,
+        node: Node,
+        trio: str,
+        clock: Clock,
+        disk: Disk,
+        shipper: Shipper,
+        source: MarkSource,
+        limits: SpoolLimits | None = None,
+    ) -> None:
+        self.trio = trio
+        self._node = node
+        self._io = node.io
+        self._clock = clock
+        self._disk = disk
+        self._shipper = shipper
+        self._limits = limits or SpoolLimits()
+        self._marker = Marker(node.io, trio, clock, disk, shipper, source)
+        self._spool: Spool | None = None  # None while it does not hold the disk.
+        self._store_back_s = 0.0  # When a shipment last failed. No receipt could have come before then.
+
+    @property
+    def handlers(self) -> dict[type, Callable[[str, Any], None]]:
+        return {
+            SaveFacts: self._on_save,
+            FactsShipped: self._on_receipt,
+            AskFacts: self._on_ask,
+            RecorderBeat: self._on_beat,
+        }
+
+    @property
+    def is_caught_up(self) -> bool:
+        return self._marker.is_caught_up
+
+    @property
+    def is_disk_failing(self) -> bool:
+        return not self._spool or self._spool.is_disk_failing
+
+    @property
+    def unshipped_bytes(self) -> int:
+        return self._spool.unshipped_bytes if self._spool else 0
+
+    async def run(self) -> None:
+        """Records until it is cancelled."""
+        try:
+            spool = self._spool = await self._take_disk()
+            async with asyncio.TaskGroup() as group:
+                group.create_task(spool.keep_writing())
+                group.create_task(self._keep_shipping(spool))
+                group.create_task(self._marker.keep_marking(lambda: self._shipped_through_ms(spool)))
+                while True:
+                    self._marker.beat()
+                    await asyncio.sleep(BEAT_EVERY_S if self.is_caught_up else BEAT_EVERY_S / 5)
+        finally:
+            self._spool = None
+            self._disk.unlock()
+
+    async def ship_all(self) -> None:
+        """Ships what is in memory without waiting for receipts, as the node stops. The disk keeps what fails."""
+        if spool := self._spool:
+            with suppress(StoreAway):
+                await self._ship(spool, list(spool.batches.values()))
+
+    async def close(self) -> None:
+        """Ships the disk of a trio that the fleet file no longer has, and tells the log that it has closed."""
+        try:
+            spool = await self._take_disk()
+            while True:
+                try:
+                    while spool.backlog:
+                        await self._ship_from_backlog(spool)
+                    await self._marker.close()
+                    break
+                except StoreAway:
+                    await asyncio.sleep(_RETRY_DISK_S)
+            await spool.remove_shipped()
+            with suppress(OSError):
+                await self._disk.remove(MARK_FILE)
+        finally:
+            self._disk.unlock()
+
+    async def _take_disk(self) -> Spool:
+        has_failed = False
+        while True:
+            try:
+                files = await self._disk.lock()
+                break
+            except OSError as error:
+                if not has_failed:
+                    log.error("the recorder cannot open its disk, and keeps trying: %s", error)
+                has_failed = True
+                await asyncio.sleep(_RETRY_DISK_S)
+        await self._marker.load()
+        return Spool(self._disk, files, self._io.now_s, self._acknowledge, self._limits)
+
+    def _on_save(self, sender: str, save: SaveFacts) -> None:
+        spool = self._spool
+        if spool and (known := spool.batches.get(save.batch)):
+            if known.segment:
+                self._acknowledge([known])
+            return
+        now_ms = self._clock.now_ms()
+        holds_marks_at_ms = min(save.stamp_ms or now_ms, now_ms)
+        batch = Batch(save.batch, sender, save.holders, save.facts, self._io.now_s(), holds_marks_at_ms)
+        if not (spool and (not save.stamp_ms or self._marker.takes(save.stamp_ms)) and spool.add(batch)):
+            self._io.send(sender, FactsRefused(save.batch))
+
+    def _acknowledge(self, batches: list[Batch]) -> None:
+        by_writer: defaultdict[str, list[int]] = defaultdict(list)
+        for batch in batches:
+            by_writer[batch.writer].append(batch.id)
+        for writer, ids in by_writer.items():
+            self._io.send(writer, FactsSaved(self.trio, ids))
+
+    def _on_receipt(self, sender: str, receipt: FactsShipped) -> None:
+        if self._spool:
+            self._drop(self._spool, receipt.batches)
+
+    def _drop(self, spool: Spool, ids: list[int]) -> None:
+        """What the log has is saved, even if the disk is full or stalled."""
+        shipped = [batch for each in set(ids) if (batch := spool.batches.get(each))]
+        self._acknowledge([batch for batch in shipped if not batch.segment])
+        for batch in shipped:
+            spool.drop(batch)
+
+    def _on_beat(self, sender: str, beat: RecorderBeat) -> None:
+        if self._spool and beat.trio == self.trio:
+            self._marker.on_beat(sender, beat)
+
+    def _on_ask(self, sender: str, ask: AskFacts) -> None:
+        spool, me = self._spool, self._io.me
+        facts = spool.facts_of(ask.request_ids) if spool else []
+        mark = self._marker.answer() if spool and not spool.backlog else None
+        asker = self._node.members.get(sender)
+        role = "scheduler" if asker and asker.region == me.region else me.role
+        room_bytes = _ANSWER_BYTES.get(role, _SMALL_ANSWER_BYTES)
+        for count, fact in enumerate(facts):
+            room_bytes -= len(fact.packed) + _FACT_OVERHEAD_BYTES
+            if room_bytes < 0:  # The asker tries again, and by then the log has them.
+                facts, mark = facts[:count], None
+                break
+        self._io.send(sender, TellFacts(ask.question, facts, encode_mark(mark) if mark else b""))
+
+    def _shipped_through_ms(self, spool: Spool) -> int:
+        if spool.backlog:
+            return 0
+        return min((batch.holds_marks_at_ms - 1 for batch in spool.batches.values()), default=FOREVER_MS)
+
+    async def _keep_shipping(self, spool: Spool) -> None:
+        while True:
+            spool.tidy()
+            due, has_more = self._due(spool)
+            try:
+                await self._ship(spool, due)
+                if spool.backlog:
+                    await self._ship_from_backlog(spool)
+            except StoreAway:
+                self._store_back_s = self._io.now_s()
+                has_more = False
+            else:
+                has_more |= bool(spool.backlog)
+            await asyncio.sleep(0 if has_more else SHIP_EVERY_S)
+
+    def _due(self, spool: Spool) -> tuple[list[Batch], bool]:
+        """Returns the batches to ship now, and whether more are due."""
+        now_s, me = self._io.now_s(), self._io.me.name
+        due, size_bytes = [], 0
+        for batch in spool.batches.values():
+            turn = batch.holders.index(me) if me in batch.holders else 1
+            waited_s = now_s - max(batch.taken_s, self._store_back_s)
+            if not turn or waited_s > AWAIT_RECEIPT_S + (turn - 1) * _NEXT_STAND_IN_S:
+                due.append(batch)
+                size_bytes += batch.size_bytes
+                if size_bytes >= _SHIPMENT_BYTES or len(due) >= _RECEIPTS_AT_ONCE:
+                    return due, True
+        return due, False
+
+    async def _ship(self, spool: Spool, batches: list[Batch]) -> None:
+        if not batches:
+            return
+        await self._shipper.ship(fact for batch in batches for fact in batch.facts)
+        by_holder: defaultdict[str, list[int]] = defaultdict(list)
+        for batch in batches:
+            for holder in batch.holders:
+                by_holder[holder].append(batch.id)
+        by_holder.pop(self._io.me.name, None)
+        for holder, ids in by_holder.items():
+            self._io.send(holder, FactsShipped(ids))
+        self._drop(spool, [batch.id for batch in batches])
+
+    async def _ship_from_backlog(self, spool: Spool) -> None:
+        segment = spool.backlog[0]
+        for _ in range(_READ_TRIES):
+            with suppress(OSError):
+                facts, is_whole = await spool.read(segment)
+                is_readable = True
+                break
+            await asyncio.sleep(_RETRY_DISK_S)
+        else:  # The file is left for the next run to try.
+            facts, is_whole, is_readable = [], False, False
+        await self._shipper.ship(facts)
+        if not is_whole:
+            log.error("part of the recorder's disk is damaged or gone", extra={"file": segment.name})
+            self._marker.on_loss()
+        spool.drop_from_backlog(segment, keep_file=not is_readable)

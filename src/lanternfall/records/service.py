@@ -1,0 +1,112 @@
+"""One node's part of the records: its fleet clock, its recorder if it hosts one, its writer and its views."""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+
+from lanternfall.protocol.node import Node
+from lanternfall.records.clock import FleetClock
+from lanternfall.records.interfaces import Disk
+from lanternfall.records.log import Log, Table
+from lanternfall.records.lookups import Lookups
+from lanternfall.records.marking import CLOCK_ERROR_MS, MARK_EVERY_S, TRAIL_MS
+from lanternfall.records.marks import NO_TRIO, OPERATOR, Mark
+from lanternfall.records.reach import Reach
+from lanternfall.records.reading import MarkReader, PageCache
+from lanternfall.records.recorder import Recorder
+from lanternfall.records.shipping import Shipper
+from lanternfall.records.spool import SpoolLimits
+from lanternfall.records.trios import planned_trios
+from lanternfall.records.views import Views
+from lanternfall.records.writer import Writer
+from lanternfall.runtime.store import StoreAway
+
+_MARKS_STALLED_MS = 10_000
+
+
+class Records:
+    def __init__(
+        self,
+        node: Node,
+        log: Log,
+        table: Table,
+        open_disk: Callable[[str], Disk],
+        trios_on_disk: Iterable[str] = (),
+        clock: FleetClock | None = None,
+        limits: SpoolLimits | None = None,
+    ) -> None:
+        """`open_disk` takes a trio's name. Each trio that this node has been in has a folder of its own."""
+        self._node = node
+        self._trios = planned_trios(node.config.fleet)
+        self._shipper = Shipper(log)
+        self.log = log
+        self.usage_table = table
+        self.clock = clock or FleetClock(node)
+        self.pages = PageCache(log)
+        self.marks = MarkReader(log, table)
+        self.writer = Writer(node, self.clock, Reach(node, self._trios), self._shipper, self.marks)
+        self.views = Views(node, self.clock, self._trios, self.writer, self.pages, self.marks)
+        self.lookups = Lookups(self.pages, self.views.view, self.clock)
+
+        def recorder_of(trio: str) -> Recorder:
+            return Recorder(node, trio, self.clock, open_disk(trio), self._shipper, self.marks, limits)
+
+        mine = next((trio.name for trio in self._trios if node.io.me.name in trio.recorders), None)
+        self.recorder = recorder_of(mine) if mine else None
+        self._closing = [recorder_of(trio) for trio in trios_on_disk if trio != mine]
+        if self.recorder:
+            node.handlers |= self.recorder.handlers
+
+    async def run(self) -> None:
+        """Runs beside the node's core, from before it serves until after `drain`, and ends only if cancelled."""
+        me = self._node.io.me
+        jobs = [recorder.close() for recorder in self._closing]
+        if self.recorder:
+            jobs.append(self.recorder.run())
+        if me.role == "scheduler":
+            jobs.append(self._keep_time())
+        if self._node.config.is_founding and self._trios and me.name == self._trios[0].recorders[0]:
+            jobs.append(self._retire_earlier_trios())
+        try:
+            async with asyncio.TaskGroup() as group:
+                for job in [*jobs, self.clock.keep_asking()] if jobs else []:
+                    group.create_task(job)
+                await asyncio.Event().wait()
+        finally:
+            self.writer.close()
+            self.views.close()
+
+    async def drain(self, within_s: float) -> None:
+        """Saves this node's last facts, and ships what its recorder holds, in case its disk never comes back."""
+        await self.writer.flush(within_s / 2)
+        if self.recorder:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(within_s / 2):
+                    await self.recorder.ship_all()
+
+    async def _keep_time(self) -> None:
+        """Settlers go by the marks, so a scheduler marks the time if no recorder does. It vouches for no trio."""
+        while True:
+            await asyncio.sleep(MARK_EVERY_S * (1 + self._node.io.rng.random()))
+            if self.clock.is_settled and not (self.recorder and self.recorder.is_caught_up):
+                with suppress(StoreAway):
+                    newest_ms = (await self.marks.coverage(0)).newest_ms
+                    if newest_ms < self.clock.now_ms() - _MARKS_STALLED_MS:
+                        await self._shipper.mark(Mark(NO_TRIO, "", 0, 0, 0, self.clock.now_ms() - TRAIL_MS))
+
+    async def _retire_earlier_trios(self) -> None:
+        """Every node of this fleet was started at once, so no trio of an earlier fleet file is still running."""
+        planned = {trio.name for trio in self._trios}
+        while True:
+            with suppress(StoreAway):
+                coverage = await self.marks.coverage(0)
+                now_ms = max(self.clock.now_ms(), coverage.newest_ms)
+                for trio in sorted(set(coverage.open_trios()) - planned):
+                    await self._shipper.mark(retirement(trio, now_ms))
+                return
+            await asyncio.sleep(CLOCK_ERROR_MS / 1000)
+
+
+def retirement(trio: str, now_ms: int) -> Mark:
+    """Returns the mark after which a trio is not waited for. Requests since its own last marks settle in doubt."""
+    return Mark(trio, OPERATOR, now_ms, now_ms, now_ms, now_ms, is_closing=True)

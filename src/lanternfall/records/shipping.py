@@ -1,0 +1,38 @@
+"""Appends facts and marks to the log."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from lanternfall.protocol.records import PackedFact
+from lanternfall.records.facts import body_of
+from lanternfall.records.log import PARTITIONS, Kind, Log
+from lanternfall.records.marks import Mark, encode_mark
+from lanternfall.records.tasks import map_concurrently
+
+_ENTRY_BYTES = 128 * 1024
+
+
+class Shipper:
+    """Each call raises `StoreAway` unless the log has confirmed all of it."""
+
+    def __init__(self, log: Log) -> None:
+        self._log = log
+
+    async def ship(self, facts: Iterable[PackedFact]) -> None:
+        await map_concurrently(lambda entry: self._log.append(Kind.FACTS, *entry), self._entries(facts))
+
+    async def mark(self, mark: Mark) -> None:
+        body = encode_mark(mark)
+        await map_concurrently(lambda page: self._log.append(Kind.MARKS, page, body), range(PARTITIONS))
+
+    def _entries(self, facts: Iterable[PackedFact]) -> Iterator[tuple[int, bytes]]:
+        pages: defaultdict[int, list[bytes]] = defaultdict(list)
+        for fact in facts:
+            pages[fact.page].append(fact.packed)
+        for page, packed in pages.items():
+            first = size_bytes = 0
+            for count, each in enumerate(packed, 1):
+                size_bytes += len(each)
+                if size_bytes >= _ENTRY_BYTES or count == len(packed):
+                    yield page, body_of(packed[first:count])
+                    first, size_bytes = count, 0

@@ -1,0 +1,52 @@
+"""Which nodes host recorders. It follows from the fleet file alone, so every node works out the same."""
+
+from dataclasses import dataclass
+from itertools import islice
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.node import POD_ROLES, Member, starting_nodes
+from lanternfall.records.marks import quorum_of, trio_name
+
+SCHEDULERS_PER_TRIO = 12
+
+
+@dataclass(frozen=True)
+class Trio:
+    region: str
+    recorders: tuple[str, ...]  # Three, or one in a fleet that has no three lasting nodes in any region.
+    schedulers: tuple[str, ...]  # Those that write to it first.
+
+    @property
+    def name(self) -> str:
+        return trio_name(self.recorders)
+
+    @property
+    def quorum(self) -> int:
+        return quorum_of(self.name)
+
+
+def planned_trios(fleet: Fleet) -> list[Trio]:
+    """Returns a trio for each dozen schedulers of a region: two of them, and a node that carries no requests."""
+    # A controller may stop any pod, so pods are hosts only in a fleet that has none.
+    lasting = [node for node in starting_nodes(fleet) if node[1] not in POD_ROLES or not fleet.controllers]
+    trios = []
+    for region in fleet.regions:
+        here = [(name, role) for name, role, place in lasting if place == region.name]
+        schedulers = [name for name, role in here if role == "scheduler"]
+        idle = (name for name, role in here if role in ("link", "controller"))
+        pods = (name for name, role in here if role in POD_ROLES)
+        for first in range(0, len(schedulers), SCHEDULERS_PER_TRIO):
+            group = schedulers[first : first + SCHEDULERS_PER_TRIO]
+            hosts = group[:2]
+            for spare in idle, group[2:], pods:
+                hosts += islice(spare, 3 - len(hosts))
+            if len(hosts) == 3:
+                trios.append(Trio(region.name, tuple(hosts), tuple(group)))
+    alone = [Trio(place, (name,), (name,)) for name, role, place in lasting if role == "scheduler"]
+    return trios or alone[:1]
+
+
+def nearest_first(trios: list[Trio], fleet: Fleet, me: Member) -> list[Trio]:
+    return sorted(
+        trios, key=lambda trio: (me.name not in trio.schedulers, fleet.rtt_s(me.region, trio.region))
+    )

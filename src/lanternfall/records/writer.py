@@ -1,0 +1,318 @@
+"""A scheduler's side of recording: it sends facts to recorders in batches, and says when they are saved.
+
+A fact is *saved* once two recorders of one trio have it, or the log does. The log is the last resort, for a
+scheduler that reaches no trio.
+
+Facts that tokens wait for carry a stamp, which recorders refuse once their marks have passed it. The others, ends
+above all, are taken at any time. They are sent again until they are saved, and one copy goes to another region.
+"""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable, Collection, Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from math import inf
+
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.records import FactsRefused, FactsSaved, PackedFact, SaveFacts
+from lanternfall.records.facts import Fact, pack
+from lanternfall.records.interfaces import Clock, MarkSource
+from lanternfall.records.log import partition_of
+from lanternfall.records.marks import quorum_of
+from lanternfall.records.reach import Reach
+from lanternfall.records.shipping import Shipper
+from lanternfall.runtime.store import StoreAway
+
+log = logging.getLogger(__name__)
+
+HOLD_S = 0.25  # The longest that an ending waits for its end to be safe.
+MAX_UNSAVED_FACTS = 200_000  # Two minutes' worth at full load.
+_GATHER_S = 0.01  # The least time between two batches of ends, so that a busy scheduler pays for few.
+_GATHER_STAMPED_S = 0.002
+_LINGER_S = 0.1  # How long a fact that nothing waits for may wait for company.
+_SECOND_TRIO_AFTER_S = 0.05
+_RESTAMP_AFTER_S = 0.5
+_FORGET_AFTER_S = 2.0  # An unsaved batch is then made anew, and late answers to it are ignored.
+_BATCH_BYTES = 96 * 1024
+
+
+@dataclass(eq=False, slots=True)
+class _Save:
+    """A fact that tokens wait for. Its stamp must lie between the two times."""
+
+    fact: PackedFact
+    not_before_ms: int
+    not_after_ms: int
+    is_saved: asyncio.Future[bool]
+
+
+@dataclass(eq=False, slots=True)
+class _Sent:
+    message: SaveFacts
+    endings: list[Callable[[], None]] = field(default_factory=list)
+    saves: list[_Save] = field(default_factory=list)
+    takers: dict[str, str] = field(default_factory=dict)  # The trio of each recorder that has it.
+    is_saved: bool = False
+    has_left_region: bool = False
+
+
+class Writer:
+    def __init__(self, node: Node, clock: Clock, reach: Reach, shipper: Shipper, source: MarkSource) -> None:
+        self._io = node.io
+        self._clock = clock
+        self._reach = reach
+        self._shipper = shipper
+        self._source = source
+        self.unsaved_facts = 0
+        self.lost_facts = 0  # Dropped because too many were unsaved.
+        self.held_endings = 0
+        self._facts: list[PackedFact] = []
+        self._facts_bytes = 0
+        self._endings: list[Callable[[], None]] = []
+        self._held_since_s = 0.0
+        self._send_at_s = inf
+        self._sent_at_s = -inf
+        self._saves: list[_Save] = []
+        self._sent: dict[int, _Sent] = {}
+        self._overdue: deque[PackedFact] = deque()
+        self._retry: _Sent | None = None  # Overdue facts go one batch at a time.
+        self._appends: set[asyncio.Task[None]] = set()
+        node.handlers |= {FactsSaved: self._on_saved, FactsRefused: self._on_refused}
+
+    @property
+    def is_full(self) -> bool:
+        """Whether so much is unsaved that a new request's facts might be lost."""
+        return self.unsaved_facts >= MAX_UNSAVED_FACTS // 2
+
+    def record(self, fact: Fact) -> None:
+        """Saves a fact that nothing waits for: the first leg's open, or an end whose client has gone."""
+        self._add(fact)
+        if self._send_at_s == inf:
+            self._send_at(self._io.now_s() + _LINGER_S)
+
+    def end(self, fact: Fact, then: Callable[[], None]) -> None:
+        """Calls `then` once the end is saved, and in another region if one is in reach, or else after `HOLD_S`."""
+        self._add(fact)
+        self.held_endings += 1
+        self._endings.append(then)
+        if len(self._endings) == 1:
+            self._held_since_s = self._io.now_s()
+            self._send_at(self._sent_at_s + _GATHER_S)
+
+    async def save(self, fact: Fact, not_after_ms: int) -> bool:
+        """Waits until a resume's open, or a move, is saved. Returns False if that cannot be done by that time.
+
+        The fact may reach the log even then, or if this is cancelled.
+        """
+        is_saved: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._queue([_Save(_packed(fact), fact.request.arrived_ms, not_after_ms, is_saved)])
+        return await is_saved
+
+    async def flush(self, within_s: float) -> None:
+        """Waits until all facts are saved, or that long."""
+        until_s = self._io.now_s() + within_s
+        self._send_gathered()
+        while self.unsaved_facts and self._io.now_s() < until_s:
+            await asyncio.sleep(_GATHER_S)
+        if self.unsaved_facts:
+            log.error("some facts could not be saved", extra={"facts": self.unsaved_facts})
+
+    def close(self) -> None:
+        for task in self._appends:
+            task.cancel()
+
+    def unsaved_of(self, request_ids: Collection[str]) -> list[PackedFact]:
+        batches = (sent.message.facts for sent in self._sent.values() if not sent.is_saved)
+        groups = [self._facts, self._overdue, *batches]
+        return [fact for group in groups for fact in group if fact.request_id in request_ids]
+
+    def _add(self, fact: Fact) -> None:
+        if self.unsaved_facts >= MAX_UNSAVED_FACTS:
+            if not self.lost_facts:
+                log.error("neither recorders nor the store have taken facts for so long that some are lost")
+            self.lost_facts += 1
+            return
+        packed = _packed(fact)
+        self.unsaved_facts += 1
+        self._facts.append(packed)
+        self._facts_bytes += len(packed.packed)
+        if self._facts_bytes >= _BATCH_BYTES:
+            self._send_gathered()
+
+    def _send_at(self, at_s: float) -> None:
+        if at_s < self._send_at_s:
+            self._send_at_s = at_s
+            self._io.call_at(max(at_s, self._io.now_s()), self._send_if_due, at_s)
+
+    def _send_if_due(self, at_s: float) -> None:
+        if at_s == self._send_at_s:
+            self._send_gathered()
+
+    def _send_gathered(self) -> None:
+        facts, endings = self._facts, self._endings
+        self._facts, self._endings = [], []
+        self._facts_bytes = 0
+        self._send_at_s = inf
+        if facts or endings:
+            self._sent_at_s = self._io.now_s()
+            self._send_unstamped(facts, endings)
+
+    def _send_unstamped(self, facts: list[PackedFact], endings: list[Callable[[], None]]) -> _Sent:
+        sent = self._send(facts, 0, self._reach.holders(with_far_copy=True))
+        sent.endings = endings
+        since_s = self._held_since_s if endings else self._io.now_s()
+        self._io.call_at(since_s + self._reach.hold_s(HOLD_S), self._on_late, sent)
+        return sent
+
+    def _send(self, facts: list[PackedFact], stamp_ms: int, holders: tuple[str, ...]) -> _Sent:
+        message = SaveFacts(self._io.rng.getrandbits(63), stamp_ms, holders, facts)
+        sent = self._sent[message.batch] = _Sent(message)
+        self._io.broadcast(holders, message)
+        if not self._reach.has_trio:
+            self._append_to_log(sent)
+        return sent
+
+    def _widen(self, sent: _Sent, holders: tuple[str, ...]) -> None:
+        """Sends the batch to those of the holders that have not had it."""
+        old = sent.message
+        if added := tuple(name for name in holders if name not in old.holders):
+            sent.message = SaveFacts(old.batch, old.stamp_ms, old.holders + added, old.facts)
+            self._io.broadcast(added, sent.message)
+
+    def _on_late(self, sent: _Sent) -> None:
+        """Stops waiting for the recorders that have not answered, and tries others."""
+        had_trio = self._reach.has_trio
+        self._reach.note_silent(name for name in sent.message.holders if name not in sent.takers)
+        if self._is_safe(sent):
+            self._finish(sent)
+            return
+        self._release(sent)
+        self._widen(sent, self._reach.holders(with_far_copy=True))
+        if had_trio and not self._reach.has_trio:
+            self._append_to_log(sent)
+        self._io.call_at(self._io.now_s() + _FORGET_AFTER_S, self._forget, sent)
+
+    def _forget(self, sent: _Sent) -> None:
+        self._sent.pop(sent.message.batch, None)
+        if not sent.is_saved and not sent.message.stamp_ms:
+            self._reach.note_silent(name for name in sent.message.holders if name not in sent.takers)
+            self._overdue += sent.message.facts
+            if self._retry in (None, sent):
+                self._send_overdue()
+
+    def _send_overdue(self) -> None:
+        facts, size_bytes = [], 0
+        while self._overdue and size_bytes < _BATCH_BYTES:
+            facts.append(self._overdue.popleft())
+            size_bytes += len(facts[-1].packed)
+        self._retry = self._send_unstamped(facts, []) if facts else None
+
+    def _queue(self, saves: list[_Save]) -> None:
+        if saves and not self._saves:
+            self._io.call_at(self._io.now_s() + _GATHER_STAMPED_S, self._send_stamped)
+        self._saves += saves
+
+    def _send_stamped(self) -> None:
+        stamp_ms = self._clock.now_ms()
+        saves, self._saves = [save for save in self._saves if not save.is_saved.done()], []
+        for save in saves:
+            if stamp_ms > save.not_after_ms:
+                save.is_saved.set_result(False)
+        if early := [save for save in saves if stamp_ms < save.not_before_ms <= save.not_after_ms]:
+            self._io.call_at(self._io.now_s() + _SECOND_TRIO_AFTER_S, self._queue, early)
+        timely = [save for save in saves if save.not_before_ms <= stamp_ms <= save.not_after_ms]
+        for some in _in_batches(timely):
+            sent = self._send([save.fact for save in some], stamp_ms, self._reach.holders())
+            sent.saves = some
+            self._io.call_at(self._io.now_s() + _SECOND_TRIO_AFTER_S, self._try_elsewhere, sent)
+
+    def _try_elsewhere(self, sent: _Sent) -> None:
+        if sent.is_saved:
+            return
+        self._widen(sent, self._reach.another_trio(sent.message.holders))
+        if self._reach.has_trio:  # Otherwise it has gone there already.
+            self._append_to_log(sent)
+        self._io.call_at(self._io.now_s() + _RESTAMP_AFTER_S, self._restamp, sent)
+
+    def _restamp(self, sent: _Sent) -> None:
+        self._reach.note_silent(name for name in sent.message.holders if name not in sent.takers)
+        self._queue([save for save in sent.saves if not save.is_saved.done()])
+        self._io.call_at(self._io.now_s() + _FORGET_AFTER_S, self._forget, sent)
+
+    def _append_to_log(self, sent: _Sent) -> None:
+        task = asyncio.ensure_future(self._save_in_log(sent))
+        self._appends.add(task)
+        task.add_done_callback(self._appends.discard)
+
+    async def _save_in_log(self, sent: _Sent) -> None:
+        """A stamped fact is saved there only if it lies ahead of every mark that has passed its stamp."""
+        message = sent.message
+        with suppress(StoreAway, TimeoutError):
+            async with asyncio.timeout(_FORGET_AFTER_S):
+                await self._shipper.ship(message.facts)
+                partitions = {partition_of(fact.page) for fact in message.facts if message.stamp_ms}
+                for partition in partitions:
+                    if (await self._source.coverage(partition)).newest_ms >= message.stamp_ms:
+                        return
+            if message.batch in self._sent:
+                sent.has_left_region = True
+                self._note_saved(sent)
+
+    def _on_saved(self, sender: str, saved: FactsSaved) -> None:
+        is_far = self._reach.note_answer(sender)
+        quorum = quorum_of(saved.trio)
+        for batch in saved.batches:
+            if sent := self._sent.get(batch):
+                sent.takers[sender] = saved.trio
+                sent.has_left_region |= is_far
+                if sent.is_saved or list(sent.takers.values()).count(saved.trio) >= quorum:
+                    self._note_saved(sent)
+
+    def _on_refused(self, sender: str, refused: FactsRefused) -> None:
+        self._reach.note_silent([sender])
+
+    def _note_saved(self, sent: _Sent) -> None:
+        if not sent.is_saved:
+            sent.is_saved = True
+            if not sent.message.stamp_ms:
+                self.unsaved_facts -= len(sent.message.facts)
+            for save in sent.saves:
+                if not save.is_saved.done():
+                    save.is_saved.set_result(True)
+            if sent is self._retry:
+                self._send_overdue()
+        if sent.message.stamp_ms:
+            self._finish(sent)
+        elif self._is_safe(sent):
+            self._release(sent)
+
+    def _is_safe(self, sent: _Sent) -> bool:
+        return sent.is_saved and (sent.has_left_region or not self._reach.has_far_region)
+
+    def _finish(self, sent: _Sent) -> None:
+        self._sent.pop(sent.message.batch, None)
+        self._release(sent)
+
+    def _release(self, sent: _Sent) -> None:
+        endings, sent.endings = sent.endings, []
+        self.held_endings -= len(endings)
+        for then in endings:
+            try:
+                then()
+            except Exception:  # The batch's other endings must still be sent.
+                log.exception("an ending could not be sent")
+
+
+def _packed(fact: Fact) -> PackedFact:
+    return PackedFact(fact.request.id, fact.request.page, pack(fact))
+
+
+def _in_batches(saves: list[_Save]) -> Iterator[list[_Save]]:
+    first = size_bytes = 0
+    for count, save in enumerate(saves, 1):
+        size_bytes += len(save.fact.packed)
+        if size_bytes >= _BATCH_BYTES or count == len(saves):
+            yield saves[first:count]
+            first, size_bytes = count, 0
