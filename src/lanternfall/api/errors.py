@@ -83,6 +83,9 @@ KEPT_WAITING = ApiError(
 )
 CROWDED = ApiError(503, "scheduler_busy", "This scheduler has too many requests of this kind. Try again.")
 UNREAD = ApiError(503, "reply_not_read", "This key has left too much unread here. Read faster, or resume.")
+UNRECORDED = ApiError(
+    503, "ledger_unavailable", "This scheduler cannot record more requests. Try again.", move_to=ANY_OTHER
+)
 DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down. Retry or resume at another.")
 DEADLINE = ApiError(504, "deadline_exceeded", "The reply did not finish within `X-Deadline-Ms`.")
 _RESUME_TIMED_OUT = ApiError(504, "resume_timed_out", "This resume could not finish within `X-Deadline-Ms`.")

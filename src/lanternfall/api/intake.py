@@ -15,6 +15,7 @@ import msgspec
 from jinja2 import TemplateError
 from msgspec import Meta
 
+from lanternfall.api.dialects.base import Dialect, ReplyOptions
 from lanternfall.api.dialects.openai import (
     ChatMessage,
     RequestOptions,
@@ -28,15 +29,15 @@ from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http.connection import HttpRequest
 from lanternfall.api.prompt.template import Moment, template_for, template_inputs
 from lanternfall.api.prompt.tokenizer import Tokenizer
-from lanternfall.api.request_log.archive import Pages
-from lanternfall.api.resume.calls import call_key, tries_before
-from lanternfall.api.resume.ids import IdSigner, RequestId, ResumeToken
+from lanternfall.api.resume.ids import IdSigner, ResumeToken
 from lanternfall.api.tenants.quotas import BAD_KEY, Account, cache_domains
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, MAX_TOKENIZED_TOKENS
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import RenderedPrompt, Request, Resume, deadline_margin_s
 from lanternfall.protocol.tokens import TOKEN_BYTES, PrefixHasher
+from lanternfall.records.facts import RequestRef
+from lanternfall.records.log import Pages
 from lanternfall.runtime.process import return_free_memory
 
 T = TypeVar("T")
@@ -56,23 +57,22 @@ class ParsedRequest:
     request: Request
     account: Account
     authorization: bytes  # The key may be revoked before the request is accepted.
-    signed_id: RequestId
+    signed_id: RequestRef
     resume_token: ResumeToken | None
     fingerprint: bytes  # A hash of all that decides the reply.
     stops: list[str]
-    chat: bool
-    streamed: bool
-    with_token_ids: bool
-    with_usage: bool
-    with_running_usage: bool
+    dialect: Dialect
+    reply_options: ReplyOptions
     traceparent: bytes
     is_resumable: bool  # Whether its events have ids. Common SSE clients cannot parse them.
-    call_key: bytes = b""
-    tries_before: int = 0
-    may_be_hedged: bool = False  # Its proxy will send it elsewhere too, if no status line comes.
-    role: str = (
-        ""  # Of a chat's reply, if it goes on with the last message and so has that one's, as in vLLM.
-    )
+    call_key: bytes  # A digest of the tenant, its `X-Call-Key` and the fingerprint. Empty without that header.
+    tries_before: int
+    says_latest: bool  # A resume's client has no later event than the one that it resumes from.
+    may_be_hedged: bool  # Its proxy will send it elsewhere too, if no status line comes.
+
+    @property
+    def streamed(self) -> bool:
+        return self.reply_options.streamed
 
     @property
     def has_events(self) -> bool:
@@ -98,7 +98,6 @@ class Preprocessor:
         id_signer: IdSigner,
         wall_s: Callable[[], float] = time.time,
         window_tokens: Callable[[], int] = lambda: MAX_CONTEXT_TOKENS,
-        pages: Pages | None = None,
     ) -> None:
         self._wall_s, self._window_tokens = wall_s, window_tokens
         self._has_real_engines = config.fleet.has_real_engines
@@ -110,7 +109,7 @@ class Preprocessor:
             domain: template_for(config.fleet, encoder) for domain, encoder in self._encoders.items()
         }
         self._hasher = PrefixHasher(config.secret)
-        self._pages = pages or Pages(config.fleet)
+        self._pages = Pages()
         self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
 
     async def add_cache_domains(self, fleet: Fleet) -> None:
@@ -169,13 +168,14 @@ class Preprocessor:
         self,
         http: HttpRequest,
         account: Account,
-        chat: bool,
+        dialect: Dialect,
         read_elsewhere: Collection[str] = (),
         rendered: RenderedPrompt | None = None,
         *,
         is_guess: bool = False,
     ) -> ParsedRequest:
-        options = read_options(
+        chat = dialect.is_chat
+        options = dialect.read_options(
             http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
         )
         allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
@@ -208,6 +208,7 @@ class Preprocessor:
         # Not the block hashes: they depend on the tenant's cache domain, which may change while a stream is open.
         facts = (chat, options.cache_salt, adapter, sha256(tokens).digest(), ending, asked)
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
+        call_key = _call_key(account.name, http, fingerprint)
         resume_token = resume = None
         # Both headers. Gain: a reply outlives its scheduler. Live, through the shipped client, a killed one meant
         # a p99 pause of 0.46 s. Why off: `vllm bench serve` fails on the `id:` lines. Turn on: in any client that
@@ -223,32 +224,27 @@ class Preprocessor:
                     with suppress(ApiError):  # Our template may not take this chat.
                         for guess in self._other_prompts(options, account, first_arrived_s, tokens, rendered):
                             with suppress(ApiError):
-                                return self.parse(http, account, chat, read_elsewhere, guess, is_guess=True)
+                                return self.parse(http, account, dialect, read_elsewhere, guess, is_guess=True)
                 raise
             if not options.stream and (resume_token.position or resume_token.end):
                 raise invalid("stream", "must be true to resume a reply that was streamed")
             signed_id, is_resumable = resume_token.signed_id, True
+            if resume_token.expires_ms < min(arrived_ms, signed_id.deadline_ms):
+                raise invalid("Last-Event-ID", "is a day old, and has expired", "invalid_event_id")
             allowed_ms = resume_token.allowed_ms(arrived_ms)
             spent_s = (signed_id.deadline_ms - signed_id.arrived_ms - allowed_ms) / 1000
             digest_key = self._id_signer.digest_key(signed_id.id)
             resume = Resume(
-                resume_token.position, resume_token.digest, digest_key, resume_token.plan.decode_pod, spent_s
+                resume_token.position, resume_token.digest, digest_key, resume_token.stem.plan.decode_pod, spent_s
             )
             delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, account)
             if resume.matches(delivered):
                 resume = replace(resume, tokens=delivered)
-            # Gain: on engines that do not repeat themselves, a stream can outlive its pod and its scheduler; not
-            # measured. Why off: only the client knows that it has no later event. Turn on: in a client that
-            # resumes from its last, as the shipped one does.
-            # See journal/bugs/bug-new-resume-from-an-earlier-event.md.
-            if http.headers.get(b"x-is-latest") == b"1":
-                resume = replace(resume, is_sure=True)
         elif b"x-is-resume" in http.headers or options.delivered_text:
             raise invalid("Last-Event-ID", "is missing from a resume. A proxy may have dropped it")
         else:
-            page = self._pages.next(account.name, time.monotonic())
-            has_call_key = b"x-call-key" in http.headers
-            signed_id = self._id_signer.issue(account.name, page, arrived_ms, allowed_ms, has_call_key)
+            page = self._pages.next(call_key, time.monotonic())
+            signed_id = self._id_signer.issue(account.name, page, arrived_ms, allowed_ms)
         request = Request(
             id=signed_id.id,
             tenant=account.name,
@@ -271,32 +267,45 @@ class Preprocessor:
             adapter=adapter,
             model=self._model,
             recovery=self._recovery,
+            identity=resume_token.stem.identity if resume_token else 0,
             may_resume=is_resumable,
             names_a_sample=options.has_seed,
             may_defer=http.headers.get(b"x-may-defer") == b"1",
             margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
         )
         with_usage = bool(options.stream_options.include_usage)
-        with_running_usage = with_usage and bool(options.stream_options.continuous_usage_stats)
-        reply_options = options.stream, options.return_token_ids, with_usage, with_running_usage
-        traceparent = http.headers.get(b"traceparent", b"")
-        stops = [] if passthrough else options.stops  # For a passthrough, the engine matches them.
-        caller = account, http.headers.get(b"authorization", b"")
+        reply_options = ReplyOptions(
+            request_id=signed_id.id,
+            created_s=signed_id.arrived_ms // 1000,
+            model=adapter or self._model,
+            streamed=options.stream,
+            with_token_ids=options.return_token_ids,
+            with_usage=with_usage,
+            with_running_usage=with_usage and bool(options.stream_options.continuous_usage_stats),
+            role=options.messages[-1].role if options.messages and not options.add_generation_prompt else "",
+            is_passthrough=passthrough is not None,
+            mark=resume_token.stem.dialect_mark if resume_token else "",
+        )
         return ParsedRequest(
-            request,
-            *caller,
-            signed_id,
-            resume_token,
-            fingerprint,
-            stops,
-            chat,
-            *reply_options,
-            traceparent,
-            is_resumable,
-            b"" if resume else call_key(account.name, http),
-            tries_before(http),
-            options.stream and not resume and b"x-proxy-takes-heartbeats" in http.headers,
-            options.messages[-1].role if options.messages and not options.add_generation_prompt else "",
+            request=request,
+            account=account,
+            authorization=http.headers.get(b"authorization", b""),
+            signed_id=signed_id,
+            resume_token=resume_token,
+            fingerprint=fingerprint,
+            stops=[] if passthrough else options.stops,  # For a passthrough, the engine matches them.
+            dialect=dialect,
+            reply_options=reply_options,
+            traceparent=http.headers.get(b"traceparent", b""),
+            is_resumable=is_resumable,
+            call_key=call_key,
+            tries_before=_tries_before(http),
+            # Gain: on engines that do not repeat themselves, a stream can outlive its pod and its scheduler, and
+            # its resume waits for no other region; not measured. Why off: only the client knows that it has no
+            # later event. Turn on: in a client that resumes from its last, as the shipped one does.
+            # See journal/bugs/bug-new-resume-from-an-earlier-event.md.
+            says_latest=http.headers.get(b"x-is-latest") == b"1",
+            may_be_hedged=options.stream and not resume and b"x-proxy-takes-heartbeats" in http.headers,
         )
 
     def _other_prompts(
@@ -362,7 +371,7 @@ class Preprocessor:
         room = MAX_CONTEXT_TOKENS - prompt_tokens
         return min(asked or (room if chat else _VLLM_COMPLETION_TOKENS), room)
 
-    def resumed_id(self, http: HttpRequest, account: Account) -> RequestId | None:
+    def resumed_id(self, http: HttpRequest, account: Account) -> RequestRef | None:
         request_id = http.headers.get(b"last-event-id", b"").strip().partition(b".")[0]
         return (
             self._id_signer.read_request_id(account.name, request_id.decode(errors="replace"))
@@ -428,6 +437,21 @@ def _asks_for_ids(http: HttpRequest, header: str) -> bool:
     if value not in (b"0", b"1"):
         raise invalid(header, "must be 1 or 0")
     return value == b"1"
+
+
+def _call_key(tenant: str, http: HttpRequest, fingerprint: bytes) -> bytes:
+    """Returns what all tries of one call share. One tenant's keys say nothing of another's."""
+    # Gain: a call whose `200` was lost is billed once; not measured. Why off: only the client knows which tries
+    # are one call. Turn on: in a client that retries requests, as the shipped one does.
+    # See journal/bugs/bug-new-lost-status-line.md.
+    if not (key := http.headers.get(b"x-call-key")):
+        return b""
+    return blake2s(b"%b%b\n%b" % (fingerprint, tenant.encode(), key), digest_size=16).digest()
+
+
+def _tries_before(http: HttpRequest) -> int:
+    count = http.headers.get(b"x-sent-before", b"0").strip()
+    return int(count) if count.isdigit() and len(count) < 10 else 1
 
 
 def _of_domain(parts: dict[str, T], cache_domain: str) -> T:

@@ -22,7 +22,7 @@ from urllib.parse import unquote_to_bytes
 import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
-from lanternfall.api import errors
+from lanternfall.api import errors, outcomes
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection, HttpRequest, LastCall, Listener, Routed
 from lanternfall.api.intake import ParsedRequest, Preprocessor
@@ -32,21 +32,21 @@ from lanternfall.api.observe.tracing import Tracer, collector_from
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.prompt.workers import EngineRendering, TaskPool, weigh_body
 from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
-from lanternfall.api.reply.writer import to_json
-from lanternfall.api.request_log.archive import Archive
-from lanternfall.api.request_log.guard import ResumeGuard
-from lanternfall.api.request_log.reader import NOT_FOUND, Reader
-from lanternfall.api.request_log.records import LongHistory
-from lanternfall.api.request_log.writer import WatermarkReader, Writer
-from lanternfall.api.resume.calls import call_key, tries_before
-from lanternfall.api.resume.ids import FleetClock, IdSigner, read_unverified
+from lanternfall.api.reply.stream import ReplyServices
+from lanternfall.api.resume.ids import IdSigner
+from lanternfall.api.resume.kept import CompletedReplies
+from lanternfall.api.usage import read_query, usage_body
+from lanternfall.api.dialects.base import Dialect
+from lanternfall.api.dialects.chat import CHAT
+from lanternfall.api.dialects.completions import COMPLETIONS
+from lanternfall.api.liveness import EarlyHeartbeats, LoopSaturation, LATE_SWEEP_S, asks_for_heartbeats
+from lanternfall.records.service import Records
 from lanternfall.api.tenants.quotas import BAD_KEY, UNAUTHENTICATED, Account, Keyring, Quotas
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.request import FAST_QUIET_S, QUIET_S
-from lanternfall.runtime import store
-from lanternfall.runtime.process import CrashNote, allow_many_files
+from lanternfall.runtime.process import allow_many_files
 from lanternfall.runtime.tls import key_for, listen
 
 if TYPE_CHECKING:
@@ -55,111 +55,10 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-_PROCESSING = b"HTTP/1.1 102 Processing\r\n\r\n"
-_STALL_S = 0.25  # No client leaves sooner than this.
-_BACKLOG_S = 5.0  # After a stall, for the requests that queued up during it to be read.
-
-
-def asks_for_heartbeats(http: HttpRequest) -> bool:
-    # Gain: a client can tell a queueing scheduler from a frozen one; not measured alone. Why off: some proxies
-    # take a `102` for the final answer. Turn on: in a client or proxy that reads `102`, as the shipped client
-    # does. See journal/leaving-a-bad-scheduler.md.
-    return http.chunked and b"heartbeat" in http.headers.get(b"connection", b"")
-
-
-class EarlyHeartbeats:
-    """Sends heartbeats to clients that still wait for a status line, and spots those who left during a stall.
-
-    A stream's keep-alives begin with its `200`, and admission can take seconds. Until then a client cannot tell a
-    queueing scheduler from a frozen one. So a client may ask for `102 Processing` lines meanwhile. It asks with
-    the token `heartbeat` in its `Connection` header, because that header stops at a proxy, and some proxies take
-    a `102` for the final answer. Each `102` renews a blocking client's read timeout, so one that must not wait
-    for ever says when they are to stop.
-
-    The kernel goes on accepting requests for a frozen process. By the time it wakes, their clients have gone
-    elsewhere. To serve them would waste prefill, and a stale resume would take its stream away from the
-    scheduler that now has it.
-    """
-
-    def __init__(self, now_s: float) -> None:
-        self.swept_s = now_s
-        self._stalled_s = float("-inf")
-        # For each connection: how many responses it had begun, its last heartbeat, and when those are to stop.
-        self._waiting: dict[HttpConnection, tuple[int, float, float]] = {}
-
-    def watch(self, connection: HttpConnection, http: HttpRequest) -> None:
-        if asks_for_heartbeats(http) or (http.chunked and b"x-proxy-takes-heartbeats" in http.headers):
-            responses, _, _ = self._waiting.get(connection, (None, 0.0, 0.0))
-            if responses != connection.responses:
-                for_ms = http.headers.get(b"x-heartbeats-for-ms", b"").strip()
-                until_s = http.arrived_s + (float(for_ms) / 1000 if for_ms.isdigit() else inf)
-                # Envoy gives a resume only 0.4 s, round trip included, so its first heartbeat comes sooner.
-                is_urgent = b"last-event-id" in http.headers and not asks_for_heartbeats(http)
-                heard_s = http.arrived_s - (QUIET_S - FAST_QUIET_S) * is_urgent
-                self._waiting[connection] = connection.responses, heard_s, until_s
-
-    def sweep(self, now_s: float) -> None:
-        if now_s - self.swept_s > _STALL_S:
-            self._stalled_s = now_s
-        self.swept_s = now_s
-        for connection, (responses, heard_s, until_s) in list(self._waiting.items()):
-            if connection.responses != responses or connection.closing or now_s > until_s:
-                del self._waiting[connection]
-            elif (now_s - heard_s > QUIET_S or until_s - now_s < 2 * SWEEP_S) and not connection.congested:
-                self._waiting[connection] = responses, now_s, until_s
-                connection.transport.write(_PROCESSING)
-
-    def is_abandoned(self, connection: HttpConnection, now_s: float) -> bool:
-        """Whether the client has already hung up. That costs a system call, so it is asked only after a stall."""
-        return now_s - self._stalled_s <= _BACKLOG_S and connection.has_hung_up()
-
-
-_LATE_SWEEP_S = 2 * SWEEP_S  # Since the one before.
-# With less CPU time than this between two sweeps, the loop was only paused, and refusing would not help.
-_MIN_BUSY_CPU_S = 0.005
-# A burst of requests, or catching up after a pause, is over sooner than the first of these.
-_LATE_SWEEPS_TO_SATURATE, _LATE_SWEEPS_TO_RELAPSE, _RELAPSE_S = 8, 2, 5.0
-
-
-class LoopSaturation:
-    """Whether the event loop has more work than CPU time, as told by its sweeps coming late, one after another.
-
-    Pods decline what they have no room for, but nothing else protects a scheduler's own CPU. Each stream that it
-    accepts commits it to many writes, so past its limit it would fall ever further behind with all of them. It
-    refuses new requests instead, until a sweep is on time again.
-    """
-
-    def __init__(self, now_s: float, cpu_s: float) -> None:
-        self._swept_s, self._cpu_s = now_s, cpu_s
-        self._late_sweeps, self._saturated_s = 0.0, -inf
-        self._recent_use = 1.0
-
-    def recent_use(self) -> float:
-        """The share of a core that the loop has had in about the last second."""
-        return self._recent_use
-
-    def is_saturated(self, cpu_s: float) -> bool:
-        """A flood of requests is read in one long turn, so the sweeps that it is holding up count too."""
-        is_recent = self._swept_s - self._saturated_s < _RELAPSE_S
-        limit = _LATE_SWEEPS_TO_RELAPSE if is_recent else _LATE_SWEEPS_TO_SATURATE
-        return self._late_sweeps + (cpu_s - self._cpu_s) / _LATE_SWEEP_S >= limit
-
-    def sweep(self, now_s: float, cpu_s: float) -> None:
-        used_s = cpu_s - self._cpu_s
-        if (elapsed_s := now_s - self._swept_s) > 0:
-            self._recent_use += (used_s / elapsed_s - self._recent_use) * (1 - exp(-elapsed_s))
-        is_late = now_s - self._swept_s > _LATE_SWEEP_S and used_s > _MIN_BUSY_CPU_S
-        self._late_sweeps = self._late_sweeps + max(used_s / _LATE_SWEEP_S, 1) if is_late else 0
-        self._swept_s, self._cpu_s = now_s, cpu_s
-        if self.is_saturated(cpu_s):
-            self._saturated_s = now_s
-
-
-# For pods, peers, the write-ahead log, and the 1,024 unauthenticated callers that the peer port allows.
+# For pods, peers, the recorder's files, and the 1,024 unauthenticated callers that the peer port allows.
 _SPARE_DESCRIPTORS = 1536
-_CONNECT_S, _FLUSH_LOG_S = 1.5, 2.0
-
-_LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop, here and at its peers.
+_CONNECT_S = 1.5
+_DIALECTS = (CHAT, COMPLETIONS)
 _HEAVY_SHARE = 0.2  # Of the CPU time that the event loop gets.
 _LAST_CALL_S = 0.4  # Before the deadline, for the ending to arrive in.
 _REUSE_METRICS_S = 1.0
@@ -185,13 +84,7 @@ class Route(NamedTuple):
 class ApiServer:
     """Serves OpenAI's API, the probes and the operator's routes for one `Scheduler`."""
 
-    def __init__(
-        self,
-        scheduler: "Scheduler",
-        connection: store.StoreConnection,
-        disk: Path,
-        crash_note: CrashNote | None = None,
-    ) -> None:
+    def __init__(self, scheduler: "Scheduler", records: Records) -> None:
         """Takes a second or two, to load the tokenizer."""
         config, fleet = scheduler.config, scheduler.config.fleet
         tokenizer = load_tokenizer(fleet.tokenizer)
@@ -201,36 +94,26 @@ class ApiServer:
         self._keyring, self._metrics = Keyring(fleet, quotas), Metrics(fleet.model)
         self._operator = f"Bearer {key_for('operator', config.secret)}".encode()
         self._scheduler, self._has_pods = scheduler, scheduler.has_pods
-        self._store, self._clock = connection, FleetClock(scheduler)
+        self._records = records
+        self._clock = records.clock
         self._window_tokens = (
             scheduler.cluster_state.window_tokens if fleet.has_real_engines else lambda: MAX_CONTEXT_TOKENS
         )
-        archive = Archive(connection, fleet, self._clock.now_s)
-        self._writer = Writer(scheduler, archive, self._clock, disk / "ledger", self._metrics, crash_note)
-        self._preprocessor = Preprocessor(
-            config, tokenizer, self._id_signer, self._clock.now_s, self._window_tokens, self._writer.pages
-        )
-        name, parts = scheduler.io.me.name, (tokenizer, self._id_signer, self._writer, self._metrics)
+        self._preprocessor = Preprocessor(config, tokenizer, self._id_signer, self._clock.now_s, self._window_tokens)
         self._tracer = Tracer(scheduler.io.me, fleet.model, self._metrics, collector_from())
-        self.streams = scheduler.api_server = OutputProcessor(
-            scheduler, name, fleet.model, *parts, self._tracer
-        )
-        watermarks = WatermarkReader(scheduler, archive, self._clock, self._writer.watermark)
-        self._reader = Reader(scheduler, archive, watermarks, self.streams, self._clock, crash_note)
-        self.streams.find_completion = self._reader.find_completion
-        self.streams.find_first_prefill = self._reader.find_first_prefill
-        self.streams.take_over, self.streams.hearing_s = self._reader.take_over, self._reader.hearing_s
-        self.streams.charge_for_resume = self._reader.charge_for_resume
-        self._guard = ResumeGuard(scheduler, archive, self._writer.watermark, self._clock)
+        self.kept = CompletedReplies(scheduler)
+        services = ReplyServices(scheduler, tokenizer, self._id_signer, records, self.kept)
+        self.streams = scheduler.api_server = OutputProcessor(scheduler, services, self._metrics, self._tracer)
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())
-        self._extra_sweep_at_s = time.monotonic() + _LATE_SWEEP_S
+        self._extra_sweep_at_s = time.monotonic() + LATE_SWEEP_S
         self._saturation = LoopSaturation(time.monotonic(), time.thread_time())
         self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.io.me.region.encode()
         self.listener.on_queued = self._heartbeats.watch
         self._background_tasks: list[asyncio.Task[None]] = []
         self._task_pool = TaskPool()
+        outcome_route = outcomes.OutcomeRoute(services, self._task_pool, self.streams.running)
         self._rendering = (
             EngineRendering(scheduler, self._preprocessor, self._task_pool)
             if fleet.has_real_engines
@@ -245,11 +128,11 @@ class ApiServer:
         }
         self._adapters = fleet.adapters
         self._routes = {
-            b"/v1/chat/completions": Route(b"POST", Access.TENANT, partial(self._complete, chat=True)),
-            b"/v1/completions": Route(b"POST", Access.TENANT, partial(self._complete, chat=False)),
+            **{each.path: Route(b"POST", Access.TENANT, partial(self._complete, each)) for each in _DIALECTS},
             b"/v1/models": Route(b"GET", Access.TENANT, self._list_models),
             b"/v1/models/" + fleet.model.encode(): Route(b"GET", Access.TENANT, self._show_model),
-            b"/v1/requests/": Route(b"GET", Access.TENANT_OR_OPERATOR, self._show_request),
+            outcomes.PATH: Route(b"GET", Access.TENANT_OR_OPERATOR, outcome_route.serve),
+            b"/v1/usage": Route(b"GET", Access.TENANT_OR_OPERATOR, self._show_usage),
             b"/tokenize": Route(b"POST", Access.ANYONE, self._tokenize),
             b"/health": Route(b"GET", Access.PROBE, self._health),
             b"/live": Route(b"GET", Access.PROBE, self._live),
@@ -258,7 +141,7 @@ class ApiServer:
         for adapter in fleet.adapters:
             self._routes[b"/v1/models/" + adapter.encode()] = Route(b"GET", Access.TENANT, self._show_model)
         self.offer(
-            "glance", partial(stats, scheduler, self._metrics, self._writer, self._keyring), StatsQuery
+            "glance", partial(stats, scheduler, self._metrics, self.streams.recent, self._keyring), StatsQuery
         )
 
     def offer(self, name: str, act: Callable[..., object], body_type: Any = None) -> None:
@@ -280,7 +163,6 @@ class ApiServer:
         await self._preprocessor.add_cache_domains(fleet)
         self._keyring.set_tenants(fleet.tenants)
         self._refuse_revoked_waiters()
-        self._writer.pages.reconfigure(fleet)
         self.streams.limits.review()
         await self._preprocessor.drop_other_cache_domains(fleet)
 
@@ -290,27 +172,26 @@ class ApiServer:
                 stream.fail(replace(BAD_KEY))  # It might wait at admission for another minute.
 
     async def wait_until_connected(self) -> None:
-        """Waits briefly for the store and the other schedulers, so that even the first answers are informed."""
+        """Waits briefly for the fleet's time, so that even the first requests' deadlines are written in it."""
         give_up_s = time.monotonic() + _CONNECT_S
-        while not (self._store.is_up and self._clock.has_heard_most) and time.monotonic() < give_up_s:
+        while not self._clock.has_heard_most and time.monotonic() < give_up_s:
             self._clock.ask()
             await asyncio.sleep(0.05)
-        await self._writer.watermark.register()
+
+    def start_jobs(self) -> None:
+        """Starts the background tasks. `start` does that too, and a caller with no socket does only this."""
+        jobs = [self._keep_sweeping, self._tracer.keep_logging, self._tracer.keep_exporting, self.kept.keep_refilling]
+        self._background_tasks = [asyncio.create_task(_for_ever(job)) for job in jobs]
 
     async def start(self, host: str, port: int, ssl: SSLContext | None = None) -> str:
         """Returns the URL that it serves at."""
-        loop = asyncio.get_running_loop()
         accept = partial(HttpConnection, self.listener)
         if ssl:
             self.quotas.max_unauthenticated_connections //= 2  # The other half is for handshakes.
         self._server, port = await listen(
             accept, host, port, ssl, self.quotas.max_unauthenticated_connections
         )
-        jobs = [self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe]
-        jobs += [self._tracer.keep_logging, self._tracer.keep_exporting, self._clock.keep_asking]
-        jobs += [self._writer.watermark.keep_reporting]
-        self._safekeeping = [loop.create_task(_for_ever(job)) for job in self._writer.safekeeping]
-        self._background_tasks = [loop.create_task(_for_ever(job)) for job in jobs] + self._safekeeping
+        self.start_jobs()
         return f"{'https' if ssl else 'http'}://{host}:{port}"
 
     async def drain(self, within_s: float) -> None:
@@ -320,22 +201,20 @@ class ApiServer:
         self._server.close()
         await _until(self._owes_nothing, within_s)
         self.streams.end_all_for_drain()
-        for task in {*self._background_tasks, *self._task_pool.tasks} - {*self._safekeeping}:
+        for task in {*self._background_tasks, *self._task_pool.tasks}:
             task.cancel()
-        await _until(lambda: not self._writer.held_endings, 1.0)
+        await _until(lambda: not self._records.writer.held_endings, 1.0)
         for connection in list(listener.connections):
             connection.transport.close()  # After what has been written.
-        flushes = self._writer.close(_FLUSH_LOG_S), self._tracer.close(1.0)
         await asyncio.gather(
-            *flushes, self._writer.hand_over_replies(), _until(lambda: not listener.connections, 1.0)
+            self._tracer.close(1.0), self.kept.hand_over(), _until(lambda: not listener.connections, 1.0)
         )
-        for task in self._safekeeping:
-            task.cancel()
+        self.streams.counter.close()
         for connection in list(listener.connections):
             connection.transport.abort()
 
     def _owes_nothing(self) -> bool:
-        is_busy = self.streams.open or self._task_pool.tasks or self._writer.held_endings
+        is_busy = self.streams.open or self._task_pool.tasks or self._records.writer.held_endings
         return not (is_busy or any(each.is_owed for each in self.listener.connections))
 
     async def _keep_sweeping(self) -> None:
@@ -350,7 +229,7 @@ class ApiServer:
         self._heartbeats.sweep(now_s)
         self.streams.sweep(now_s)
         # On a starved scheduler a sweep can outlast its interval, and must not then be repeated for each request.
-        self._extra_sweep_at_s = now_s + max(_LATE_SWEEP_S, 2 * (time.monotonic() - now_s))
+        self._extra_sweep_at_s = now_s + max(LATE_SWEEP_S, 2 * (time.monotonic() - now_s))
 
     def _is_wanted(self, connection: HttpConnection, http: HttpRequest) -> bool:
         """Keeps a request's client informed until its status line, unless the client has already gone."""
@@ -366,10 +245,11 @@ class ApiServer:
 
     def _route(self, http: HttpRequest) -> Routed:
         """Decides all that the headers can, so that no body is kept for a request that must be refused."""
-        path = http.target = http.target.partition(b"?")[0]
+        path, _, http.query = http.target.partition(b"?")
+        http.target = path
         if path.startswith(b"/v1/models/"):  # SDKs escape the slash in a model's name.
             path = http.target = unquote_to_bytes(path)
-        route = self._routes.get(b"/v1/requests/" if path.startswith(b"/v1/requests/") else path)
+        route = self._routes.get(outcomes.PATH if path.startswith(outcomes.PATH) else path)
         authorization = http.headers.get(b"authorization", b"")
         account = self._keyring.find(authorization)
         is_operator = not account and hmac.compare_digest(authorization, self._operator)
@@ -434,63 +314,25 @@ class ApiServer:
 
     def _begin(self, connection: HttpConnection, http: HttpRequest, parsed: ParsedRequest) -> None:
         self._check_key_again(parsed.account, http)  # It may have waited for a thread, or for an engine.
-        if parsed.resume_token and self._guard.has_doubt(parsed.signed_id):
-
-            async def check() -> None:
-                await self._guard.check(parsed.signed_id)
-                self._check_key_again(parsed.account, http)
-
-            self._task_pool.finish(
-                connection, len(http.body), check, lambda _: self.streams.begin(connection, parsed)
-            )
-        else:
-            self.streams.begin(connection, parsed)
+        self.streams.begin(connection, parsed)
 
     def _complete(
-        self, account: Account | None, connection: HttpConnection, http: HttpRequest, chat: bool
+        self, dialect: Dialect, account: Account | None, connection: HttpConnection, http: HttpRequest
     ) -> None:
         assert account
         if not self._is_wanted(connection, http):
             return
-        key = b"" if http.headers.get(b"last-event-id") else call_key(account.name, http)
-        # A first try may have been held up on its way until after the second.
-        if key and (b"x-sent-before" in http.headers or self._writer.calls.has_heard_of(key)):
-            left_s = self._preprocessor.time_left_s(http, account)
-            find = partial(self._writer.calls.find, key, (tries_before(http), http.arrived_s), left_s)
-            self._task_pool.finish(
-                connection, len(http.body), find, partial(self._read_again, account, connection, http, chat)
-            )
-            connection.quota.cpu.charge(time.monotonic(), _LOOKUP_CPU_S)
-        else:
-            self._read(account, connection, http, chat)
-
-    def _read_again(
-        self, account: Account, connection: HttpConnection, http: HttpRequest, chat: bool, accepted: bytes
-    ) -> None:
-        """A call that an earlier try got accepted is a resume of that request."""
-        started_s, cpu_s = time.monotonic(), time.thread_time()
-        if accepted:
-            http.headers[b"last-event-id"], _, tries = accepted.partition(b" ")
-            # A client that tries again has had no event. But this try may have been overtaken by the one it reads.
-            http.headers[b"x-is-latest"] = b"%d" % (not tries.isdigit() or tries_before(http) >= int(tries))
-            connection.treat_as_resume(self._last_call_for(account, http))
-        try:
-            self._read(account, connection, http, chat)
-        finally:
-            account.quota.cpu.charge(started_s, cpu_s=time.thread_time() - cpu_s)
-
-    def _read(self, account: Account, connection: HttpConnection, http: HttpRequest, chat: bool) -> None:
         if not http.headers.get(b"last-event-id"):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
             self._check_cpu_time(account)
         begin = partial(self._begin, connection, http)
         if self._rendering:
-            parsed = partial(self._rendering.parse, connection, http, account, chat)
+            parsed = partial(self._rendering.parse, connection, http, account, dialect)
             self._task_pool.finish(connection, len(http.body), parsed, begin)
         else:
             size_bytes = weigh_body(http, self._preprocessor.most_renderings(http, account))
             self._task_pool.read(
-                connection, size_bytes, partial(self._preprocessor.parse, http, account, chat), begin
+                connection, size_bytes, partial(self._preprocessor.parse, http, account, dialect), begin
             )
 
     def _check_cpu_time(self, account: Account) -> None:
@@ -507,10 +349,10 @@ class ApiServer:
 
     def _list_models(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         cards = [self._model_card(name) for name in ("", *self._adapters)]
-        connection.respond(200, to_json({"object": "list", "data": cards}))
+        connection.respond(200, msgspec.json.encode({"object": "list", "data": cards}))
 
     def _show_model(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
-        connection.respond(200, to_json(self._model_card(http.target.removeprefix(b"/v1/models/").decode())))
+        connection.respond(200, msgspec.json.encode(self._model_card(http.target.removeprefix(b"/v1/models/").decode())))
 
     def _model_card(self, name: str) -> dict[str, object]:
         adapter = {"id": name, "parent": self._model["id"]} if name in self._adapters else {}
@@ -554,30 +396,13 @@ class ApiServer:
             self._rendered_metrics, self._rendered_s = self._metrics.render(), now_s
         connection.respond(200, self._rendered_metrics, content_type=CONTENT_TYPE_PLAIN_0_0_4.encode())
 
-    def _show_request(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
-        request_id = http.target.removeprefix(b"/v1/requests/").decode(errors="replace")
-        tenants = [account.name] if account else self._keyring.accounts
-        signed = next(
-            filter(None, (self._id_signer.read_request_id(name, request_id) for name in tenants)), None
-        )
-        # A tenant that was removed is no longer known by name, so only its records show that an id was its own.
-        signed_id = signed if signed or account else read_unverified(request_id)
-        if signed_id is None:
-            raise replace(NOT_FOUND)
+    def _show_usage(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
+        export = partial(usage_body, self._records.table, read_query(http.query, account.name if account else None))
 
-        async def look_up() -> None:
-            try:
-                answer = await self._reader.describe(signed_id, connection.quota.cpu)
-            except LongHistory:  # A tenant can cause this by resuming again and again.
-                answer = await self._task_pool.in_turn(
-                    connection, partial(self._reader.describe, signed_id, connection.quota.cpu, inf)
-                )
-            if not signed and answer["status"] == "unknown" and not answer["last_known"]:
-                raise replace(NOT_FOUND)
-            connection.respond(200, to_json(answer))
+        async def respond() -> None:
+            connection.respond(200, await self._task_pool.in_turn(connection, export))
 
-        self._task_pool.start(connection, connection.quota.lookups, 1, look_up)
-        connection.quota.cpu.charge(time.monotonic(), _LOOKUP_CPU_S)
+        self._task_pool.start(connection, connection.quota.lookups, 1, respond)
 
 
 def _refuse_method(allowed: bytes, connection: HttpConnection, http: HttpRequest) -> None:
@@ -586,7 +411,7 @@ def _refuse_method(allowed: bytes, connection: HttpConnection, http: HttpRequest
 
 
 async def _for_ever(job: Callable[[], Coroutine[None, None, None]]) -> None:
-    """A bug in one round must not silently end keep-alives or the request log for good."""
+    """A bug in one round must not silently end keep-alives for good."""
     while True:
         try:
             await job()

@@ -73,6 +73,7 @@ class HttpRequest:
     arrived_s: float  # At this machine, which may be long before a frozen process reads it.
     method: bytes = b""
     target: bytes = b""
+    query: bytes = b""  # Once it is routed, `target` is only the path.
     headers: dict[bytes, bytes] = field(default_factory=dict)  # Names in lower case, and no trailers.
     body: bytearray = field(default_factory=bytearray)
     keep_alive: bool = False
@@ -280,11 +281,6 @@ class HttpConnection(asyncio.Protocol):
     def last_call(self) -> LastCall | None:
         """Of the request that is being served."""
         return self._serving.last_call if self._serving else None
-
-    def treat_as_resume(self, last_call: LastCall | None) -> None:
-        """For the request that is being served, whose headers did not show that it is one."""
-        if self._serving:
-            self._serving.last_call, self._serving.on_refused = last_call, None
 
     @property
     def is_owed(self) -> bool:

@@ -31,7 +31,7 @@ from opentelemetry.sdk.trace.export import SpanExportResult
 from opentelemetry.sdk.util.instrumentation import InstrumentationScope
 from opentelemetry.trace import SpanContext, SpanKind, Status, StatusCode
 
-from lanternfall.api.observe.tracing import RequestTrace, context_of
+from lanternfall.api.observe.traces import RequestTrace, context_of
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.placement import Placement
 
@@ -67,7 +67,7 @@ def spans_of(trace: RequestTrace, model: str, resource: Resource, epoch_s: float
             instrumentation_scope=_SCOPE,
         )
 
-    operation = "chat" if trace.chat else "text_completion"
+    operation = trace.operation
     attributes = {"gen_ai.operation.name": operation, "gen_ai.request.model": model, **_of_request(trace)}
     whole = span(f"{operation} {model}", trace.arrived_s, trace.ended_s, attributes, is_root=True)
     return [whole, *(span(*phase) for phase in _phases(trace))]

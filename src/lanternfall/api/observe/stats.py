@@ -9,8 +9,9 @@ from typing import TYPE_CHECKING, Literal
 from msgspec import Struct
 
 from lanternfall.api.observe.metrics import Metrics
-from lanternfall.api.request_log.records import Status, summarize, unpack
-from lanternfall.api.request_log.writer import Writer
+from lanternfall.api.reply.outcome import Outcome
+from lanternfall.records.facts import Ending
+from collections.abc import Sequence
 from lanternfall.api.tenants.quotas import Account, Keyring, TenantTotals
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.placement import ReportedTransport
@@ -19,7 +20,6 @@ from lanternfall.scheduler.state.pods import PodState
 if TYPE_CHECKING:
     from lanternfall.scheduler.scheduler import Scheduler
 
-_LISTED_REQUESTS = 6
 _FIRST_WRITE_S = 10.0  # A new scheduler may take this long to find out whether the store takes writes.
 
 
@@ -52,7 +52,7 @@ class RequestStats(Struct, frozen=True, gc=False):
     id: str
     at_s: float
     scheduler: str
-    status: Status | Literal["unknown"]  # Of its connections to this scheduler.
+    status: Ending | Literal["running"]  # Of its connection to this scheduler.
     prompt_tokens: int
     cached_tokens: int | None
     transport: ReportedTransport | None
@@ -87,7 +87,7 @@ class StatsSnapshot(Struct, frozen=True):
 
 
 def stats(
-    scheduler: "Scheduler", metrics: Metrics, request_log: Writer, keyring: Keyring, ask: StatsQuery
+    scheduler: "Scheduler", metrics: Metrics, recent: Sequence[Outcome], keyring: Keyring, ask: StatsQuery
 ) -> StatsSnapshot:
     counters, cluster_state = scheduler.counters, scheduler.cluster_state
     is_starting = scheduler.io.now_s() < scheduler.started_s + _FIRST_WRITE_S
@@ -112,7 +112,6 @@ def stats(
         for name, region in cluster_state.regions.items()
         if name in ask.regions
     }
-    started_ms = 1000 * (time.time() - (scheduler.io.now_s() - scheduler.started_s))
     return StatsSnapshot(
         scheduler.io.me.incarnation,
         scheduler.io.now_s() - scheduler.started_s,
@@ -121,7 +120,7 @@ def stats(
         {**metrics.transports},
         metrics.first_token_s.buckets(),
         regions,
-        [_request(packed, started_ms) for packed in request_log.newest(_LISTED_REQUESTS)],
+        [_request(outcome) for outcome in reversed(recent)],
         metrics.store_writable() or (None if is_starting else False),
         metrics.unlogged_records(),
         metrics.token_s.buckets(),
@@ -156,17 +155,15 @@ def _pod(pod: PodState) -> PodStats:
     )
 
 
-def _request(packed: bytes, started_ms: float) -> RequestStats:
-    records = unpack(packed)
-    first, last = records[0], summarize(records) or records[0]
-    was_cut_short = last.status == "running" and last.at_ms < started_ms  # By a crash.
+def _request(outcome: Outcome) -> RequestStats:
+    leg = outcome.leg
     return RequestStats(
-        first.id,
-        first.at_ms / 1000,
-        first.scheduler,
-        "unknown" if was_cut_short else last.status,
-        last.prompt_tokens,
-        last.cached_tokens,
-        next((record.placement.transport for record in records if record.placement), None),
-        any(record.event in ("moved", "resumed") for record in records),
+        leg.request.id,
+        leg.opened_ms / 1000,
+        leg.scheduler,
+        outcome.ending or "running",
+        outcome.prompt_tokens,
+        outcome.cached_tokens,
+        outcome.plans[0][1].transport if outcome.plans else None,
+        bool(leg.leg) or len(outcome.plans) > 1,
     )

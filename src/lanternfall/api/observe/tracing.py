@@ -18,8 +18,9 @@ from urllib.parse import urlsplit
 from zlib import crc32
 
 from lanternfall.api.observe.metrics import Metrics
-from lanternfall.api.reply.writer import ResponseStream
-from lanternfall.api.request_log.records import Event
+from lanternfall.api.reply.stream import ResponseStream
+from lanternfall.api.observe.traces import RequestTrace, context_of, is_sampled
+from lanternfall.records.facts import Ending
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.placement import Placement
@@ -28,66 +29,6 @@ if TYPE_CHECKING:
     from lanternfall.api.observe.otlp import Collector
 
 log = logging.getLogger("lanternfall.requests")
-
-
-@dataclass(slots=True)
-class RequestTrace:
-    """What happened to one request on one connection. It holds no prompt, reply or key."""
-
-    request_id: str
-    tenant: str
-    traceparent: bytes
-    chat: bool
-    connection_number: int  # How many times it had been resumed.
-    event: Event
-    reason: str
-    prompt_tokens: int
-    cached_tokens: int | None
-    completion_tokens: int
-    arrived_s: float  # Times are monotonic, and 0 for what never happened.
-    accepted_s: float
-    first_token_s: float
-    ended_s: float
-    plans: list[tuple[float, Placement]]  # The first, and one for each failover or migration.
-
-    @property
-    def status(self) -> str:
-        return "refused" if self.event == "failed" and not self.accepted_s else self.event
-
-
-# W3C Trace Context. A later version may add fields, and ids of all zeros mean nothing.
-_TRACEPARENT = re.compile(
-    rb"(?!ff)(?P<version>[0-9a-f]{2})-(?!0{32})(?P<trace>[0-9a-f]{32})-(?!0{16})(?P<parent>[0-9a-f]{16})"
-    rb"-(?P<flags>[0-9a-f]{2})(?P<more>-.*)?"
-)
-
-
-class TraceContext(NamedTuple):
-    """The trace that a request belongs to.
-
-    A caller's `traceparent` decides that, and whether it is sampled. Otherwise both follow from the request's id,
-    so every scheduler that a stream is resumed at comes to the same answer without being told.
-    """
-
-    trace_id: bytes
-    parent_id: bytes  # Empty if the trace starts here.
-
-
-def is_sampled(request_id: str, traceparent: bytes, ratio: float) -> bool:
-    if traceparent and (header := _read(traceparent)):
-        return bool(int(header["flags"], 16) & 1)
-    return crc32(request_id.encode()) < ratio * 2**32
-
-
-def context_of(request_id: str, traceparent: bytes) -> TraceContext:
-    if header := _read(traceparent):
-        return TraceContext(bytes.fromhex(header["trace"].decode()), bytes.fromhex(header["parent"].decode()))
-    return TraceContext(blake2s(request_id.encode(), digest_size=16).digest(), b"")
-
-
-def _read(traceparent: bytes) -> re.Match[bytes] | None:
-    header = _TRACEPARENT.fullmatch(traceparent.strip())
-    return None if header and header["version"] == b"00" and header["more"] else header
 
 
 _DEFAULT_RATIO = "0.01"
@@ -132,7 +73,7 @@ class Tracer:
         self._to_log: list[RequestTrace] = []
         self._to_trace: list[RequestTrace] = []
 
-    def note(self, stream: ResponseStream, event: Event, reason: str) -> None:
+    def note(self, stream: ResponseStream, event: Ending, reason: str) -> None:
         """The only part that is on the request path."""
         parsed, collector = stream.parsed, self._collector
         traced = collector is not None and is_sampled(
@@ -143,7 +84,7 @@ class Tracer:
             traced = False
         if traced:
             self._to_trace.append(_trace(stream, event, reason))
-        if not traced and event == "completed" and not stream.connection_number and len(stream.plans) < 2:
+        if not traced and event == "completed" and not stream.outcome.leg.rank and len(stream.outcome.plans) < 2:
             return
         if len(self._to_log) < MAX_LINES:
             self._to_log.append(_trace(stream, event, reason))
@@ -184,24 +125,24 @@ class Tracer:
             self._metrics.lost_traces += len(traces)
 
 
-def _trace(stream: ResponseStream, event: Event, reason: str) -> RequestTrace:
+def _trace(stream: ResponseStream, event: Ending, reason: str) -> RequestTrace:
     parsed = stream.parsed
     return RequestTrace(
         request_id=parsed.signed_id.id,
         tenant=parsed.account.name,
         traceparent=parsed.traceparent[:_MAX_TRACEPARENT_BYTES],
-        chat=parsed.chat,
-        connection_number=stream.connection_number,
+        operation=parsed.dialect.operation,
+        connection_number=stream.outcome.leg.rank,
         event=event,
         reason=reason,
-        prompt_tokens=stream.prompt_tokens,
-        cached_tokens=stream.cached_tokens,
+        prompt_tokens=stream.outcome.prompt_tokens,
+        cached_tokens=stream.outcome.cached_tokens,
         completion_tokens=stream.sse_encoder.position,
         arrived_s=parsed.request.arrived_s,
         accepted_s=stream.accepted_s,
-        first_token_s=stream.first_token_s,
+        first_token_s=stream.outcome.first_token_s,
         ended_s=time.monotonic(),
-        plans=stream.plans,
+        plans=stream.outcome.plans,
     )
 
 

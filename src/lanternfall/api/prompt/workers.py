@@ -18,6 +18,7 @@ from hashlib import blake2s
 from typing import TYPE_CHECKING, TypeVar
 
 from lanternfall.api import errors
+from lanternfall.api.dialects.base import Dialect
 from lanternfall.api.errors import BUG, CROWDED, ApiError
 from lanternfall.api.http.connection import MAX_WAIT_FOR_CPU_S, HttpConnection, HttpRequest
 from lanternfall.api.intake import ParsedRequest, Preprocessor
@@ -214,10 +215,11 @@ class EngineRendering:
         scheduler.handlers[Rendered] = self._on_rendered
 
     async def parse(
-        self, connection: HttpConnection, http: HttpRequest, account: Account, chat: bool
+        self, connection: HttpConnection, http: HttpRequest, account: Account, dialect: Dialect
     ) -> ParsedRequest:
+        chat = dialect.is_chat
         work = self._worker(connection, http, self._preprocessor.most_renderings(http, account))
-        parsed = partial(self._preprocessor.parse, http, account, chat)
+        parsed = partial(self._preprocessor.parse, http, account, dialect)
         body = await work(partial(self._preprocessor.to_render, http, chat, account.cache_domain))
         if body is None:
             return await work(parsed)

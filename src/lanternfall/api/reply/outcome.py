@@ -6,7 +6,7 @@ what its event id says.
 
 import random
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from enum import Enum, auto
 from typing import cast
 
@@ -53,11 +53,11 @@ class Outcome:
         # Whether the next attempt only makes the same reply again. Otherwise it follows a fault, and branches.
         self.keeps_branch = False
         self.ending: Ending | None = None
+        self.is_recorded = False
         self._hit = Hit.FIXED if token else Hit.MEASURED
         self._inherited = self._outline_plans() if token else ()
         self._dating = Dating.WAITING
         self._token_ms = 0
-        self._is_recorded = False
         rank = 0
         if token:
             # Of two tries from one event, only their client can say which it sent later.
@@ -80,6 +80,7 @@ class Outcome:
             attempt=0,
             branch=0,
         )
+        self.last_fact = self.leg
 
     @property
     def is_known_to_have_completed(self) -> bool:
@@ -146,7 +147,6 @@ class Outcome:
 
     def note_first_token(self, now_s: float) -> None:
         self.first_token_s = now_s
-        self.keeps_branch = False
         if self._hit is Hit.PLANNED:
             self._hit = Hit.MEASURED
 
@@ -159,7 +159,7 @@ class Outcome:
 
     def adopt(self, attempt: int, branch: int, outline: Outline) -> None:
         """Goes on with another leg's attempt."""
-        if outline != self.outline:
+        if outline != self.outline or self.plans:
             self.outline = outline
             self.plans = []
             self._inherited = self._outline_plans()
@@ -195,9 +195,9 @@ class Outcome:
         """Records the leg as it is now, and waits for nothing."""
         self._records.writer.record(self._next_fact())
 
-    def save(self, not_after_ms: int) -> Awaitable[bool]:
-        """Records the leg as it is now, and gives whether that was safe by then."""
-        return self._records.writer.save(self._next_fact(), not_after_ms)
+    async def save(self, not_after_ms: int) -> bool:
+        """Records the leg as it is now, and returns whether that could be done by then."""
+        return await self._records.writer.save(self._next_fact(), not_after_ms)
 
     def complete(self, reason: str, keeper: str, then: Callable[[], None]) -> None:
         """Calls `then` once the completion is safely on record, or has waited as long as it may."""
@@ -211,14 +211,15 @@ class Outcome:
         self.leg = replace(self.leg, reason=reason)
         if is_after_fault and self.leg.is_latest and not self.keeps_branch:
             self._begin_attempt()  # Its client has been told of the failure, whatever the old attempt goes on to do.
-        if self._is_recorded:
+        if self.is_recorded:
             self.record()
 
     def _next_fact(self) -> Fact:
-        if self._is_recorded:
+        if self.is_recorded:
             self.leg = replace(self.leg, step=self.leg.step + 1)
-        self._is_recorded = True
-        return self.so_far()
+        self.is_recorded = True
+        self.last_fact = self.so_far()
+        return self.last_fact
 
     def _begin_attempt(self) -> None:
         number = random.randrange(1, 2**32)

@@ -9,7 +9,8 @@ import asyncio
 import logging
 import time
 from array import array
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Protocol
@@ -81,6 +82,7 @@ class ResponseStream:
         self.slot: int | None = None
         self.accepted_s = 0.0  # 0 until its `200` is written.
         self.closed = False
+        self.is_hit_counted = parsed.resume_token is not None  # In the metrics, here or at an earlier scheduler.
         self.move_to = ""  # The hint that goes with its refusal, if it is refused.
         self.source = source_for(parsed, services.tokenizer)
         self.writer = EventWriter(connection, parsed, services.id_signer)
@@ -127,10 +129,17 @@ class ResponseStream:
             return
         self.renew_id()
         if self.outcome.leg.resumes is Resumes.ANY_REPLY:
-            # The old attempt may be running on with other tokens, and only this record keeps a resume from those.
-            self.hold_until(self.outcome.save(self.parsed.signed_id.deadline_ms))
+            self._save_move()
         elif not self.is_held:
             self.outcome.record()
+
+    def adopt(self, attempt: int, branch: int, outline: Outline) -> None:
+        """Goes on with another connection's attempt."""
+        before = self.outcome.leg.attempt
+        self.outcome.adopt(attempt, branch, outline)
+        self.renew_id()
+        if self.outcome.leg.attempt != before:
+            self._save_move()
 
     def take(self, tokens: list[int], end: int) -> None:
         source = self.source
@@ -141,6 +150,7 @@ class ResponseStream:
             self.fail(DEADLINE)
             return
         source.take(tokens, end)
+        self.outcome.keeps_branch &= not tokens
         if source.end and self.parsed.is_resumable:
             self._reply = self._owner.reply_so_far(self)
         if source.has_matched_stop:
@@ -151,8 +161,7 @@ class ResponseStream:
         """Sends a changed id. A reply that is not streamed has no tokens to carry it, so an empty event does."""
         if not (self.parsed.is_resumable and self.accepted) or self.closed:
             return
-        self.sse_encoder.write = None
-        if not (self.parsed.streamed or self.connection.congested):
+        if self._sign() and not (self.parsed.streamed or self.connection.congested):
             self.connection.send(self._empty_event())
 
     def can_finish_from(self, reply: KeepReply) -> bool:
@@ -166,7 +175,7 @@ class ResponseStream:
         if self.source.load_deltas(reply.deltas, reply.tokens):
             self._withdraw_for_good()
             self.source.start_afresh()
-            self.outcome.adopt(reply.attempt, reply.branch, Outline(*reply.plan))
+            self.adopt(reply.attempt, reply.branch, Outline(*reply.plan))
             self.outcome.note_completed_elsewhere()
             self.take(array("I", reply.tokens)[self.sse_encoder.position :].tolist(), reply.end)
 
@@ -178,26 +187,27 @@ class ResponseStream:
         self._holds -= 1
         self.on_flow()
 
-    def hold_until(self, saving: Awaitable[bool]) -> None:
-        """Writes no more of the reply until a record is saved. Keep-alives go on."""
+    def _save_move(self) -> None:
+        """The old attempt may be running on with other tokens, and only this record keeps a resume from those."""
 
-        async def wait() -> None:
-            await asyncio.wait([saved], timeout=self.parsed.request.give_up_s - time.monotonic())
-            if saved.done() and saved.result():
+        async def save() -> None:
+            is_saved = False
+            with suppress(TimeoutError):
+                async with asyncio.timeout(max(self.parsed.request.give_up_s - time.monotonic(), _TRAVEL_S / 2)):
+                    is_saved = await self.outcome.save(self.parsed.signed_id.deadline_ms)
+            if is_saved:
                 self.release()
             else:
                 self.fail(DEADLINE)
 
-        saved = asyncio.ensure_future(saving)
         self.hold()
-        self.start(wait()).add_done_callback(lambda _: saved.cancel())
+        self.start(save())
 
-    def start(self, job: Coroutine[None, None, None]) -> asyncio.Task[None]:
+    def start(self, job: Coroutine[None, None, None]) -> None:
         """Runs a task for as long as the stream is open."""
         task = asyncio.create_task(job)
         task.add_done_callback(self._on_task_done)
         self._tasks = (*[each for each in self._tasks if not each.done()], task)
-        return task
 
     def _on_task_done(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled():
@@ -353,7 +363,7 @@ class ResponseStream:
         if not (reply and self.writer.has_sent_start_of(reply)) or (deltas := self.source.packed_deltas()) is None:
             return ""
         tokens = reply[: self.sse_encoder.position * TOKEN_BYTES]
-        plan, end = tuple(self.outcome.outline), self.source.end_to_keep
+        plan, end = self.outcome.outline, self.source.end_to_keep
         return self._kept.keep(KeepReply(leg.request.id, tokens, end, plan, leg.attempt or 0, leg.branch or 0, deltas))
 
     def _on_recorded(self) -> None:
@@ -392,9 +402,11 @@ class ResponseStream:
         token = self.parsed.resume_token
         return self.writer.event(frame, _NO_TEXT.tokens, token.end if token else GOES_ON)
 
-    def _sign(self) -> None:
-        if self.parsed.is_resumable:
-            self.writer.sign(self.outcome.stem(self.parsed.request.identity, self.source.mark, self._encoder.mark))
+    def _sign(self) -> bool:
+        """Brings the next event's id up to date, and returns whether that changed it."""
+        return self.parsed.is_resumable and self.writer.sign(
+            self.outcome.stem(self.parsed.request.identity, self.source.mark, self._encoder.mark)
+        )
 
     def _plan_header(self) -> bytes:
         if not self.outcome.plans:

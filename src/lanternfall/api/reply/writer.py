@@ -32,25 +32,28 @@ def escape_vocabulary(detokenizer: IncrementalDetokenizer) -> list[bytes | None]
 class EventWriter:
     """Writes one reply's server-sent events. Its `sse_encoder` holds the position and digest of all that is sent."""
 
-    __slots__ = ("_connection", "_digest_key", "_id_line", "_id_signer", "_parsed", "_preamble", "sse_encoder")
-
     def __init__(self, connection: HttpConnection, parsed: ParsedRequest, id_signer: IdSigner) -> None:
         self._connection = connection
         self._parsed = parsed
         self._id_signer = id_signer
         self._digest_key = id_signer.digest_key(parsed.request.id)
+        self._stem: Stem | None = None
         self._id_line = b""
         self._preamble = b""  # What must be written together with the next event.
         token = parsed.resume_token
         position, digest = (token.position, token.digest) if token else (0, 0)
         self.sse_encoder = SseEncoder(position, digest, self._digest_key, parsed.request.deadline_s)
 
-    def sign(self, stem: Stem) -> None:
-        """Gives the following events ids with that stem."""
+    def sign(self, stem: Stem) -> bool:
+        """Gives the following events ids with that stem, and returns whether it is a new one."""
+        if stem == self._stem:
+            return False
+        self._stem = stem
         spelled = stem.spell(self._parsed.request.id)
         self._id_line = b"id: %b%b\n" % (spelled, HOLE)
         self.sse_encoder.key = self._id_signer.event_key(self._parsed.fingerprint, spelled)
         self.sse_encoder.write = None
+        return True
 
     def allow_native(self, pattern: bytes | None) -> None:
         """Lets `write_rows` write events of that pattern by itself, if nothing here needs to see them."""

@@ -21,11 +21,12 @@ from typing import NamedTuple
 
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.native.events import unseal
-from lanternfall.records.facts import RequestRef
+from lanternfall.records.facts import RESUMABLE_FOR_MS, RequestRef
 
 _REQUEST_ID_FIELDS = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
 _ARRIVAL_BITS = 48  # The other 16 bits of that field are the high bits of the time allowed.
 _MAX_LEFT_MS = 2**32 - 1  # An event id carries this when 49 days or more are left.
+_EXPIRY_SLACK_MS = 60_000  # For clocks that disagree.
 _REQUEST_ID_MAC_BYTES = 12
 _REQUEST_ID_PATTERN = "req-[A-Za-z0-9_-]{48}"
 _EVENT_ID_VERSION = 2
@@ -106,6 +107,11 @@ class ResumeToken:
         if self.stem.dating is Dating.STREAMING and self.left_ms < _MAX_LEFT_MS:
             return max(self.signed_id.deadline_ms - self.left_ms, self.signed_id.arrived_ms)
         return self.signed_id.arrived_ms + self.stem.token_ms
+
+    @property
+    def expires_ms(self) -> int:
+        """A request with a distant deadline is settled a day after its last ending, and no resume may follow."""
+        return self.token_at_ms + RESUMABLE_FOR_MS - _EXPIRY_SLACK_MS
 
     def allowed_ms(self, now_ms: int) -> int:
         """How long a resume may run."""

@@ -24,11 +24,12 @@ from lanternfall.api.errors import ApiError
 from lanternfall.api.reply.stream import LATE_MARGIN_S, ReplyServices, ResponseStream
 from lanternfall.api.resume import rules
 from lanternfall.api.resume.ids import Dating, ResumeToken
+from lanternfall.native.events import digest_of
 from lanternfall.protocol.peers import KeepReply
 from lanternfall.protocol.reply import UNKNOWN_EXTENT
 from lanternfall.protocol.request import Resume
 from lanternfall.protocol.tokens import TOKEN_BYTES
-from lanternfall.records.facts import LATEST_WITHIN_MS, RESUMABLE_FOR_MS, Fact, Resumes
+from lanternfall.records.facts import LATEST_WITHIN_MS, Fact, Resumes
 
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 _CLOCK_SLACK_MS = 2000  # An event's time is read on other clocks than the one that settles its request.
@@ -38,7 +39,13 @@ _FIRST_TOKEN_S = 0.15  # A latest resume with no token by then looks for a kept 
 _VIEW_TRIPS, _MIN_VIEW_S = 4, 0.75  # A view that takes longer than these is held up by a fault.
 _ASK_AGAIN_S, _AWAIT_ENDS_S = 0.25, 3.0  # An open leg whose client has left ends within moments, if it can.
 _UNPACED_RESUMES, _PACE_S, _MAX_COUNTED_REQUESTS = 200, 0.5, 20_000
+_FREE_FACTS, _FACT_CPU_S = 16, 20e-6
 _UNKNOWN_EXTENT = ApiError(UNKNOWN_EXTENT.status, UNKNOWN_EXTENT.code, UNKNOWN_EXTENT.message)
+
+
+def reading_cpu_s(facts: list[Fact]) -> float:
+    """Returns what a tenant is charged for a view. It can make a history long, whereas a fault adds few facts."""
+    return max(len(facts) - _FREE_FACTS, 0) * _FACT_CPU_S
 
 
 class Pace:
@@ -107,102 +114,114 @@ class Resolver:
         elif self._on_stop is _OnStop.CHECK and attempt:
             pod_runs = {attempt.pod_run, outcome.pod_run(self._token.stem.plan.decode_pod)}
             if 0 in pod_runs or len(pod_runs) == 1:  # Otherwise the pod has restarted, which is a fault.
-                self._set_back(None)
+                self._take_back()
+                self._setbacks.put_nowait(None)
 
     def on_failure(self, error: ApiError) -> None:
-        """The core has given up. A reply that was completed on another connection may still be had."""
-        self._set_back(error)
+        """Takes the core's word that it has given up. A reply that completed elsewhere may still be had."""
+        if self._stream.outcome.leg.resumes is Resumes.SAME_REPLY or not self._timeout:
+            self._stream.fail(error)
+        elif not self._stream.is_over:
+            self._take_back()
+            self._setbacks.put_nowait(error)
 
     async def _run(self, is_late: bool) -> None:
         stream, request = self._stream, self._request
-        left_s = request.give_up_s - time.monotonic()
-        if is_late or self._token.end:
-            # Its client has no time for yet another scheduler, so a narrower margin will do.
-            to_deadline_s = request.deadline_s - time.monotonic()
-            left_s = max(to_deadline_s - LATE_MARGIN_S, to_deadline_s * _LAST_WAIT_SHARE)
+        within_s = request.give_up_s - time.monotonic()
+        if is_late:  # Its client has no time for yet another scheduler, so a narrower margin will do.
+            left_s = request.deadline_s - time.monotonic()
+            within_s = min(_WORLD_TRIP_S, max(left_s - LATE_MARGIN_S, left_s * _LAST_WAIT_SHARE))
         try:
-            async with asyncio.timeout(None if self._token.end else min(left_s, _WORLD_TRIP_S) if is_late else left_s) as self._timeout:
+            async with asyncio.timeout(max(within_s, _PACE_S) if self._token.end else within_s) as self._timeout:
                 await self._pace.wait_for_turn(request.id)
                 if self._token.end:
-                    self._release_ending()
+                    self._serve_ending()
                 elif is_late:
                     await self._serve_if_completed()
                 else:
-                    stream.start(self._make_last_try())
                     await self._serve()
-                await asyncio.Event().wait()  # The stream cancels this task when it closes.
+                await asyncio.Event().wait()  # Until the stream closes, and cancels this task.
         except TimeoutError:
-            if stream.is_held or not stream.is_over:
+            if stream.is_held or not stream.is_over:  # A slow reader of a whole reply has until the deadline.
                 stream.fail(errors.DEADLINE)
         finally:
             self._timeout = None
 
-    def _release_ending(self) -> None:
+    def _serve_ending(self) -> None:
         """A resume from the last event is sent no token, so it waits only as any ending does."""
         if attempt := self._token.stem.attempt:
             self._stream.outcome.adopt(attempt.number, attempt.branch, self._token.stem.plan)
         self._stream.release()
 
     async def _serve(self) -> None:
-        stream, outcome = self._stream, self._stream.outcome
-        if outcome.leg.resumes is Resumes.SAME_REPLY:
-            await self._serve_once_saved(self._resume, self._usable_until_ms)
-            error = await self._setbacks.get()
-        elif outcome.leg.is_latest:
-            error = await self._serve_latest()
-        else:
-            error = await self._serve_checked()
-        await self._finish_if_kept()
-        if stream.is_over:
-            stream.release()
-        else:
-            stream.fail(error or errors.MISMATCH)
+        stream, leg = self._stream, self._stream.outcome.leg
+        stream.start(self._make_last_try())
+        if leg.resumes is Resumes.SAME_REPLY:
+            self._attach(self._resume)
+            await self._open()
+            return
+        error = await (self._serve_latest() if leg.is_latest else self._serve_checked())
+        with suppress(TimeoutError):
+            async with asyncio.timeout(min(self._longest_view_s(), self._left_s / 2)):
+                await self._finish_if_kept()
+        if not stream.is_over:
+            stream.fail(error)
 
-    async def _serve_latest(self) -> ApiError | None:
-        """Returns the error that would end the resume. The stream is then held."""
-        stream, resume = self._stream, replace(self._resume, is_sure=True)
+    async def _serve_latest(self) -> ApiError:
+        """Returns only if the resume has failed."""
+        stream = self._stream
         self._on_stop = _OnStop.CHECK
-        self._attach(resume)
+        self._attach(replace(self._resume, is_sure=True))
         if not await stream.outcome.save(min(self._recent_until_ms, self._usable_until_ms)):
             self._take_back()
+            self._setbacks = asyncio.Queue()
             stream.outcome.give_up_being_latest()
             return await self._serve_checked()
         stream.release()
         stream.start(self._finish_if_slow())
         if error := await self._setbacks.get():
             return error
-        with suppress(TimeoutError):
+        try:
             async with asyncio.timeout(self._longest_view_s()):
-                facts = await self._view()
-            return await self._serve_checked(facts)
-        self._on_stop = _OnStop.FAIL_OVER  # Only a fault keeps the records from it.
-        self._attach(replace(self._resume, is_sure=True))
-        stream.release()
-        return await self._setbacks.get()
+                facts = await self._complete_view()
+        except TimeoutError:  # Only a fault keeps the records from it, so it may branch after all.
+            self._on_stop = _OnStop.FAIL_OVER
+            self._attach(replace(self._resume, is_sure=True))
+            return await self._setbacks.get() or errors.MISMATCH
+        return await self._follow_records(facts)
 
-    async def _serve_checked(self, facts: list[Fact] | None = None) -> ApiError | None:
-        """Returns the error that would end the resume. The stream is then held."""
-        stream, outcome = self._stream, self._stream.outcome
-        if facts is None:
-            await self._save()
-            facts = await self._view()
-        patient_until_s = time.monotonic() + _AWAIT_ENDS_S
+    async def _serve_checked(self) -> ApiError:
+        """Returns only if the resume has failed."""
+        await self._open()
+        return await self._follow_records(await self._complete_view())
+
+    async def _follow_records(self, facts: list[Fact]) -> ApiError:
+        stream, patient_until_s = self._stream, time.monotonic() + _AWAIT_ENDS_S
         while True:
-            decision = rules.decide(facts, outcome.so_far(), self._token, says_latest=stream.parsed.says_latest)
+            own = stream.outcome.so_far()
+            decision = rules.decide(facts, own, self._token, says_latest=stream.parsed.says_latest)
             if decision is rules.Refusal.OVERTAKEN:
                 return errors.MISMATCH
             if isinstance(decision, rules.Attach):
-                await self._follow(decision)
+                if decision.completion:  # Its pod may have forgotten it, and could not make it again.
+                    await self._finish_from(decision.completion)
+                self._follow(decision)
                 if (error := await self._setbacks.get()) != _UNKNOWN_EXTENT:
-                    return error
-            if time.monotonic() > min(patient_until_s, self._request.give_up_s - 2 * _ASK_AGAIN_S):
+                    return error or errors.MISMATCH
+            if time.monotonic() > patient_until_s or self._left_s < 2 * _ASK_AGAIN_S:
                 return _UNKNOWN_EXTENT
             await asyncio.sleep(_ASK_AGAIN_S)
-            facts = await self._view()
+            facts = await self._complete_view()
 
-    async def _follow(self, attach: rules.Attach) -> None:
-        stream, outcome = self._stream, self._stream.outcome
-        furthest = max(attach.sent, default=None)
+    def _follow(self, attach: rules.Attach) -> None:
+        stream, furthest = self._stream, max(attach.sent, default=None)
+        if stream.is_over:
+            return
+        stream.adopt(attach.attempt, attach.branch, attach.outline)
+        if attach.completion:
+            stream.outcome.note_completed_elsewhere()
+        stream.outcome.keeps_branch = attach.is_sure
+        self._on_stop = _OnStop.MAKE_AGAIN
         resume = replace(
             self._resume,
             decode_pod=attach.outline.decode_pod,
@@ -212,20 +231,7 @@ class Resolver:
             has_ended=attach.has_ended,
             is_checked=True,
         )
-        if not stream.is_over:
-            outcome.adopt(attach.attempt, attach.branch, attach.outline)
-            outcome.keeps_branch = attach.is_sure
-            self._on_stop = _OnStop.MAKE_AGAIN
-            self._request.resume = resume
-        if attach.completion:  # Its pod may have forgotten it, and could not make it again.
-            outcome.note_completed_elsewhere()
-            await self._finish_from(attach.completion)
-        await self._serve_once_saved(resume, self._usable_until_ms)
-
-    async def _serve_once_saved(self, resume: Resume, not_after_ms: int) -> None:
         self._attach(resume)
-        await self._save()
-        self._stream.release()
 
     async def _serve_if_completed(self) -> None:
         """Serves a resume so late that an earlier connection may have been told that the request timed out.
@@ -233,14 +239,112 @@ class Resolver:
         Nothing may be added to a reply that has ended, even if its pod went on to finish it. But one that is on
         record as completed is owed its end until the deadline.
         """
-        stream, request = self._stream, self._request
-        if time.monotonic() > request.deadline_s:
+        stream = self._stream
+        if time.monotonic() > self._request.deadline_s:
             raise TimeoutError
-        stream.hold_until_saved()
-        completion = await self._finish_if_kept(extends=True)
-        if not (stream.is_over or (completion and request.give_up_s > time.monotonic())):
+        stream.start(self._open())
+        completion = await self._finish_if_kept(extends_time=True)
+        if completion and self._left_s > 0:
+            self._follow(rules.attach_to(completion, self._token))
+        elif not stream.is_over:
             raise TimeoutError
-        if completion and not stream.is_over:
-            sent = completion.position, completion.digest
-            self._attach(replace(self._resume, sent=sent, is_sure=True, has_ended=True))
-        stream.release()
+
+    async def _make_last_try(self) -> None:
+        """Looks for a kept reply shortly before the resume is given up, perhaps waiting for a place or a pod."""
+        request = self._request
+        # The answers have as long to come as an error would have to arrive.
+        await asyncio.sleep(self._left_s - (request.deadline_s - request.give_up_s))
+        await self._finish_if_kept(extends_time=True)
+
+    async def _finish_if_slow(self) -> None:
+        await asyncio.sleep(_FIRST_TOKEN_S)
+        if not self._stream.outcome.first_token_s:
+            await self._finish_if_kept()
+
+    async def _finish_if_kept(self, *, extends_time: bool = False) -> Fact | None:
+        """Finishes the reply from a scheduler's copy, if it has completed. Returns the record of that, if found."""
+        stream = self._stream
+        may_be_any = stream.outcome.leg.resumes is Resumes.SAME_REPLY or stream.outcome.leg.is_latest
+        if may_be_any and (own := self._services.kept.recall(self._request.id)):
+            self._finish_with(own)
+        if stream.is_over:
+            return None
+
+        def completion_in(facts: list[Fact]) -> Fact | None:
+            return rules.completion_to_repeat(facts, stream.outcome.leg, says_latest=stream.parsed.says_latest)
+
+        views = self._services.records.views
+        view = await views.view(self._token.signed_id, lambda facts: completion_in(facts) is not None)
+        if completion := completion_in(view.facts):
+            if extends_time:
+                self._narrow_margin()
+            await self._finish_from(completion)
+        return completion
+
+    async def _finish_from(self, completion: Fact) -> None:
+        def fits(reply: KeepReply) -> bool:
+            is_that_one = len(reply.tokens) == completion.position * TOKEN_BYTES
+            is_that_one = is_that_one and digest_of(reply.tokens, self._resume.digest_key) == completion.digest
+            return is_that_one and self._stream.can_finish_from(reply)
+
+        holders = completion.scheduler, completion.keeper
+        if reply := await self._services.kept.fetch(self._request.id, holders, fits):
+            self._finish_with(reply)
+
+    def _finish_with(self, reply: KeepReply) -> None:
+        started_s = time.monotonic()
+        self._stream.finish_from(reply)
+        self._stream.parsed.account.quota.cpu.charge_delivery(started_s)
+
+    def _narrow_margin(self) -> None:
+        """Gives a reply that has completed more time, since no other scheduler could do better with it."""
+        request, timeout = self._request, self._timeout
+        request.margin_s = min(LATE_MARGIN_S, request.deadline_s - request.give_up_s)
+        if timeout and not timeout.expired() and (at_s := timeout.when()):
+            timeout.reschedule(max(at_s, asyncio.get_running_loop().time() + self._left_s))
+
+    async def _open(self) -> None:
+        if await self._stream.outcome.save(self._usable_until_ms):
+            self._stream.release()
+        else:
+            self._stream.fail(errors.DEADLINE)
+            raise asyncio.CancelledError
+
+    def _attach(self, resume: Resume) -> None:
+        if not self._stream.is_over:
+            self._request.resume = resume
+            self._submit(self._stream)
+
+    def _take_back(self) -> None:
+        """Takes the stream out of the core. It will be submitted again from the last token that it has sent."""
+        stream, sent = self._stream, self._stream.sse_encoder
+        known = self._withdraw(stream)[: sent.position * TOKEN_BYTES]
+        stream.source.start_afresh()
+        if sent.position != self._resume.position:
+            self._resume = replace(self._resume, position=sent.position, digest=sent.digest, tokens=b"")
+        if self._resume.matches(known):
+            self._resume = replace(self._resume, tokens=known)
+
+    async def _complete_view(self) -> list[Fact]:
+        facts = await self._services.records.views.complete_view(self._token.signed_id)
+        self._stream.parsed.account.quota.cpu.charge(time.monotonic(), reading_cpu_s(facts))
+        return facts
+
+    def _longest_view_s(self) -> float:
+        rtt_ms = max((link.rtt_ms for link in self._services.node.config.fleet.links), default=0)
+        return max(_MIN_VIEW_S, _VIEW_TRIPS * rtt_ms / 1000)
+
+    def _now_ms(self) -> int:
+        return self._services.records.clock.now_ms()
+
+    @property
+    def _left_s(self) -> float:
+        return self._request.give_up_s - time.monotonic()
+
+    @property
+    def _recent_until_ms(self) -> int:
+        return self._token.token_at_ms + LATEST_WITHIN_MS - _CLOCK_SLACK_MS
+
+    @property
+    def _usable_until_ms(self) -> int:
+        return min(self._token.signed_id.deadline_ms, self._token.expires_ms)

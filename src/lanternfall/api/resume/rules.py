@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from lanternfall.api.resume.ids import Outline, ResumeToken
-from lanternfall.records.facts import Fact
+from lanternfall.records.facts import Fact, Resumes
 from lanternfall.records.outcome import latest_rank, legs_of, standing, with_first_leg
 
 
@@ -30,12 +30,7 @@ class Attach:
     completion: Fact | None
 
 
-def other_standing_legs(facts: list[Fact], own: Fact) -> list[Fact]:
-    legs = standing(with_first_leg(legs_of([*facts, own])))
-    return [leg for leg in legs if leg.leg != own.leg]
-
-
-def completion_among(legs: list[Fact]) -> Fact | None:
+def _completion_among(legs: list[Fact]) -> Fact | None:
     """Returns the completion that the request's outcome would count."""
     completions = [leg for leg in legs if leg.ending == "completed"]
     return min(completions, key=lambda leg: (leg.position, -leg.rank), default=None)
@@ -45,20 +40,39 @@ def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: boo
     """`facts` is a complete view. `says_latest` is the client's word that it has nothing beyond its event."""
     if own.rank < latest_rank(facts):
         return Refusal.OVERTAKEN
-    others = other_standing_legs(facts, own)
+    others = [leg for leg in standing(with_first_leg(legs_of([*facts, own]))) if leg.leg != own.leg]
     open_legs = [] if says_latest else [leg for leg in others if not leg.ending]
     # A first leg that is not on record has not moved, or its move would be.
     open_attempts = {leg.attempt if leg.leg else leg.attempt or 0 for leg in open_legs} - {None}
-    completion = completion_among(others)
+    completion = _completion_among(others)
     source = token.stem.attempt
     candidates = [(source.number if source else 0, source.branch if source else 0, token.stem.plan)]
     for leg in sorted(others, key=lambda leg: (leg is completion, leg.position, leg.rank)):
         if leg.attempt is not None and leg.plans and (leg.position >= token.position or not leg.ending):
-            plan = leg.plans[-1]
-            outline = Outline(plan.prefill_pod, plan.decode_pod, plan.transport, plan.reason)
-            candidates.append((leg.attempt, leg.branch or 0, outline))
+            candidates.append((leg.attempt, leg.branch or 0, _outline_of(leg)))
     if not (candidates := [each for each in candidates if open_attempts <= {each[0]}]):
         return Refusal.UNSETTLED
     sent = [(leg.position, leg.digest) for leg in others if leg.position > token.position or leg is completion]
     has_failed = not says_latest and any(leg.ending == "failed" for leg in others)
     return Attach(*candidates[-1], frozenset(sent), not open_legs, bool(completion) or has_failed, completion)
+
+
+def completion_to_repeat(facts: list[Fact], own: Fact, *, says_latest: bool) -> Fact | None:
+    """Returns a completion whose reply the resume may be sent, if that matches its event. The view may be partial."""
+    others = standing([leg for leg in legs_of(facts) if leg.leg != own.leg])
+    completion = _completion_among(others)
+    if completion and not says_latest and completion.resumes is Resumes.ANY_REPLY:
+        may_have_branched = any(leg.is_latest and not leg.ending and leg.rank > completion.rank for leg in others)
+        return None if may_have_branched else completion
+    return completion
+
+
+def attach_to(completion: Fact, token: ResumeToken) -> Attach:
+    outline = _outline_of(completion) if completion.plans else token.stem.plan
+    sent = frozenset([(completion.position, completion.digest)])
+    return Attach(completion.attempt or 0, completion.branch or 0, outline, sent, True, True, completion)
+
+
+def _outline_of(leg: Fact) -> Outline:
+    plan = leg.plans[-1]
+    return Outline(plan.prefill_pod, plan.decode_pod, plan.transport, plan.reason)

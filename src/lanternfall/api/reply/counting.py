@@ -1,0 +1,124 @@
+"""Counts each request once in the metrics and in its tenant's totals, however many connections it has."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from lanternfall.api import errors
+from lanternfall.api.observe.metrics import Metrics
+from lanternfall.api.reply.stream import ResponseStream
+from lanternfall.api.resume.resolver import reading_cpu_s
+from lanternfall.api.tenants.quotas import Account
+from lanternfall.records.facts import Ending, Fact
+from lanternfall.records.outcome import legs_of, with_first_leg
+from lanternfall.records.service import Records
+
+_LEFT_BY_CLIENT = (errors.HUNG_UP.code, errors.SUPERSEDED.code)
+_RESUME_CPU_S = 0.001  # To place a resume, end it and record it.
+_AWAIT_RECORDS_S = 600.0
+_MAX_UNCOUNTED = 20_000
+
+
+class ReplyCounter:
+    def __init__(self, metrics: Metrics, records: Records) -> None:
+        self._metrics = metrics
+        self._records = records
+        self._uncounted: set[asyncio.Task[None]] = set()
+
+    def count_acceptance(self, stream: ResponseStream) -> None:
+        self._metrics.queue_s.observe(stream.accepted_s - stream.parsed.request.arrived_s)
+        self._metrics.prompt_tokens += stream.outcome.prompt_tokens
+        stream.parsed.account.totals.prompt_tokens += stream.outcome.prompt_tokens
+
+    def count_first_token(self, stream: ResponseStream) -> None:
+        if not stream.parsed.resume_token:
+            self.count_cache_hit(stream)
+            ttft_s = stream.outcome.first_token_s - stream.parsed.request.arrived_s
+            self._metrics.first_token_s.observe(ttft_s)
+            stream.parsed.account.totals.first_tokens += 1
+            stream.parsed.account.totals.ttft_s += ttft_s
+
+    def count_cache_hit(self, stream: ResponseStream) -> None:
+        """Counters cannot fall, so this waits for the prefill. An unknown hit adds to neither hits nor queries."""
+        outcome, metrics = stream.outcome, self._metrics
+        if (cached_tokens := outcome.cached_tokens) is None or stream.is_hit_counted:
+            return
+        stream.is_hit_counted = True
+        placement = outcome.plans[-1][1]
+        metrics.cache_queries += outcome.prompt_tokens
+        metrics.cache_hits += cached_tokens
+        if placement.host_tokens is not None:
+            metrics.host_queries += outcome.prompt_tokens
+            metrics.host_hits += min(placement.host_tokens, cached_tokens)
+        metrics.transports[placement.transport] += 1
+
+    def count_ending(self, stream: ResponseStream, ending: Ending, reason: str) -> None:
+        account, outcome, position = stream.parsed.account, stream.outcome, stream.sse_encoder.position
+        if not stream.accepted:
+            account.totals.refused += 1
+        elif stream.parsed.resume_token:
+            if ending != "completed":  # A completion is counted once its ending is on record.
+                self._count(account, ending, reason, position - outcome.leg.start_position, is_resume=True)
+            if reason in _LEFT_BY_CLIENT or not outcome.is_recorded:
+                _charge_for_resume(account)
+        else:
+            self.count_cache_hit(stream)
+            self._count(account, ending, reason, position, is_resume=False)
+            if outcome.cached_tokens is None:
+                self._metrics.transports[outcome.plans[0][1].transport] += 1
+            if ending == "completed" and position > 1:
+                self._metrics.token_s.observe((time.monotonic() - outcome.first_token_s) / (position - 1))
+
+    def count_ending_sent(self, stream: ResponseStream) -> None:
+        account, token = stream.parsed.account, stream.parsed.resume_token
+        if not token:
+            self._metrics.whole_s.observe(time.monotonic() - stream.parsed.request.arrived_s)
+        elif token.end or stream.outcome.is_known_to_have_completed:
+            _charge_for_resume(account)
+        elif len(self._uncounted) < _MAX_UNCOUNTED:
+            task = asyncio.create_task(self._count_if_first(account, stream.outcome.last_fact))
+            self._uncounted.add(task)
+            task.add_done_callback(self._uncounted.discard)
+        else:
+            self._count_completion(account, stream.outcome.last_fact)
+
+    def close(self) -> None:
+        for task in self._uncounted:
+            task.cancel()
+
+    async def _count_if_first(self, account: Account, own: Fact) -> None:
+        """A client may resume a reply that was written whole, and counted, on an earlier connection."""
+
+        def earlier_legs(facts: list[Fact]) -> list[Fact]:
+            legs = with_first_leg(legs_of([*facts, own]))
+            return [leg for leg in legs if not leg.leg or (leg.at_ms, leg.leg) < (own.at_ms, own.leg)]
+
+        def has_completed(facts: list[Fact]) -> bool:
+            return any(leg.ending == "completed" for leg in earlier_legs(facts))
+
+        def is_clear(facts: list[Fact]) -> bool:
+            return has_completed(facts) or all(leg.ending for leg in earlier_legs(facts))
+
+        facts: list[Fact] = []
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_AWAIT_RECORDS_S):
+                facts = await self._records.views.complete_view(own.request, is_clear)
+        account.quota.cpu.charge(time.monotonic(), reading_cpu_s(facts))
+        if has_completed(facts):
+            _charge_for_resume(account)
+        else:
+            self._count_completion(account, own)
+
+    def _count_completion(self, account: Account, own: Fact) -> None:
+        self._count(account, "completed", own.reason, own.position - own.start_position, is_resume=True)
+
+    def _count(self, account: Account, ending: Ending, reason: str, tokens: int, *, is_resume: bool) -> None:
+        account.totals.completed += ending == "completed"
+        account.totals.output_tokens += tokens
+        self._metrics.generation_tokens += tokens if is_resume else 0
+        self._metrics.count_ending(ending == "completed", reason)
+
+
+def _charge_for_resume(account: Account) -> None:
+    """Charges for a resume that was left, came too late or repeated a completion. That is rare after a fault."""
+    account.quota.cpu.charge(time.monotonic(), _RESUME_CPU_S)

@@ -1,0 +1,88 @@
+"""Each tenant's limits on its open streams."""
+
+import asyncio
+import time
+from collections import defaultdict
+from dataclasses import replace
+from math import inf
+
+from lanternfall.api import errors
+from lanternfall.api.intake import ParsedRequest
+from lanternfall.api.reply.stream import ResponseStream
+from lanternfall.api.tenants.quotas import Account
+from lanternfall.protocol.interfaces import SchedulerInterface
+
+
+class StreamLimits:
+    """Limits each tenant to its `max_streams`, and to its part of the memory that open streams' prompts take.
+
+    A new request beyond either is refused. A resume is owed an ending, so beyond `max_streams` it gets its `200`
+    and keep-alives, and waits for one of its tenant's streams to end. The scheduler core hears nothing of it
+    until then, so hanging up and resuming buys no more work than the limit allows. A deferred flex request
+    could hold its place for hours, and was promised nothing, so it is refused to make way for a resume.
+    """
+
+    def __init__(self, scheduler: SchedulerInterface) -> None:
+        self._scheduler = scheduler
+        self._waiting: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(dict)  # Resumes, oldest first.
+        # New requests that may be deferred, oldest first.
+        self._deferrable: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(dict)
+
+    def open(self, parsed: ParsedRequest) -> None:
+        """Counts a stream until `close`, or raises its refusal."""
+        account, size_bytes = parsed.account, parsed.held_bytes
+        if not parsed.resume_token:
+            account.check_streams()  # Again, since others may have opened while it was being tokenised.
+        if not account.quota.prompt_bytes.has_room(size_bytes):
+            if parsed.resume_token:
+                raise errors.no_room_to_resume(parsed.request.id, parsed.request.give_up_s - time.monotonic())
+            raise replace(errors.OVER_QUOTA)
+        account.quota.prompt_bytes.add(size_bytes)
+        account.open_streams += 1
+
+    def submit(self, stream: ResponseStream) -> None:
+        account, request = stream.parsed.account, stream.parsed.request
+        limit = account.tenant.max_streams
+        if request.is_deferrable and not request.resume:
+            self._deferrable[account][stream] = None
+        is_within_limit = not limit or account.open_streams - len(self._waiting[account]) <= limit
+        if is_within_limit or self._refuse_newest_deferred(account):
+            self._scheduler.submit(request)
+        else:
+            self._waiting[account][stream] = None
+
+    def close(self, stream: ResponseStream) -> None:
+        account = stream.parsed.account
+        account.quota.prompt_bytes.add(-stream.parsed.held_bytes)
+        account.open_streams -= 1
+        self._deferrable[account].pop(stream, None)
+        if waiting := self._waiting.get(account):
+            waiting.pop(stream, None)
+            # Not at once: the caller may be in the middle of a delivery.
+            asyncio.get_running_loop().call_soon(self._start_next, account)
+
+    def withdraw(self, stream: ResponseStream) -> None:
+        """Takes back a request that the core may be serving, or that waits here."""
+        if waiting := self._waiting.get(stream.parsed.account):
+            waiting.pop(stream, None)
+        self._scheduler.cancel(stream.parsed.request)
+
+    def review(self) -> None:
+        """Starts the waiting resumes that changed limits now allow."""
+        for account in list(self._waiting):
+            self._start_next(account)
+
+    def _refuse_newest_deferred(self, account: Account) -> bool:
+        newest = next((each for each in reversed(self._deferrable[account]) if not each.accepted), None)
+        if newest:
+            problem = "This key is at its limit of open requests here, and one that was under way came first."
+            newest.fail(errors.ApiError(429, "rate_limit_exceeded", problem))
+        return newest is not None
+
+    def _start_next(self, account: Account) -> None:
+        waiting = self._waiting[account]
+        while waiting and account.open_streams - len(waiting) < (account.tenant.max_streams or inf):
+            stream = next(iter(waiting))
+            del waiting[stream]
+            if not stream.is_over:
+                self._scheduler.submit(stream.parsed.request)
