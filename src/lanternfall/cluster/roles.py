@@ -35,6 +35,7 @@ from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls, starting_nodes
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
+from lanternfall.records.live import live_records, recording
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall.runtime.process import log_to, logging_in_background, tune_garbage_collector
 from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics
@@ -228,6 +229,7 @@ async def _run_scheduler(
     site = runtime.site
     REGISTRY.register(CoreMetrics(scheduler))
     scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
+    records = live_records(scheduler, runtime.connection, site.disk)
     server = ApiServer(scheduler, runtime.connection, site.disk, pipe.crash_note)
     settings = _follow_settings(setup, runtime, scheduler, server.reconfigure, stopping)
     _offer_operations(server, settings, stopping)
@@ -240,7 +242,7 @@ async def _run_scheduler(
         await settings.until_current()
 
     await settings.load_copy()
-    async with runtime.running(scheduler):
+    async with runtime.running(scheduler), recording(scheduler, runtime.connection, records):
         if not await _unless_stopped(wait_until_connected(), stopping):
             return
         await server.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
@@ -284,13 +286,14 @@ async def _run_behind_admin_server(
     else:
         node = setup.cores.for_role(me.role)(runtime.io, setup.config)
     REGISTRY.register(CoreMetrics(node))
+    records = live_records(node, runtime.connection, runtime.site.disk)
     if isinstance(node, Controller):
         server.offer("snapshot", node.snapshot)
         server.offer("listing", node.listing)
     settings = _follow_settings(setup, runtime, node, reconfigure_frontend, stopping)
     _offer_operations(server, settings, stopping)
     await settings.load_copy()
-    async with runtime.running(node):
+    async with runtime.running(node), recording(node, runtime.connection, records):
         if reconfigure_frontend and not await _unless_stopped(settings.until_current(), stopping):
             return
         async with (

@@ -47,7 +47,7 @@ def live_records(node: Node, connection: StoreConnection, disk: Path) -> Records
 async def recording(node: Node, connection: StoreConnection, records: Records) -> AsyncIterator[None]:
     """Records and settles while it is entered. As it is left, it saves and ships what it can."""
     jobs = [records.run()]
-    REGISTRY.register(RecordsMetrics(records))
+    REGISTRY.register(RecordsMetrics(records, is_writer=node.io.me.role == "scheduler"))
     if node.io.me.role in _SETTLING_ROLES:
         fleet, progress = node.config.fleet, Progress()
         bytes_per_s = _SETTLERS_PART / PARTITIONS * _store_quota_bytes_per_s(fleet)
@@ -75,19 +75,23 @@ def _trios_in(folder: Path) -> list[str]:
 
 
 class RecordsMetrics(Collector):
-    def __init__(self, records: Records) -> None:
+    def __init__(self, records: Records, *, is_writer: bool) -> None:
+        self._is_writer = is_writer
         self._records = records
 
     def collect(self) -> Iterator[Metric]:
         writer, recorder = self._records.writer, self._records.recorder
-        yield GaugeMetricFamily(
-            "lanternfall_facts_unsaved", "Facts that only this scheduler's memory has.", writer.unsaved_facts
-        )
-        yield CounterMetricFamily(
-            "lanternfall_facts_lost",
-            "Facts that were dropped, since too many were unsaved.",
-            writer.lost_facts,
-        )
+        if self._is_writer:
+            yield GaugeMetricFamily(
+                "lanternfall_facts_unsaved",
+                "Facts that only this scheduler's memory has.",
+                writer.unsaved_facts,
+            )
+            yield CounterMetricFamily(
+                "lanternfall_facts_lost",
+                "Facts that were dropped, since too many were unsaved.",
+                writer.lost_facts,
+            )
         if recorder:
             yield GaugeMetricFamily(
                 "lanternfall_recorder_caught_up", "1 once it can save resumes.", recorder.is_caught_up

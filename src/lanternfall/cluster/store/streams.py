@@ -9,6 +9,7 @@ import asyncio
 from contextlib import suppress
 from typing import Any
 
+from lanternfall.records import jetstream
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection, open_stream, table_config
@@ -20,6 +21,7 @@ def stream_configs() -> list[dict[str, Any]]:
     return [
         table_config(CONTROL_TABLE),
         table_config(MEMBERS_TABLE),
+        *jetstream.stream_configs(),
     ]
 
 
