@@ -1,7 +1,6 @@
 import pytest
 import uvloop
 
-from lanternfall.api.request_log import writer
 from tests.api.rig import Rig
 
 
@@ -11,9 +10,8 @@ def pytest_asyncio_loop_factories(config, item):
 
 
 @pytest.fixture
-async def rig(tmp_path, monkeypatch):
-    monkeypatch.setattr(writer, "fleet_schedulers", lambda node: set())  # The rig's have other names.
-    rig = Rig(tmp_path)
+async def rig():
+    rig = Rig()
     yield rig
     await rig.close()
 

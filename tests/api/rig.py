@@ -2,19 +2,22 @@
 
 import asyncio
 import json
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from hashlib import sha256
 from itertools import count
-from pathlib import Path
+from random import Random
 from ssl import SSLContext
 from typing import Any
+from unittest.mock import patch
 
 import httpx2
 import numpy as np
 from msgspec.structs import replace
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.api.resume.ids import read_unverified
 from lanternfall.api.server import ApiServer
 from lanternfall.config.loader import load_fleet
 from lanternfall.config.tenants import Tenant
@@ -24,8 +27,15 @@ from lanternfall.protocol.placement import Alternative, Placement
 from lanternfall.protocol.reply import Ending, Refusal
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.tokens import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, STOPPED, TOKENS
-from lanternfall.runtime.process import CrashNote
-from lanternfall.runtime.store import StoreConnection
+from lanternfall.records.facts import Fact
+from lanternfall.records.log import PARTITIONS
+from lanternfall.records.memory import MemoryLog, MemoryStore, MemoryTable
+from lanternfall.records.outcome import legs_of
+from lanternfall.records.service import Records
+from lanternfall.records.settling import Pace, Progress, keep_settling
+from lanternfall.records.trios import Trio
+from lanternfall.runtime.store import StoreAway
+from lanternfall_lab.emulation.memory_disk import MemoryDisk, Platter
 
 TOKENIZER = load_tokenizer(None)  # As an API server asks for it, or the cache would hold two.
 PLACEMENT = Placement(
@@ -48,6 +58,9 @@ TENANTS = (
     tenant("slow", max_requests_per_s=0.01),
 )
 FLEET = replace(load_fleet("laptop"), tenants=TENANTS, stores=1)
+HOME, FAR = (region.name for region in FLEET.regions[:2])
+# One recorder stands in for each region's three, which have tests of their own.
+TRIOS = [Trio(region, (f"{region}-recorder",), ()) for region in (HOME, FAR)]
 
 
 def expected(prompt: Iterable[int], max_tokens: int) -> list[int]:
@@ -67,12 +80,58 @@ class Job:
     reply: list[int]
 
 
-class ScriptedCore(Node):
+class Clock:
+    """The fleet clock, which a test can move on."""
+
+    is_settled = has_heard_most = True
+
+    def __init__(self) -> None:
+        self.ahead_s = 0.0
+
+    def now_s(self) -> float:
+        return time.time() + self.ahead_s
+
+    def now_ms(self) -> int:
+        return int(1000 * self.now_s())
+
+    def keep_after(self, floor_s: float) -> None:
+        pass
+
+    async def keep_asking(self) -> None:
+        pass
+
+
+class RigNode(Node):
+    """A node that is its own `NodeIO`."""
+
+    def __init__(self, me: Member, config: ClusterConfig, rig: "Rig") -> None:
+        super().__init__(self, config)
+        self.me, self.rng, self._rig = me, Random(), rig
+
+    def now_s(self) -> float:
+        return time.monotonic()
+
+    def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
+        asyncio.get_running_loop().call_later(at_s - time.monotonic(), self._if_alive, callback, *args)
+
+    def send(self, to: str, message: Any) -> None:
+        if (peer := self._rig.nodes.get(to)) and self._rig.connects(self, peer):
+            asyncio.get_running_loop().call_soon(peer._if_alive, peer.on_message, self.me.name, message)
+
+    def broadcast(self, to: Iterable[str], message: Any) -> None:
+        for name in to:
+            self.send(name, message)
+
+    def _if_alive(self, callback: Callable[..., None], *args: Any) -> None:
+        if self._rig.nodes.get(self.me.name) is self:
+            callback(*args)
+
+
+class ScriptedCore(RigNode):
     """Replies with reference tokens: all at once, or as `emit` is called if `stepping`."""
 
-    def __init__(self, name: str, config: ClusterConfig, peers: dict[str, "ScriptedCore"]) -> None:
-        super().__init__(self, config)  # It is its own port, as far as an API server needs one.
-        self.me, self._peers = Member(name, "scheduler", "us-east", 1), peers
+    def __init__(self, me: Member, config: ClusterConfig, rig: "Rig") -> None:
+        super().__init__(me, config, rig)
         self.jobs: dict[Request, Job] = {}
         self.last: Request | None = None
         self.stepping, self.refusals = False, 0
@@ -134,14 +193,6 @@ class ScriptedCore(Node):
         del self.jobs[request]
         self.api_server.ended(request, ending)
 
-    def send(self, to: str, message: Any) -> None:
-        if to in self._peers:
-            asyncio.get_running_loop().call_soon(self._peers[to].on_message, self.me.name, message)
-
-    def broadcast(self, to: Iterable[str], message: Any) -> None:
-        for name in to:
-            self.send(name, message)
-
 
 @dataclass
 class Heard:
@@ -191,6 +242,7 @@ class Site:
     api_server: ApiServer
     url: str
     http: httpx2.AsyncClient
+    records: Records
 
     async def open(self, body: dict[str, Any], key: str = "ada", **headers: str) -> Heard:
         headers = {name.replace("_", "-"): value for name, value in ({"x_resumable": "1"} | headers).items()}
@@ -204,6 +256,10 @@ class Site:
     async def run(self, body: dict[str, Any], key: str = "ada", **headers: str) -> Heard:
         return await (await self.open(body, key, **headers)).until()
 
+    async def counted(self) -> None:
+        """Waits until the resumes that have completed here are in the metrics, or are known to be repeats."""
+        await eventually(lambda: not self.api_server.streams.counter._uncounted)
+
     async def look_up(self, request_id: str, key: str = "ada") -> httpx2.Response:
         return await self.http.get(f"{self.url}/v1/requests/{request_id}", headers=_bearer(key))
 
@@ -214,11 +270,21 @@ def ignore_saturation(api_server: ApiServer) -> None:
 
 
 class Rig:
-    def __init__(self, folder: Path) -> None:
-        self.store = StoreConnection([], b"", 1)  # Away, unless a test replaces it.
+    """Schedulers, a recorder in each of two regions, and a store with its settlers in the first."""
+
+    def __init__(self) -> None:
         self.http = httpx2.AsyncClient(timeout=30, trust_env=False)
-        self._folder, self._sites, self._cores = folder, {}, {}
-        self.crash_notes: dict[str, CrashNote] = {}  # Of the schedulers that have a supervisor.
+        self.store, self.clock = MemoryStore(), Clock()
+        self.is_store_away = False
+        self.cut_off: set[str] = (
+            set()
+        )  # The names of nodes, or of regions, that reach nothing outside themselves.
+        self.nodes: dict[str, RigNode] = {}
+        self.platters = {trio.region: Platter(sync_s=0) for trio in TRIOS}
+        self._sites: dict[str, Site] = {}
+        self._members: dict[str, Member] = {}
+        self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._incarnations = count(1)
 
     async def start(
         self,
@@ -226,38 +292,46 @@ class Rig:
         stepping: bool = False,
         ssl: SSLContext | None = None,
         model: str = "",
-        region: str = "us-east",
+        region: str = HOME,
     ) -> Site:
-        core = self._cores[name] = ScriptedCore(
-            name, ClusterConfig(FLEET, b"secret", TOKENIZER.alphabet, model), self._cores
-        )
-        core.stepping, core.me = stepping, replace(core.me, region=region)
-        for each in self._cores.values():
-            each.on_members({peer.me.name: peer.me for peer in self._cores.values()})
-        api_server = ApiServer(core, self.store, self._folder / name, self.crash_notes.get(name))
+        if not self._tasks:
+            await self._start_records()
+        me = Member(name, "scheduler", region, next(self._incarnations))
+        core = ScriptedCore(me, ClusterConfig(FLEET, b"secret", TOKENIZER.alphabet, model), self)
+        core.stepping = stepping
+        records = self._add(core)
+        api_server = ApiServer(core, records)
         ignore_saturation(api_server)
         url = await api_server.start("127.0.0.1", 0, ssl)
-        site = self._sites[name] = Site(core, api_server, url, self.http)
+        site = self._sites[name] = Site(core, api_server, url, self.http, records)
         return site
 
     async def start_in_two_regions(self) -> list[Site]:
         """Two neighbours, and one that is far away."""
-        return [
-            await self.start("a"),
-            await self.start("b"),
-            await self.start("c", region=FLEET.regions[1].name),
-        ]
+        return [await self.start("a"), await self.start("b"), await self.start("c", region=FAR)]
+
+    def connects(self, sender: RigNode, receiver: RigNode) -> bool:
+        sides = [self.cut_off & {node.me.name, node.me.region} for node in (sender, receiver)]
+        return self.nodes.get(sender.me.name) is sender and sides[0] == sides[1]
+
+    async def legs(self, site: Site, request_id: str) -> list[Fact]:
+        """The last fact of each of the request's connections, as that scheduler finds them."""
+        return legs_of((await site.records.views.view(read_unverified(request_id))).facts)
+
+    async def final(self, site: Site, request_id: str, key: str = "ada") -> dict[str, Any]:
+        async with asyncio.timeout(30):
+            while not (answer := (await site.look_up(request_id, key)).json()).get("final"):
+                await asyncio.sleep(0.05)
+        return answer
 
     def kill(self, site: Site) -> None:
-        """Nothing more is said, shipped or written. Its disk stays."""
-        del self._cores[site.core.me.name], self._sites[site.core.me.name]
+        """Nothing more is said or written. It stays in the member list."""
+        name = site.core.me.name
+        del self.nodes[name], self._sites[name]
         site.api_server._server.close()
-        request_log = site.api_server.streams.request_log
-        for wal in (request_log.wal, request_log.spare, request_log.shown.wal):
-            wal.close()
-            wal._writing.thread.join(2)  # A real kill would end it, and a test may go on to copy its folder.
-        for duty in site.api_server._background_tasks:
-            duty.cancel()
+        site.api_server.streams.counter.close()
+        for task in (self._tasks.pop(name), *site.api_server._background_tasks):
+            task.cancel()
         for connection in list(site.api_server.listener.connections):
             connection.transport.abort()
 
@@ -265,7 +339,44 @@ class Rig:
         await self.http.aclose()
         for site in list(self._sites.values()):
             self.kill(site)
-        await asyncio.sleep(0)
+        self.nodes.clear()
+        for task in self._tasks.values():
+            task.cancel()
+        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+
+    async def _start_records(self) -> None:
+        """The recorders start in the past, since one speaks only for the time from a second after its start."""
+        config = ClusterConfig(FLEET, b"secret", TOKENIZER.alphabet)
+        self.clock.ahead_s -= 5
+        hosts = [
+            self._add(RigNode(Member(each.recorders[0], "link", each.region, 1), config, self))
+            for each in TRIOS
+        ]
+        await eventually(lambda: all(records.recorder.is_caught_up for records in hosts))
+        self.clock.ahead_s += 5
+        log, table = self._reach_store(None)
+        settling = keep_settling(log, table, lambda: set(range(PARTITIONS)), Progress(), Pace(0.05, 0.1))
+        self._tasks["settler"] = asyncio.create_task(settling)
+
+    def _add(self, node: RigNode) -> Records:
+        name = node.me.name
+        self.nodes[name], self._members[name] = node, node.me
+        for each in self.nodes.values():
+            each.on_members(dict(self._members))
+        disk = MemoryDisk(self.platters[node.me.region], lambda: self.nodes.get(name) is node)
+        with patch("lanternfall.records.service.planned_trios", return_value=TRIOS):
+            records = Records(node, *self._reach_store(node), lambda trio: disk, clock=self.clock)
+        self._tasks[name] = asyncio.create_task(records.run())
+        return records
+
+    def _reach_store(self, node: RigNode | None) -> tuple[MemoryLog, MemoryTable]:
+        async def trip() -> None:
+            await asyncio.sleep(0)
+            is_gone = node and self.nodes.get(node.me.name) is not node
+            if self.is_store_away or is_gone or (node and self.cut_off & {node.me.name, node.me.region}):
+                raise StoreAway
+
+        return MemoryLog(self.store, trip), MemoryTable(self.store, trip)
 
 
 async def eventually(condition: Callable[[], Any]) -> None:

@@ -10,6 +10,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.dialects.chat import CHAT
+from lanternfall.api.dialects.completions import COMPLETIONS
 from lanternfall.api.dialects.openai import ChatMessage
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpRequest
@@ -130,7 +132,7 @@ def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(f
 
     def parse(headers={}, **body):  # noqa: B006
         http = HttpRequest(time.monotonic(), headers=headers, body=bytearray(json.dumps(body).encode()))
-        return preprocessor.parse(http, account, "messages" in body)
+        return preprocessor.parse(http, account, CHAT if "messages" in body else COMPLETIONS)
 
     def prompt(**body) -> list[int]:
         return memoryview(parse(**body).request.tokens).cast("I").tolist()
@@ -157,10 +159,12 @@ def test_a_prompt_with_the_time_of_day_is_the_same_for_a_resume_in_another_zone(
     preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer)
     account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
-    first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, chat=True)
+    first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, dialect=CHAT)
     headers = {b"last-event-id": opening_id(id_signer, first)}
     monkeypatch.setattr("lanternfall.api.prompt.template.datetime", FurtherEast)
-    resume = preprocessor.parse(HttpRequest(time.monotonic(), headers=headers, body=body), account, chat=True)
+    resume = preprocessor.parse(
+        HttpRequest(time.monotonic(), headers=headers, body=body), account, dialect=CHAT
+    )
     assert resume.request.tokens == first.request.tokens
 
 
@@ -229,9 +233,11 @@ def test_a_prompt_that_an_engine_made_by_its_own_clock_is_the_same_for_a_resume(
     account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
     later = RenderedPrompt(array("I", [1] * (1 + lag_s)).tobytes())
-    first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, True, rendered=later)
+    first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, CHAT, rendered=later)
     headers = {b"last-event-id": opening_id(id_signer, first)}
-    resume = preprocessor.parse(HttpRequest(time.monotonic(), headers=headers, body=body), account, chat=True)
+    resume = preprocessor.parse(
+        HttpRequest(time.monotonic(), headers=headers, body=body), account, dialect=CHAT
+    )
     assert resume.request.tokens == first.request.tokens
 
 
@@ -249,10 +255,10 @@ def test_what_else_an_engine_said_of_a_prompt_does_not_stop_a_resume_after_midni
     account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
     old, new = [RenderedPrompt(array("I", [year]).tobytes(), limit, parses_reasoning) for year in (2, 3)]
-    first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, True, rendered=old)
+    first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, CHAT, rendered=old)
     now_s += 60
     http = HttpRequest(time.monotonic(), headers={b"last-event-id": opening_id(id_signer, first)}, body=body)
-    resume = preprocessor.parse(http, account, True, rendered=new if asks_engine else None).request
+    resume = preprocessor.parse(http, account, CHAT, rendered=new if asks_engine else None).request
     assert (resume.tokens, resume.sampling) == (old.tokens, first.request.sampling)
 
 

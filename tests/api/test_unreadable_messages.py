@@ -8,10 +8,10 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from lanternfall.api.request_log.writer import Watermark, WatermarkReader
 
 from lanternfall.api.request_log import archive
 from lanternfall.api.request_log.archive import Archive
-from lanternfall.api.request_log.writer import Watermark, WatermarkReader
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.members import MemberRecord, read_members
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table

@@ -8,10 +8,10 @@ from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
+from lanternfall.api.request_log.writer import Writer
 
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.api.request_log.records import Record, pack
-from lanternfall.api.request_log.writer import Writer
 from lanternfall.cli import serve
 from lanternfall.cluster.local.layout import Setup, lay_out
 from lanternfall.cluster.store import rejoin, server

@@ -13,11 +13,12 @@ from aiohttp import HttpVersion11, web
 from msgspec import Struct
 
 from lanternfall.api import errors
+from lanternfall.api.dialects.chat import CHAT
+from lanternfall.api.dialects.completions import COMPLETIONS, DONE, to_json, usage_json
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http.connection import MAX_HEAD_BYTES, REQUEST_S, TOO_SLOW, HttpRequest, reset_on_close
 from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.prompt.tokenizer import load_tokenizer
-from lanternfall.api.reply.writer import DONE, to_json, usage
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.tenants.quotas import UNAUTHENTICATED, Keyring, Quota, Quotas
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
@@ -26,6 +27,7 @@ from lanternfall.engine.simulated import kv_chunks
 from lanternfall.protocol import reference
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, Store
+from lanternfall.protocol.reply import Usage
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import (
     Blocks,
@@ -294,7 +296,9 @@ class VllmFrontend:
         account = self.keyring.account_for(_authorization(http))
 
         def read(asked: HttpRequest) -> tuple[ParsedRequest, Handoff]:
-            return self._preprocessor.parse(asked, account, chat, _ROUTERS_FIELDS), _read_handoff(asked.body)
+            return self._preprocessor.parse(
+                asked, account, CHAT if chat else COMPLETIONS, _ROUTERS_FIELDS
+            ), _read_handoff(asked.body)
 
         parsed, handoff = await _work_on_body(http, account.quota, read)
         self.keyring.account_for(_authorization(http))  # It may have been revoked while the body came.
@@ -322,7 +326,7 @@ class VllmFrontend:
         offered = Handoff(True, False, self._scheduler.pod.io.me.name, whole.cached_tokens)
         prefills_only = parsed.request.max_tokens == 1
         more: dict[str, Any] = {"usage": used, "kv_transfer_params": offered if prefills_only else None}
-        if parsed.chat and parsed.with_token_ids:
+        if parsed.dialect.is_chat and parsed.reply_options.with_token_ids:
             more["prompt_token_ids"] = memoryview(bytes(parsed.request.tokens)).cast("I").tolist()
         return _json(to_json(self._body(parsed, [self._choice(parsed, whole)]) | more))
 
@@ -343,7 +347,7 @@ class VllmFrontend:
                         made += len(progress.tokens)
                         await response.write(_event(self._body(parsed, [choice])))
                 used = {"usage": _usage(parsed, handoff, progress, made)}
-                last = _event(self._body(parsed, []) | used) if parsed.with_usage else b""
+                last = _event(self._body(parsed, []) | used) if parsed.reply_options.with_usage else b""
             except Unserved:
                 last = b"data: %b\n\n" % _GAVE_UP.body
             await response.write_eof(last + DONE)
@@ -355,7 +359,7 @@ class VllmFrontend:
         chat_kind = "chat.completion.chunk" if parsed.streamed else "chat.completion"
         return {
             "id": parsed.signed_id.id,
-            "object": chat_kind if parsed.chat else "text_completion",
+            "object": chat_kind if parsed.dialect.is_chat else "text_completion",
             "created": parsed.signed_id.arrived_ms // 1000,
             "model": self._model,
             "choices": choices,
@@ -366,12 +370,12 @@ class VllmFrontend:
     ) -> dict[str, Any]:
         text = self._tokenizer.decode(progress.tokens)
         choice: dict[str, Any] = {"index": 0, "finish_reason": FINISH_REASON_OF.get(progress.end)}
-        if parsed.chat:
+        if parsed.dialect.is_chat:
             role = {"role": "assistant"} if is_first else {}
             choice["delta" if parsed.streamed else "message"] = role | {"content": text}
         else:
             choice["text"] = text
-        if parsed.with_token_ids:
+        if parsed.reply_options.with_token_ids:
             choice["token_ids"] = progress.tokens
         return choice
 
@@ -407,7 +411,9 @@ def _read_handoff(body: bytearray) -> Handoff:
 
 def _usage(parsed: ParsedRequest, handoff: Handoff, last: LocalProgress, made: int) -> dict[str, Any]:
     hit_tokens = last.cached_tokens if handoff.remote_cached_tokens is None else handoff.remote_cached_tokens
-    return usage(len(parsed.request.tokens) // TOKEN_BYTES, min(hit_tokens, last.cached_tokens), made)
+    return usage_json(
+        Usage(len(parsed.request.tokens) // TOKEN_BYTES, min(hit_tokens, last.cached_tokens), made)
+    )
 
 
 def _with_errors(handle: Handler) -> Handler:

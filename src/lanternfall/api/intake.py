@@ -65,7 +65,9 @@ class ParsedRequest:
     reply_options: ReplyOptions
     traceparent: bytes
     is_resumable: bool  # Whether its events have ids. Common SSE clients cannot parse them.
-    call_key: bytes  # A digest of the tenant, its `X-Call-Key` and the fingerprint. Empty without that header.
+    call_key: (
+        bytes  # A digest of the tenant, its `X-Call-Key` and the fingerprint. Empty without that header.
+    )
     tries_before: int
     says_latest: bool  # A resume's client has no later event than the one that it resumes from.
     may_be_hedged: bool  # Its proxy will send it elsewhere too, if no status line comes.
@@ -224,7 +226,9 @@ class Preprocessor:
                     with suppress(ApiError):  # Our template may not take this chat.
                         for guess in self._other_prompts(options, account, first_arrived_s, tokens, rendered):
                             with suppress(ApiError):
-                                return self.parse(http, account, dialect, read_elsewhere, guess, is_guess=True)
+                                return self.parse(
+                                    http, account, dialect, read_elsewhere, guess, is_guess=True
+                                )
                 raise
             if not options.stream and (resume_token.position or resume_token.end):
                 raise invalid("stream", "must be true to resume a reply that was streamed")
@@ -235,7 +239,11 @@ class Preprocessor:
             spent_s = (signed_id.deadline_ms - signed_id.arrived_ms - allowed_ms) / 1000
             digest_key = self._id_signer.digest_key(signed_id.id)
             resume = Resume(
-                resume_token.position, resume_token.digest, digest_key, resume_token.stem.plan.decode_pod, spent_s
+                resume_token.position,
+                resume_token.digest,
+                digest_key,
+                resume_token.stem.plan.decode_pod,
+                spent_s,
             )
             delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, account)
             if resume.matches(delivered):

@@ -22,9 +22,14 @@ PATH = b"/v1/requests/"
 _ASK_S = 0.75
 _LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop, here and at the recorders.
 _STEP_CPU_S, _FREE_STEPS = 20e-6, 64  # A tenant can make a timeline long, by resuming again and again.
-_NOT_FOUND = ApiError(404, "request_not_found", "This key has no accepted request with that id on record.", "id")
+_NOT_FOUND = ApiError(
+    404, "request_not_found", "This key has no accepted request with that id on record.", "id"
+)
 _EXPIRED = ApiError(
-    404, "request_expired", "Records as old as this request's are no longer kept. It may have completed.", "id"
+    404,
+    "request_expired",
+    "Records as old as this request's are no longer kept. It may have completed.",
+    "id",
 )
 _UNAVAILABLE = ApiError(
     503, "ledger_unavailable", "The store is unavailable, and the outcome is not known without it. Try again."
@@ -43,8 +48,13 @@ class OutcomeRoute:
 
     def serve(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         """With no account, the caller is the operator. Only a request's records then show whose it is."""
-        id_signer, request_id = self._services.id_signer, http.target.removeprefix(PATH).decode(errors="replace")
-        request = id_signer.read_request_id(account.name, request_id) if account else read_unverified(request_id)
+        id_signer, request_id = (
+            self._services.id_signer,
+            http.target.removeprefix(PATH).decode(errors="replace"),
+        )
+        request = (
+            id_signer.read_request_id(account.name, request_id) if account else read_unverified(request_id)
+        )
         if request is None:
             raise replace(_NOT_FOUND)
 
@@ -73,4 +83,6 @@ class OutcomeRoute:
         return running
 
     def _on_ask(self, sender: str, ask: AskRunning) -> None:
-        self._services.node.io.send(sender, TellRunning(ask.question, pack(self._running_here(ask.request_id))))
+        self._services.node.io.send(
+            sender, TellRunning(ask.question, pack(self._running_here(ask.request_id)))
+        )

@@ -13,8 +13,6 @@ from collections.abc import Callable, Coroutine
 from dataclasses import replace
 from enum import Enum, auto
 from functools import partial
-from math import exp, inf
-from pathlib import Path
 from ssl import SSLContext
 from typing import TYPE_CHECKING, Any, NamedTuple
 from urllib.parse import unquote_to_bytes
@@ -23,9 +21,13 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from lanternfall.api import errors, outcomes
+from lanternfall.api.dialects.base import Dialect
+from lanternfall.api.dialects.chat import CHAT
+from lanternfall.api.dialects.completions import COMPLETIONS
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection, HttpRequest, LastCall, Listener, Routed
 from lanternfall.api.intake import ParsedRequest, Preprocessor
+from lanternfall.api.liveness import LATE_SWEEP_S, EarlyHeartbeats, LoopSaturation, asks_for_heartbeats
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.observe.stats import StatsQuery, stats
 from lanternfall.api.observe.tracing import Tracer, collector_from
@@ -35,17 +37,12 @@ from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
 from lanternfall.api.reply.stream import ReplyServices
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.resume.kept import CompletedReplies
-from lanternfall.api.usage import read_query, usage_body
-from lanternfall.api.dialects.base import Dialect
-from lanternfall.api.dialects.chat import CHAT
-from lanternfall.api.dialects.completions import COMPLETIONS
-from lanternfall.api.liveness import EarlyHeartbeats, LoopSaturation, LATE_SWEEP_S, asks_for_heartbeats
-from lanternfall.records.service import Records
 from lanternfall.api.tenants.quotas import BAD_KEY, UNAUTHENTICATED, Account, Keyring, Quotas
+from lanternfall.api.usage import read_query, usage_body
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.interfaces import ANY_OTHER
-from lanternfall.protocol.request import FAST_QUIET_S, QUIET_S
+from lanternfall.records.service import Records
 from lanternfall.runtime.process import allow_many_files
 from lanternfall.runtime.tls import key_for, listen
 
@@ -99,12 +96,19 @@ class ApiServer:
         self._window_tokens = (
             scheduler.cluster_state.window_tokens if fleet.has_real_engines else lambda: MAX_CONTEXT_TOKENS
         )
-        self._preprocessor = Preprocessor(config, tokenizer, self._id_signer, self._clock.now_s, self._window_tokens)
+        self._preprocessor = Preprocessor(
+            config, tokenizer, self._id_signer, self._clock.now_s, self._window_tokens
+        )
         self._tracer = Tracer(scheduler.io.me, fleet.model, self._metrics, collector_from())
         self.kept = CompletedReplies(scheduler)
         services = ReplyServices(scheduler, tokenizer, self._id_signer, records, self.kept)
-        self.streams = scheduler.api_server = OutputProcessor(scheduler, services, self._metrics, self._tracer)
+        self.streams = scheduler.api_server = OutputProcessor(
+            scheduler, services, self._metrics, self._tracer
+        )
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
+        self._metrics.unlogged_records = lambda: records.writer.unsaved_facts
+        self._metrics.wal_bytes = lambda: records.recorder.unshipped_bytes if records.recorder else 0
+        self._metrics.store_writable = lambda: True
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())
         self._extra_sweep_at_s = time.monotonic() + LATE_SWEEP_S
@@ -180,7 +184,12 @@ class ApiServer:
 
     def start_jobs(self) -> None:
         """Starts the background tasks. `start` does that too, and a caller with no socket does only this."""
-        jobs = [self._keep_sweeping, self._tracer.keep_logging, self._tracer.keep_exporting, self.kept.keep_refilling]
+        jobs = [
+            self._keep_sweeping,
+            self._tracer.keep_logging,
+            self._tracer.keep_exporting,
+            self.kept.keep_refilling,
+        ]
         self._background_tasks = [asyncio.create_task(_for_ever(job)) for job in jobs]
 
     async def start(self, host: str, port: int, ssl: SSLContext | None = None) -> str:
@@ -352,7 +361,9 @@ class ApiServer:
         connection.respond(200, msgspec.json.encode({"object": "list", "data": cards}))
 
     def _show_model(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
-        connection.respond(200, msgspec.json.encode(self._model_card(http.target.removeprefix(b"/v1/models/").decode())))
+        connection.respond(
+            200, msgspec.json.encode(self._model_card(http.target.removeprefix(b"/v1/models/").decode()))
+        )
 
     def _model_card(self, name: str) -> dict[str, object]:
         adapter = {"id": name, "parent": self._model["id"]} if name in self._adapters else {}
@@ -397,7 +408,9 @@ class ApiServer:
         connection.respond(200, self._rendered_metrics, content_type=CONTENT_TYPE_PLAIN_0_0_4.encode())
 
     def _show_usage(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
-        export = partial(usage_body, self._records.table, read_query(http.query, account.name if account else None))
+        export = partial(
+            usage_body, self._records.usage_table, read_query(http.query, account.name if account else None)
+        )
 
         async def respond() -> None:
             connection.respond(200, await self._task_pool.in_turn(connection, export))

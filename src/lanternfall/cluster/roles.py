@@ -230,7 +230,7 @@ async def _run_scheduler(
     REGISTRY.register(CoreMetrics(scheduler))
     scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
     records = live_records(scheduler, runtime.connection, site.disk)
-    server = ApiServer(scheduler, runtime.connection, site.disk, pipe.crash_note)
+    server = ApiServer(scheduler, records)
     settings = _follow_settings(setup, runtime, scheduler, server.reconfigure, stopping)
     _offer_operations(server, settings, stopping)
 

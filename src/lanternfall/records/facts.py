@@ -128,6 +128,7 @@ class Fact(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
     plans: tuple[Plan, ...] = ()  # Oldest first.
     ending: Ending | None = None
     reason: str = ""  # The finish reason, or the error's code.
+    keeper: str = ""  # Of a completion: the second scheduler that was given the reply, if any.
 
     @property
     def kind(self) -> Literal["open", "move", "end"]:

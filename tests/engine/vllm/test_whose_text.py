@@ -5,11 +5,11 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from lanternfall.api.request_log.writer import Writer
 
 from lanternfall.api.prompt.tokenizer import IncrementalDetokenizer, Tokenizer
 from lanternfall.api.reply.delivery import OutputProcessor
 from lanternfall.api.reply.writer import ResponseStream, StopMatcher
-from lanternfall.api.request_log.writer import Writer
 from tests.api.rig import TOKENIZER, eventually
 from tests.engine.vllm.agents import added_up
 from tests.engine.vllm.test_real_engine_paths import rig as rig

@@ -3,18 +3,17 @@
 The scheduler keeps all of these anyway, and they are read only when an operator asks.
 """
 
-import time
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
 
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.reply.outcome import Outcome
-from lanternfall.records.facts import Ending
-from collections.abc import Sequence
 from lanternfall.api.tenants.quotas import Account, Keyring, TenantTotals
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.placement import ReportedTransport
+from lanternfall.records.facts import Ending
 from lanternfall.scheduler.state.pods import PodState
 
 if TYPE_CHECKING:

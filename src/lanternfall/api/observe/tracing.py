@@ -8,22 +8,17 @@ waits for any of it. `otlp.py` makes the spans.
 import asyncio
 import logging
 import os
-import re
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass
-from hashlib import blake2s
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING
 from urllib.parse import urlsplit
-from zlib import crc32
 
 from lanternfall.api.observe.metrics import Metrics
-from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.observe.traces import RequestTrace, context_of, is_sampled
-from lanternfall.records.facts import Ending
+from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import Member
-from lanternfall.protocol.placement import Placement
+from lanternfall.records.facts import Ending
 
 if TYPE_CHECKING:
     from lanternfall.api.observe.otlp import Collector
@@ -84,7 +79,12 @@ class Tracer:
             traced = False
         if traced:
             self._to_trace.append(_trace(stream, event, reason))
-        if not traced and event == "completed" and not stream.outcome.leg.rank and len(stream.outcome.plans) < 2:
+        if (
+            not traced
+            and event == "completed"
+            and not stream.outcome.leg.rank
+            and len(stream.outcome.plans) < 2
+        ):
             return
         if len(self._to_log) < MAX_LINES:
             self._to_log.append(_trace(stream, event, reason))

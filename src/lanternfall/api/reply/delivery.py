@@ -98,7 +98,9 @@ class OutputProcessor:
         if earlier and (len(earlier) >= MAX_CONNECTIONS_PER_REQUEST or parsed.account.is_at_stream_limit):
             earlier[0].fail(errors.SUPERSEDED, "cancelled")
         self.limits.open(parsed)
-        stream = request.client = connection.responder = ResponseStream(self, self._services, connection, parsed)
+        stream = request.client = connection.responder = ResponseStream(
+            self, self._services, connection, parsed
+        )
         self.open[stream.sse_encoder] = stream
         if request.heartbeat_s == FAST_HEARTBEAT_S:
             self._fast_heartbeats.add(stream.sse_encoder)
@@ -324,7 +326,9 @@ class OutputProcessor:
 
     def failed(self, request: Request, failure: EngineFailure) -> None:
         if stream := request.client:
-            param = "messages" if failure.param == "prompt" and stream.parsed.dialect.is_chat else failure.param
+            param = (
+                "messages" if failure.param == "prompt" and stream.parsed.dialect.is_chat else failure.param
+            )
             self._fail(stream, errors.ApiError(failure.status, failure.code, failure.message, param))
 
     def _fail(self, stream: ResponseStream, error: errors.ApiError) -> None:

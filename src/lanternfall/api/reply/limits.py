@@ -24,7 +24,9 @@ class StreamLimits:
 
     def __init__(self, scheduler: SchedulerInterface) -> None:
         self._scheduler = scheduler
-        self._waiting: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(dict)  # Resumes, oldest first.
+        self._waiting: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(
+            dict
+        )  # Resumes, oldest first.
         # New requests that may be deferred, oldest first.
         self._deferrable: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(dict)
 

@@ -23,7 +23,7 @@ from lanternfall.records.facts import Ending, Fact, Plan, Resumes
 from lanternfall.records.service import Records
 
 _MAX_RECORDED_PLANS = 32  # The first, and the newest others.
-_MAX_TRIES, _MAX_RANK = 1000, 10**9 - 1  # So that a rank fits an event id.
+_MAX_RANK = 10**9 - 1  # So that a rank fits an event id.
 
 
 class Hit(Enum):
@@ -61,7 +61,7 @@ class Outcome:
         rank = 0
         if token:
             # Of two tries from one event, only their client can say which it sent later.
-            rank = min(token.stem.rank + 1 + min(parsed.tries_before, _MAX_TRIES), _MAX_RANK)
+            rank = min(max(token.stem.rank, parsed.tries_before) + 1, _MAX_RANK)
             self._token_ms = token.token_at_ms - parsed.signed_id.arrived_ms
             if token.stem.dating is Dating.COMPLETED:
                 self._dating = Dating.COMPLETED
@@ -210,7 +210,8 @@ class Outcome:
         self.ending = ending
         self.leg = replace(self.leg, reason=reason)
         if is_after_fault and self.leg.is_latest and not self.keeps_branch:
-            self._begin_attempt()  # Its client has been told of the failure, whatever the old attempt goes on to do.
+            # Its client has been told of the failure, whatever the old attempt goes on to do.
+            self._begin_attempt()
         if self.is_recorded:
             self.record()
 

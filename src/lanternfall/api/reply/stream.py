@@ -82,7 +82,9 @@ class ResponseStream:
         self.slot: int | None = None
         self.accepted_s = 0.0  # 0 until its `200` is written.
         self.closed = False
-        self.is_hit_counted = parsed.resume_token is not None  # In the metrics, here or at an earlier scheduler.
+        self.is_hit_counted = (
+            parsed.resume_token is not None
+        )  # In the metrics, here or at an earlier scheduler.
         self.move_to = ""  # The hint that goes with its refusal, if it is refused.
         self.source = source_for(parsed, services.tokenizer)
         self.writer = EventWriter(connection, parsed, services.id_signer)
@@ -193,7 +195,9 @@ class ResponseStream:
         async def save() -> None:
             is_saved = False
             with suppress(TimeoutError):
-                async with asyncio.timeout(max(self.parsed.request.give_up_s - time.monotonic(), _TRAVEL_S / 2)):
+                async with asyncio.timeout(
+                    max(self.parsed.request.give_up_s - time.monotonic(), _TRAVEL_S / 2)
+                ):
                     is_saved = await self.outcome.save(self.parsed.signed_id.deadline_ms)
             if is_saved:
                 self.release()
@@ -353,18 +357,25 @@ class ResponseStream:
         self._close("completed", reason)
         if last_tokens:
             self.connection.send(last_tokens)
-        send_by_s = request.deadline_s - min(max(request.deadline_s - request.give_up_s, _TRAVEL_S), LATE_MARGIN_S)
+        send_by_s = request.deadline_s - min(
+            max(request.deadline_s - request.give_up_s, _TRAVEL_S), LATE_MARGIN_S
+        )
         if self.parsed.has_events or send_by_s < time.monotonic() + _LONGEST_RECORD_WAIT_S:
             self._while_ending_waits(send_by_s)
 
     def _keep_reply(self) -> str:
         """Keeps a resumable reply, and returns the other scheduler that is sent a copy, if any."""
         reply, leg = self._reply, self.outcome.leg
-        if not (reply and self.writer.has_sent_start_of(reply)) or (deltas := self.source.packed_deltas()) is None:
+        if (
+            not (reply and self.writer.has_sent_start_of(reply))
+            or (deltas := self.source.packed_deltas()) is None
+        ):
             return ""
         tokens = reply[: self.sse_encoder.position * TOKEN_BYTES]
         plan, end = self.outcome.outline, self.source.end_to_keep
-        return self._kept.keep(KeepReply(leg.request.id, tokens, end, plan, leg.attempt or 0, leg.branch or 0, deltas))
+        return self._kept.keep(
+            KeepReply(leg.request.id, tokens, end, plan, leg.attempt or 0, leg.branch or 0, deltas)
+        )
 
     def _on_recorded(self) -> None:
         if send_ending := self._send_ending:

@@ -162,7 +162,9 @@ class TextSource:
 
     def _ends_in_stop_token(self, tokens: Sequence[int], end: int) -> bool:
         """A real engine is not sent the stop strings, and may have stop tokens that the model's files lack."""
-        return end == STOPPED and len(tokens) > 0 and (self._has_real_engine or tokens[-1] in self._stop_tokens)
+        return (
+            end == STOPPED and len(tokens) > 0 and (self._has_real_engine or tokens[-1] in self._stop_tokens)
+        )
 
     def _reason_for(self, stop_token: int) -> int | None:
         is_eos_known = None in self._stop_tokens.values()

@@ -235,7 +235,9 @@ class DeltaSource:
         del self._backlog[: len(tokens)]
         index = choice["index"]
         finish = Finish(new["finish_reason"], new["stop_reason"], index) if "finish_reason" in new else None
-        return ParsedDelta(tokens, index, new.get("text", ""), new.get("delta", {}), new.get("logprobs"), finish)
+        return ParsedDelta(
+            tokens, index, new.get("text", ""), new.get("delta", {}), new.get("logprobs"), finish
+        )
 
     def _note_details(self, delta: Delta) -> None:
         if delta.reasoning_tokens is not None:

@@ -30,7 +30,7 @@ def escape_vocabulary(detokenizer: IncrementalDetokenizer) -> list[bytes | None]
 
 
 class EventWriter:
-    """Writes one reply's server-sent events. Its `sse_encoder` holds the position and digest of all that is sent."""
+    """Writes one reply's events. Its `sse_encoder` holds the position and digest of all that has been sent."""
 
     def __init__(self, connection: HttpConnection, parsed: ParsedRequest, id_signer: IdSigner) -> None:
         self._connection = connection
@@ -43,6 +43,7 @@ class EventWriter:
         token = parsed.resume_token
         position, digest = (token.position, token.digest) if token else (0, 0)
         self.sse_encoder = SseEncoder(position, digest, self._digest_key, parsed.request.deadline_s)
+        self.sse_encoder.key = b""
 
     def sign(self, stem: Stem) -> bool:
         """Gives the following events ids with that stem, and returns whether it is a new one."""

@@ -125,7 +125,9 @@ def _read_stem(parts: re.Match[str]) -> Stem:
         rank=int(parts["rank"]),
         cached_tokens=int(parts["cached"]) if parts["cached"] else None,
         identity=int(parts["identity"], 16),
-        attempt=Attempt(*(int(each, 16) for each in parts["attempt"].split("-"))) if parts["attempt"] else None,
+        attempt=Attempt(*(int(each, 16) for each in parts["attempt"].split("-")))
+        if parts["attempt"]
+        else None,
         dating=Dating(parts["dating"]),
         token_ms=int(parts["token_ms"], 16),
         source_mark=parts["source"],
@@ -201,5 +203,3 @@ class IdSigner:
 
 def _foreign_event_id() -> ApiError:
     return invalid("Last-Event-ID", "is not from a stream of this request and key", "invalid_event_id")
-
-

@@ -84,7 +84,9 @@ class CompletedReplies:
         def is_enough(tell: TellReply) -> bool:
             return tell.reply is not None and fits(tell.reply)
 
-        answers = await self._questions.ask(holders, lambda number: AskReply(number, request_id), _ASK_S, is_enough)
+        answers = await self._questions.ask(
+            holders, lambda number: AskReply(number, request_id), _ASK_S, is_enough
+        )
         reply = next((tell.reply for tell in answers.values() if is_enough(tell)), None)
         if reply:
             self._on_keep("", reply)  # So that it crosses a link only once.
@@ -98,7 +100,9 @@ class CompletedReplies:
                 member = self._node.members.get(holder)
                 if member and member.incarnation != incarnation:
                     self._incarnations[holder] = member.incarnation
-                    await self._pass_on(holder, [kept for kept in self._kept.values() if kept.holder == holder])
+                    await self._pass_on(
+                        holder, [kept for kept in self._kept.values() if kept.holder == holder]
+                    )
 
     async def hand_over(self) -> None:
         if keeper := self._choose_keeper():
@@ -129,7 +133,9 @@ class CompletedReplies:
                 rtt_s = -1.0 if peer.region == me.region else node.config.fleet.rtt_s(me.region, peer.region)
                 return rtt_s, peer.name < me.name, peer.name
 
-            peers = [each for each in node.members.values() if each.role == "scheduler" and each.name != me.name]
+            peers = [
+                each for each in node.members.values() if each.role == "scheduler" and each.name != me.name
+            ]
             self._keeper = min(peers, key=order).name if peers else ""
         return self._keeper
 

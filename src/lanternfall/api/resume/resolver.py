@@ -18,13 +18,13 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from enum import Enum, auto
+from functools import partial
 
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
 from lanternfall.api.reply.stream import LATE_MARGIN_S, ReplyServices, ResponseStream
 from lanternfall.api.resume import rules
 from lanternfall.api.resume.ids import Dating, ResumeToken
-from lanternfall.native.events import digest_of
 from lanternfall.protocol.peers import KeepReply
 from lanternfall.protocol.reply import UNKNOWN_EXTENT
 from lanternfall.protocol.request import Resume
@@ -132,7 +132,9 @@ class Resolver:
             left_s = request.deadline_s - time.monotonic()
             within_s = min(_WORLD_TRIP_S, max(left_s - LATE_MARGIN_S, left_s * _LAST_WAIT_SHARE))
         try:
-            async with asyncio.timeout(max(within_s, _PACE_S) if self._token.end else within_s) as self._timeout:
+            async with asyncio.timeout(
+                max(within_s, _PACE_S) if self._token.end else within_s
+            ) as self._timeout:
                 await self._pace.wait_for_turn(request.id)
                 if self._token.end:
                     self._serve_ending()
@@ -204,7 +206,7 @@ class Resolver:
                 return errors.MISMATCH
             if isinstance(decision, rules.Attach):
                 if decision.completion:  # Its pod may have forgotten it, and could not make it again.
-                    await self._finish_from(decision.completion)
+                    await self._finish_from(decision)
                 self._follow(decision)
                 if (error := await self._setbacks.get()) != _UNKNOWN_EXTENT:
                     return error or errors.MISMATCH
@@ -243,9 +245,9 @@ class Resolver:
         if time.monotonic() > self._request.deadline_s:
             raise TimeoutError
         stream.start(self._open())
-        completion = await self._finish_if_kept(extends_time=True)
-        if completion and self._left_s > 0:
-            self._follow(rules.attach_to(completion, self._token))
+        repeat = await self._finish_if_kept(extends_time=True)
+        if repeat and self._left_s > 0:
+            self._follow(repeat)
         elif not stream.is_over:
             raise TimeoutError
 
@@ -261,31 +263,35 @@ class Resolver:
         if not self._stream.outcome.first_token_s:
             await self._finish_if_kept()
 
-    async def _finish_if_kept(self, *, extends_time: bool = False) -> Fact | None:
-        """Finishes the reply from a scheduler's copy, if it has completed. Returns the record of that, if found."""
-        stream = self._stream
-        may_be_any = stream.outcome.leg.resumes is Resumes.SAME_REPLY or stream.outcome.leg.is_latest
-        if may_be_any and (own := self._services.kept.recall(self._request.id)):
+    async def _finish_if_kept(self, *, extends_time: bool = False) -> rules.Attach | None:
+        """Finishes a reply that has completed from a scheduler's copy. Returns how else to repeat it, if found."""
+        stream, leg = self._stream, self._stream.outcome.leg
+        is_same_reply = leg.resumes is Resumes.SAME_REPLY
+        if (is_same_reply or leg.is_latest) and (own := self._services.kept.recall(self._request.id)):
             self._finish_with(own)
         if stream.is_over:
             return None
+        views, request = self._services.records.views, self._token.signed_id
+        repeat: rules.Attach | rules.Refusal | None = None
+        if is_same_reply or stream.parsed.says_latest:
+            find = partial(rules.repeat_of_completion, own=leg, token=self._token)
+            repeat = find((await views.view(request, lambda facts: bool(find(facts)))).facts)
+        elif (view := await views.view(request)).is_complete:
+            repeat = rules.decide(view.facts, stream.outcome.so_far(), self._token, says_latest=False)
+        if not (isinstance(repeat, rules.Attach) and repeat.completion):
+            return None
+        if extends_time:
+            self._narrow_margin()
+        await self._finish_from(repeat)
+        return repeat
 
-        def completion_in(facts: list[Fact]) -> Fact | None:
-            return rules.completion_to_repeat(facts, stream.outcome.leg, says_latest=stream.parsed.says_latest)
+    async def _finish_from(self, attach: rules.Attach) -> None:
+        completion, resume = attach.completion, replace(self._resume, each_sent=attach.sent)
+        assert completion
 
-        views = self._services.records.views
-        view = await views.view(self._token.signed_id, lambda facts: completion_in(facts) is not None)
-        if completion := completion_in(view.facts):
-            if extends_time:
-                self._narrow_margin()
-            await self._finish_from(completion)
-        return completion
-
-    async def _finish_from(self, completion: Fact) -> None:
         def fits(reply: KeepReply) -> bool:
-            is_that_one = len(reply.tokens) == completion.position * TOKEN_BYTES
-            is_that_one = is_that_one and digest_of(reply.tokens, self._resume.digest_key) == completion.digest
-            return is_that_one and self._stream.can_finish_from(reply)
+            is_as_long = len(reply.tokens) == completion.position * TOKEN_BYTES
+            return is_as_long and resume.is_met_by(reply.tokens) and self._stream.can_finish_from(reply)
 
         holders = completion.scheduler, completion.keeper
         if reply := await self._services.kept.fetch(self._request.id, holders, fits):

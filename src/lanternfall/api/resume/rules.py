@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from lanternfall.api.resume.ids import Outline, ResumeToken
-from lanternfall.records.facts import Fact, Resumes
+from lanternfall.records.facts import Fact
 from lanternfall.records.outcome import latest_rank, legs_of, standing, with_first_leg
 
 
@@ -27,7 +27,7 @@ class Attach:
     sent: frozenset[tuple[int, int]]  # The position and digest of each leg that the reply must begin with.
     is_sure: bool  # No client can have more than those.
     has_ended: bool  # Nothing new may be added to them.
-    completion: Fact | None
+    completion: Fact | None  # One whose kept reply may be sent, if that begins with all of `sent`.
 
 
 def _completion_among(legs: list[Fact]) -> Fact | None:
@@ -52,22 +52,21 @@ def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: boo
             candidates.append((leg.attempt, leg.branch or 0, _outline_of(leg)))
     if not (candidates := [each for each in candidates if open_attempts <= {each[0]}]):
         return Refusal.UNSETTLED
-    sent = [(leg.position, leg.digest) for leg in others if leg.position > token.position or leg is completion]
+    sent = [
+        (leg.position, leg.digest) for leg in others if leg.position > token.position or leg is completion
+    ]
     has_failed = not says_latest and any(leg.ending == "failed" for leg in others)
-    return Attach(*candidates[-1], frozenset(sent), not open_legs, bool(completion) or has_failed, completion)
+    has_ended = has_failed or completion is not None
+    if completion and not open_attempts <= {completion.attempt}:
+        completion = None
+    return Attach(*candidates[-1], frozenset(sent), not open_legs, has_ended, completion)
 
 
-def completion_to_repeat(facts: list[Fact], own: Fact, *, says_latest: bool) -> Fact | None:
-    """Returns a completion whose reply the resume may be sent, if that matches its event. The view may be partial."""
-    others = standing([leg for leg in legs_of(facts) if leg.leg != own.leg])
-    completion = _completion_among(others)
-    if completion and not says_latest and completion.resumes is Resumes.ANY_REPLY:
-        may_have_branched = any(leg.is_latest and not leg.ending and leg.rank > completion.rank for leg in others)
-        return None if may_have_branched else completion
-    return completion
-
-
-def attach_to(completion: Fact, token: ResumeToken) -> Attach:
+def repeat_of_completion(facts: list[Fact], own: Fact, token: ResumeToken) -> Attach | None:
+    """Returns a completion to repeat to a client that has nothing beyond its event. The view may be partial."""
+    completion = _completion_among(standing([leg for leg in legs_of(facts) if leg.leg != own.leg]))
+    if not completion:
+        return None
     outline = _outline_of(completion) if completion.plans else token.stem.plan
     sent = frozenset([(completion.position, completion.digest)])
     return Attach(completion.attempt or 0, completion.branch or 0, outline, sent, True, True, completion)
