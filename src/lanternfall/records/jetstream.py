@@ -23,6 +23,8 @@ from lanternfall.runtime.store import (
     StoreConnection,
     Table,
     length_header,
+    open_stream,
+    table_config,
 )
 
 log = logging.getLogger(__name__)
@@ -34,16 +36,6 @@ _MAX_LIVE_BYTES = 16 * 2**30  # About half an hour of 22,000 requests/s.
 _FULL_BATCH_MESSAGES = 256
 _CLOCK_SLACK_MS = 60_000  # The store dates messages by its own clock, and requests by the fleet's.
 _NO_STREAM = 10059
-
-
-def table_config(name: str) -> dict[str, Any]:
-    return {"name": name, "storage": "file", "max_msgs_per_subject": 1, "allow_direct": True}
-
-
-async def open_stream(connection: StoreConnection, config: dict[str, Any]) -> None:
-    new = config | {"num_replicas": await connection.ask_copies(), "first_seq": time.time_ns() // 1000}
-    if "error" in await connection.ask(f"$JS.API.STREAM.INFO.{config['name']}", b""):
-        await connection.ask(f"$JS.API.STREAM.CREATE.{config['name']}", msgspec.json.encode(new))
 
 
 def live_bytes(fleet: Fleet) -> int:
@@ -158,12 +150,7 @@ class UsageTable(Table):
         await open_stream(self.connection, _usage_config())
 
     async def keys_under(self, prefix: str) -> list[str]:
-        await self.connection.confirm_leader(self.name)
-        query = msgspec.json.encode({"subjects_filter": f"{self.name}.{prefix}>"})
-        reply = await self.connection.ask(f"$JS.API.STREAM.INFO.{self.name}", query)
-        if "error" in reply:
-            raise StoreAway
-        return [subject.partition(".")[2] for subject in reply["state"].get("subjects", ())]
+        return await self.keys(f"{prefix}>")
 
     def _subject(self, key: str) -> str:
         return f"{self.name}.{key}"

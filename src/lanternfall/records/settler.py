@@ -220,10 +220,14 @@ class Settler:
             if request.arrived_ms < page.whole_since_ms:
                 self.expired_facts += 1
                 continue
-            if not (pending := page.pending.get(request.id)):
+            if pending := page.pending.get(request.id):
+                pending.covered_ms = 0
+            else:
                 pending = page.pending[request.id] = _Pending()
+                if not fact.ending:  # Nothing can come of a lone open for hours, so it is not judged.
+                    pending.covered_ms = FOREVER_MS
+                    pending.latest_ms = request.arrived_ms + MAX_DOUBT_MS
             pending.facts.append(bytes(packed))
-            pending.covered_ms = 0
             filed += 1
             if fact.ending == "completed" and not pending.has_completion:
                 pending.has_completion = True
