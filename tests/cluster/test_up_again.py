@@ -35,7 +35,8 @@ def test_another_number_of_stores_is_refused_and_a_default_fleet_keeps_the_numbe
     started = []
     monkeypatch.setattr(launch, "up", lambda fleet, *_, **__: started.append(fleet))
     serve.up(state=first.state)
-    assert [(fleet.name, fleet.stores) for fleet in started] == [("laptop", 1)]
+    serve.up(fleet="small-kv", state=first.state)
+    assert [(fleet.name, fleet.stores) for fleet in started] == [("laptop", 1), ("small-kv", 1)]
 
 
 @pytest.mark.live

@@ -94,7 +94,8 @@ def up(
     from lanternfall.cluster.local import up as launch
     from lanternfall.cluster.local.layout import make_state_directory, read_secret
     from lanternfall.cluster.local.up import tls_from
-    from lanternfall.config.loader import load_fleet, version_of, with_shed
+    from lanternfall.cluster.store.placement import noted_count
+    from lanternfall.config.loader import is_built_in, load_fleet, version_of, with_shed
     from lanternfall.dashboard.server import run_dashboard
     from lanternfall.runtime.cores import chosen_cores
 
@@ -102,8 +103,10 @@ def up(
         raise InputError(
             "--engine makes a fleet for one machine, so it takes no --fleet, --scale or --machines"
         )
-    # A fleet that the user did not choose keeps to the store that is there, whose records another size would lose.
-    stores = None if fleet else launch.stores_kept_in(state)
+    # A fleet that the user did not write keeps to the store that is there, whose records another size would lose.
+    stores = launch.stores_kept_in(state) if not fleet or is_built_in(fleet) else None
+    if "," in machines and is_built_in(fleet or ""):  # This machine may have none of the store's disks.
+        stores = stores or noted_count(state)
     fleet = (
         str(_write_fleet_file(engine, tokenizer, make_state_directory(state), stores or 1))
         if engine
@@ -123,6 +126,8 @@ def up(
             raise InputError(f"{name} must be below {len(hosts)}, the number of --machines")
     if len(hosts) > 1 and secret_file is None:
         raise InputError("--secret-file is needed with several --machines, and must be the same on each")
+    if len(hosts) > 1:
+        _warn_of_placement(chosen)
 
     def announce(manifest: "ClusterManifest") -> None:
         scheduler = next((node.url for node in manifest.nodes if node.role == "scheduler"), "a scheduler")
@@ -340,14 +345,22 @@ def publish(
     ] = False,
 ) -> None:
     """Write a fleet to the store. Running nodes apply its tenants, keys, limits and SLOs at once."""
+    from msgspec.structs import replace
+
     from lanternfall.cluster.settings import publish as publishing
-    from lanternfall.config.loader import load_fleet
+    from lanternfall.config.loader import is_built_in, load_fleet
     from lanternfall.dashboard.text import in_runs
 
     chosen, access = load_fleet(fleet, scale), find_cluster(state, store, secret_file, tls)
     is_under_up = isinstance(access, Path)
     if isinstance(access, Path):
         access = _store_of(access, secret_file)
+    if (
+        is_built_in(fleet) and len(access.stores) == 3
+    ):  # A large fleet keeps a store that was made with three.
+        chosen = replace(chosen, stores=3)
+    if not is_under_up:
+        _warn_of_placement(chosen)
     try:
         done = publishing.publish(chosen, access, force=force, check=check, is_under_up=is_under_up)
     except publishing.MayBePublishedError as error:
@@ -387,6 +400,13 @@ def publish(
         )
     if done.behind:
         raise failure(f"the old settings are still in force at {in_runs(sorted(done.behind))}")
+
+
+def _warn_of_placement(fleet: "Fleet") -> None:
+    from lanternfall.cluster.store.placement import placement_warning
+
+    if warning := placement_warning(fleet):
+        print(warning, file=sys.stderr)
 
 
 def _store_of(path: Path, secret_file: Path | None) -> "StoreAccess":

@@ -35,6 +35,10 @@ _MIN_SERVERS = 8
 _RACK_HOST_MEMORY_BYTES = 11_000_000_000_000
 
 
+def is_built_in(name_or_path: str) -> bool:
+    return name_or_path in BUILT_IN or name_or_path in DERIVED
+
+
 def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
     """A built-in fleet, or a TOML or JSON file."""
     if not 0 < scale <= 100:

@@ -59,6 +59,7 @@ from lanternfall.cluster.manifest import (
 from lanternfall.cluster.roles import check_up_can_run, find_emulation, run_core, run_node, vllm_pod
 from lanternfall.cluster.settings.fleet_file import FleetFile, publish_when_possible
 from lanternfall.cluster.store.disk import require_capacity, vouch_if_all_new
+from lanternfall.cluster.store.placement import note_count
 from lanternfall.cluster.store.server import store_admin, stores_served_by
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
@@ -451,6 +452,7 @@ def up(
     for store in layout.stores:
         if store.machine == machine:
             require_capacity(state / "disks" / store.name, disk_bytes(fleet))
+    note_count(state, fleet.stores)
     unfinished_run = _begin_run(state, layout)
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
