@@ -4,7 +4,8 @@ import pytest
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.protocol.control import Load
-from lanternfall.scheduler.state.pods import ClusterState, CurrentRole
+from lanternfall.scheduler.state.decode_pool import CurrentRole
+from lanternfall.scheduler.state.pods import ClusterState
 from lanternfall_lab.studies.peers.stands import REGION, one_region
 
 CASES = {

@@ -138,7 +138,7 @@ def test_one_tenants_batch_takes_neither_the_whole_queue_nor_every_turn(monkeypa
     rig = busy_rig()
     batch = [rig.ask(3000, 1, **CAN_WAIT) for _ in range(40)]
     other = rig.ask(3000, 1, tenant="small", **CAN_WAIT)
-    assert len(rig.schedulers()[0].dispatcher.flex.waiting) == 31
+    assert len(rig.schedulers()[0].pool.flex.waiting) == 31
     rig.finish()
     assert other.outcome == "length" and sum(each.ended_s < other.ended_s for each in batch[:30]) < 5
 

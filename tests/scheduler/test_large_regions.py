@@ -11,11 +11,12 @@ from lanternfall.protocol.control import Load, Summary
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import Urgency
+from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.routing.scoring import OverlapScores
-from lanternfall.scheduler.state.pods import ClusterState, CurrentRole, PodState
+from lanternfall.scheduler.state.decode_pool import CurrentRole
+from lanternfall.scheduler.state.pods import ClusterState, PodState
 from lanternfall.scheduler.state.prefix_index import PrefixIndex
-from lanternfall.scheduler.streams.stream import RoutingRequest
 from lanternfall_lab.fuzz.run import _cpu_limit as cpu_limit
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host

@@ -65,14 +65,14 @@ def test_a_recovery_is_not_awaited_for_as_long_as_a_wild_prediction():
     (scheduler,) = rig.schedulers()
     client = rig.ask(2000, 200)
     rig.run_for(5)
-    plan = scheduler.dispatcher.planner.plan
+    plan = scheduler.pool.planner.plan
 
     def plan_wildly(routing):
         if found := plan(routing):
             found.predicted_s = 150.0
         return found
 
-    scheduler.dispatcher.planner.plan = plan_wildly
+    scheduler.pool.planner.plan = plan_wildly
     rig.cluster.kill(pod_of(client))
     rig.run_for(0.05)
     assert len(client.placements) == 2

@@ -53,9 +53,9 @@ def test_a_dominant_tenant_keeps_its_conversations_under_way():
 def test_an_overloaded_fleet_refuses_without_offering_prompts_to_pod_after_pod():
     rig = Rig(decode=2, regions=3, lanes=1)
     (scheduler, *_), plans = rig.schedulers(), []
-    plan = scheduler.dispatcher.planner.plan
-    scheduler.dispatcher.planner.plan = lambda routing: plans.append(routing) or plan(routing)
-    scheduler.dispatcher.shedder.sheds = lambda request: False
+    plan = scheduler.pool.planner.plan
+    scheduler.pool.planner.plan = lambda routing: plans.append(routing) or plan(routing)
+    scheduler.pool.shedder.sheds = lambda request: False
     clients = []
     for _ in range(300):  # Four times what the pods can prefill.
         clients.append(rig.ask(8000, 2))

@@ -9,9 +9,9 @@ from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.control import Load
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import Urgency
+from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.state.pods import ClusterState
-from lanternfall.scheduler.streams.stream import RoutingRequest
 
 FLEET = load_fleet("lanternfall")
 TOKENS = 8192

@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -5,10 +7,12 @@ from lanternfall.native.events import digest_of
 from lanternfall.protocol.reply import Ending
 from lanternfall.protocol.request import Request, Resume
 from lanternfall.protocol.tokens import COUNT, GOES_ON, STOPPED, TOKENS, pack_row, unpack_rows
+from lanternfall.scheduler.streams.recovery import RecoveryRules
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
-from lanternfall.scheduler.streams.stream import Stream
+from lanternfall.scheduler.streams.stream import Running, Stream
 
 ATTEMPT = 7 << 32
+POOL = SimpleNamespace(rules=RecoveryRules())
 
 
 def packed(tokens):
@@ -21,7 +25,9 @@ class Listener:
         self.sequencer = TokenSequencer(lambda stream, ending: self.heard.append(ending))
         self.sequencer.api_server = self
         request = Request("id", "tenant", packed([1]), b"", b"", 100, 0.0, 60.0, resume=resume)
-        self.stream = Stream(request, 1.0, silent_until=resume.position if resume else 0, live=ATTEMPT)
+        self.stream = Stream(
+            request, POOL, 1.0, Running(), silent_until=resume.position if resume else 0, live=ATTEMPT
+        )
         self.sequencer.add(self.stream, 60.0)
         self.sequencer.listen_to(self.stream, ATTEMPT, 1.0)
 

@@ -11,10 +11,10 @@ from lanternfall.config.objectives import Objectives, TenantObjectives
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.tokens import TOKEN_BYTES
-from lanternfall.scheduler.admission import policy as admission
-from lanternfall.scheduler.admission.policy import LoadShedder
+from lanternfall.scheduler.admission import shedding
+from lanternfall.scheduler.admission.shedding import LoadShedder
+from lanternfall.scheduler.counters import SchedulerCounters
 from lanternfall.scheduler.state.pods import ClusterState
-from lanternfall.scheduler.streams.stream import SchedulerCounters
 
 PROFILE = Profile()
 PROMPTS = {tokens: bytes(tokens * TOKEN_BYTES) for tokens in (500, 1000, 3000, 8000, 30_000)}
@@ -98,7 +98,7 @@ def test_a_long_prompt_that_is_cached_is_not_shed_while_cold_ones_can_be(monkeyp
 
     monkeypatch.setattr(lanes._shedder, "sheds", sheds_by_cache)
     monkeypatch.setattr(
-        admission,
+        shedding,
         "cached_tokens_of",
         lambda _, request: is_cached * (len(request.tokens) // TOKEN_BYTES - 128),
     )

@@ -60,8 +60,8 @@ def test_what_was_lost_between_two_stalls_is_not_waited_for_once_the_pods_keep_r
     if lost is Offer:
         scheduler.dispatcher.fail_over(stream, None)
     elif lost is Attach:
-        scheduler.dispatcher.abandon(stream)
-        scheduler.dispatcher.claim(stream, "r0-pod-0", age_s=0.0)
+        scheduler.lifecycle.abandon(stream)
+        scheduler.resumes.claim(stream, "r0-pod-0", age_s=0.0)
     else:  # The pod drops the stream, and the scheduler does not hear of it.
         scheduler.io.send("r0-pod-0", Cancel(stream.live))
     rig.run_for(0.5)

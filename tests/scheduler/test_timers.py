@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.protocol.serving import Cancel
-from lanternfall.scheduler.admission.policy import shortfalls
+from lanternfall.scheduler.admission.shares import shortfalls
 from tests.scheduler.rig import Rig, stall_s
 
 

@@ -73,7 +73,7 @@ def test_pods_that_their_own_scheduler_cannot_reach_still_serve_other_regions():
 def test_an_idle_scheduler_finds_out_whether_it_reaches_the_pods_that_it_hears_of(is_cut):
     rig, far = Rig(regions=2), ["r1-pod-0", "r1-pod-1"]
     scheduler = rig.schedulers()[0]
-    reachability = scheduler.dispatcher.reachability
+    reachability = scheduler.pool.reachability
     for name in ("r0-pod-0", "r0-pod-1"):
         rig.cluster.kill(name)
     rig.tamper = lambda sender, to, message: None if is_cut and to in far and "r0" in sender else message

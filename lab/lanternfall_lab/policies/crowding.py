@@ -9,9 +9,9 @@ from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.serving import Hop
 from lanternfall.protocol.tokens import HASH_BYTES
 from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.routing.plan import Plan, Planner, RoutingRequest
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.state.pods import PodState
-from lanternfall.scheduler.streams.stream import Plan, Planner, RoutingRequest
 from lanternfall_lab.workloads.preemption import CROWD, CROWD_STREAMS, crowd_share
 
 
@@ -50,7 +50,7 @@ class _CrowdingPlanner(Planner):
 def with_crowding(cores: Cores) -> Cores:
     def build(io: NodeIO, config: ClusterConfig) -> Scheduler:
         scheduler = cores.scheduler(io, config)
-        scheduler.dispatcher.planner = _CrowdingPlanner(scheduler.dispatcher.planner)
+        scheduler.pool.planner = _CrowdingPlanner(scheduler.pool.planner)
         return scheduler
 
     # With a split of its own, the controller does not give the pod another role while it stands empty.

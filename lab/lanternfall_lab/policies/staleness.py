@@ -13,11 +13,11 @@ from lanternfall.protocol.control import KeyChanges
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.routing.plan import Plan, RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.state.pods import ClusterState
 from lanternfall.scheduler.state.prefix_index import PrefixIndex
-from lanternfall.scheduler.streams.stream import Plan, RoutingRequest
 from lanternfall_lab.policies.baselines.exact_index import ExactIndex
 from lanternfall_lab.workloads.stale_directory import LAG_S
 

@@ -25,9 +25,11 @@ from lanternfall.protocol.placement import Transport
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import Granted, Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
-from lanternfall.scheduler.routing.planner import JointPlanner, placement_of
+from lanternfall.scheduler.routing.grants import placement_of
+from lanternfall.scheduler.routing.plan import RoutingRequest
+from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.state.pods import ClusterState
-from lanternfall.scheduler.streams.stream import PendingOffer, RoutingRequest
+from lanternfall.scheduler.streams.stream import PendingOffer
 
 PROMPT_TOKENS = 6000
 _GBPS = np.geomspace(0.4, 100, 25)

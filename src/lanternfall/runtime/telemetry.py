@@ -16,6 +16,7 @@ from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.serving import DeclineReason
 from lanternfall.runtime.node import NodeRuntime
+from lanternfall.scheduler.admission.policy import REFUSALS
 from lanternfall.scheduler.scheduler import Scheduler
 
 # An alert on an increase cannot see the first one unless the series began at 0.
@@ -76,7 +77,7 @@ def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
         "scheduler_late", "Accepted requests that missed their TTFT SLO.", scheduler.sequencer.late
     )
     yield _counter("scheduler_forwarded", "Requests placed in another region.", counters.forwarded)
-    waiting = len(scheduler.dispatcher.flex.waiting)
+    waiting = sum([len(pool.flex.waiting) for pool in scheduler.pools.values()])
     yield _gauge("scheduler_flex_waiting", "Flex requests that are waiting for idle pods.", waiting)
     yield _counter("scheduler_offers", "Offers sent to pods.", counters.offers)
     yield _counter("scheduler_failovers", "Accepted streams that lost their pod.", counters.failovers)
@@ -91,6 +92,12 @@ def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
     for decline_reason in DeclineReason:
         declines.add_metric([decline_reason.name.lower()], counters.declines[decline_reason])
     yield declines
+    refusals = CounterMetricFamily(
+        "lanternfall_scheduler_refusals", "Requests that admission refused, by its reason.", labels=["reason"]
+    )
+    for verdict in REFUSALS:
+        refusals.add_metric([verdict.name.lower()], counters.refusals[verdict.name])
+    yield refusals
     cluster_state, now_s = scheduler.cluster_state, scheduler.io.now_s()
     pauses_s = {
         name: remote.backpressure.pause_s(now_s)

@@ -68,10 +68,9 @@ async def test_a_pod_with_two_attempts_of_a_request_replays_the_one_that_is_aske
     rig.set_all(token_s=0.02, repeats_itself=False)
     heard = await site.open(body)
     (pod,), first_id = rig.pods, (await heard.until(lambda heard: heard.tokens)).marks[0][0]
-    ((stream,), other) = site.core.sequencer.by_request.values(), rig.sites[1].core.dispatcher
-    monkeypatch.setattr(
-        other, "reattach", lambda resume, _: other.place(resume)
-    )  # As if the claim were lost.
+    ((stream,), other) = site.core.sequencer.by_request.values(), rig.sites[1].core
+    # As if the claim were lost.
+    monkeypatch.setattr(other.resumes, "claim", lambda resume, *_, **__: other.dispatcher.place(resume))
     lose(monkeypatch, lambda _, sent: isinstance(sent, AskOutcome))
     resumed = asyncio.create_task(rig.sites[1].run(body, last_event_id=first_id))
     await eventually(lambda: len(pod.streams.by_attempt) == 2)

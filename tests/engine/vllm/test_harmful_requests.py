@@ -6,7 +6,6 @@ import json
 import pytest
 
 from lanternfall.engine.vllm import health
-from lanternfall.scheduler import dispatcher
 from tests.api.rig import completion, eventually
 from tests.engine.vllm import fake_vllm
 from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
@@ -95,7 +94,7 @@ async def test_one_death_is_not_counted_twice_by_trying_the_same_engine_again(ri
     site, (engine,), body = await rig.start(), rig.engines, completion(prompt=[6, 6, 6], temperature=0)
     monkeypatch.setattr(health, "CHECK_INTERVAL_S", 1.0)
     # The engine is away for two checks. If a busy machine made that 3 s, the request would rightly be refused.
-    monkeypatch.setattr(dispatcher, "_AWAIT_NEWS_S", 60)
+    monkeypatch.setattr("lanternfall.scheduler.state.availability._AWAIT_NEWS_S", 60)
     await asyncio.sleep(0.1)
     engine.dies_of = [6, 6, 6]
     running = asyncio.create_task(site.open(body | {"stream": False}))

@@ -15,7 +15,6 @@ from lanternfall.engine.vllm.client import Generation, VllmClient
 from lanternfall.engine.vllm.errors import EngineAway
 from lanternfall.protocol.identity import EngineModel
 from lanternfall.protocol.sampling import Sampling
-from lanternfall.scheduler import dispatcher
 from lanternfall.scheduler.fleet_model import FleetModel
 from tests.api.rig import completion, eventually
 from tests.engine.vllm.fake_vllm import LOADED_TOKEN, reply_to
@@ -335,7 +334,7 @@ async def test_and_one_of_its_only_pod_though_no_request_may_wait_for_room(rig):
 
 async def test_an_accepted_stream_waits_for_its_adapters_only_engine_to_restart(rig, monkeypatch):
     monkeypatch.setattr("lanternfall.scheduler.dispatcher._ENGINE_BACKOFF_S", 0.001)
-    monkeypatch.setattr("lanternfall.scheduler.dispatcher._AWAIT_ADAPTER_S", 0.0)
+    monkeypatch.setattr("lanternfall.scheduler.admission.waiting._AWAIT_ADAPTER_S", 0.0)
     rig.engines[1].has_adapter = False
     site, body = await rig.start(adapters=("adapter",)), ADAPTED | {"max_tokens": 50}
     await eventually(lambda: site.core.cluster_state.lacking("adapter"))
@@ -408,7 +407,7 @@ async def test_plain_sampling_does_not_complete_with_tokens_that_were_made_after
     rig, monkeypatch, what
 ):
     """The pod's verdict is waited for. If that is slow, another engine may rightly complete the reply."""
-    monkeypatch.setattr(dispatcher, "_TIMEOUT_S", 60)
+    monkeypatch.setattr("lanternfall.scheduler.streams.lifecycle._TIMEOUT_S", 60)
     rig.set_all(repeats_itself=False, reloads_adapters=True, weight_loads=0, loads_reach_streams=True)
     site = await rig.start(adapters=("adapter",))
     rig.set_all(token_s=0.01)

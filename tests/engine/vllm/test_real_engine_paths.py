@@ -81,7 +81,7 @@ class Rig:
             node.start()
         self._tasks = [asyncio.create_task(pod.engine.watch(pod.reporter.send_status)) for pod in self.pods]
         await eventually(lambda: all("not answered yet" not in pod.engine.fault for pod in self.pods))
-        await eventually(lambda: all(site.core.dispatcher.has_pods() for site in self.sites))
+        await eventually(lambda: all(site.core.pool.availability.has_pods() for site in self.sites))
         for model in [site.core.cluster_state.fleet_model for site in self.sites]:
             await eventually(lambda model=model: model.model and model.is_settled(io.now_s()))
         return self.sites[0]
@@ -262,7 +262,7 @@ async def test_engines_with_no_connector_ship_nothing_whatever_the_fleet_file_sa
 
 async def hand_everything_off(site: Site, monkeypatch) -> None:
     await eventually(lambda: sum(pod.usable for pod in site.core.cluster_state.pods.values()) == 2)
-    pricing = site.core.dispatcher.planner.pricing
+    pricing = site.core.pool.planner.pricing
     join = pricing.join
     monkeypatch.setattr(
         pricing,

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from lanternfall.api.request_log import copies
 from lanternfall.api.request_log.records import Record, outline_after_moves, unpack
-from lanternfall.scheduler import scheduler
+from lanternfall.scheduler.admission.policy import Verdict
 from tests.api.rig import Heard, Site, completion, eventually
 from tests.engine.vllm.fake_vllm import reply_to
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO, Rig
@@ -58,7 +58,7 @@ async def test_a_reply_that_is_not_streamed_is_resumed_too(rig, more):
 async def test_a_scheduler_that_has_just_restarted_leaves_its_predecessors_attempts_for_a_resume(
     rig, monkeypatch
 ):
-    monkeypatch.setattr(scheduler, "_AWAIT_REAL_RESUME_S", 600)
+    monkeypatch.setattr("lanternfall.scheduler.streams.recovery.RegenerateRules.awaits_resume_s", 600)
     site, heard, number = await begin(rig)
     (stream,) = site.core.sequencer.by_request.values()
     site.core.sequencer.remove(stream)  # It remembers nothing, and the pod's frames go on coming.
@@ -94,7 +94,7 @@ async def test_a_resume_waits_for_a_pod_that_is_silent(rig, monkeypatch):
 
 
 async def test_an_attempt_that_nobody_comes_back_for_is_cancelled(rig, monkeypatch):
-    monkeypatch.setattr(scheduler, "_AWAIT_REAL_RESUME_S", 0.1)
+    monkeypatch.setattr("lanternfall.scheduler.streams.recovery.RegenerateRules.awaits_resume_s", 0.1)
     _, heard, number = await begin(rig)
     rig.engines[number].is_paused = True
     await heard.response.aclose()
@@ -104,17 +104,17 @@ async def test_an_attempt_that_nobody_comes_back_for_is_cancelled(rig, monkeypat
 async def test_a_scheduler_that_has_stalled_leaves_no_attempt_running_that_nobody_can_resume(
     rig, monkeypatch
 ):
-    monkeypatch.setattr(scheduler, "_AWAIT_RESUME_S", 600)
+    monkeypatch.setattr("lanternfall.scheduler.streams.recovery.RecoveryRules.awaits_resume_s", 600)
     site, _, number = await begin(rig)
     rig.engines[number].is_paused = True
     monkeypatch.setattr(type(site.core.health), "may_be_losing_clients", lambda _: True)
     (stream,) = site.api_server.streams.open.values()
     stream._withdraw_for_good()
-    assert not site.core._awaiting_resume
+    assert not site.core.resumes.left_running
 
 
 async def test_a_tenant_that_keeps_hanging_up_leaves_few_attempts_running(rig, monkeypatch):
-    monkeypatch.setattr(scheduler, "_MAX_LEFT_RUNNING", 2)
+    monkeypatch.setattr("lanternfall.scheduler.streams.resumes._MAX_LEFT_RUNNING", 2)
     site = await rig.start()
     rig.set_all(token_s=0.02)
     for _ in range(8):
@@ -126,16 +126,16 @@ async def test_a_tenant_that_keeps_hanging_up_leaves_few_attempts_running(rig, m
 
 async def test_a_request_that_no_pod_can_take_ends_no_attempt_that_was_left_running(rig, monkeypatch):
     """A paused pod might read that before another scheduler's claim."""
-    monkeypatch.setattr(scheduler, "_MAX_LEFT_RUNNING", 0)
-    monkeypatch.setattr(scheduler, "_AWAIT_REAL_RESUME_S", 600)
+    monkeypatch.setattr("lanternfall.scheduler.streams.resumes._MAX_LEFT_RUNNING", 0)
+    monkeypatch.setattr("lanternfall.scheduler.streams.recovery.RegenerateRules.awaits_resume_s", 600)
     site, _, number = await begin(rig)
     rig.engines[number].is_paused = True
-    monkeypatch.setattr(site.core.dispatcher, "has_pods", lambda: False)
-    monkeypatch.setattr(site.core.dispatcher, "admit", site.core.dispatcher.refuse)
+    monkeypatch.setattr(site.core.pool.availability, "has_pods", lambda: False)
+    monkeypatch.setattr(site.core.admission, "decide", lambda *_: Verdict.NO_ROOM)
     (stream,) = site.api_server.streams.open.values()
     site.api_server.streams.let_go(stream.parsed.request)
     assert (await site.open(BODY)).response.status_code != 200
-    assert site.core._awaiting_resume
+    assert site.core.resumes.left_running
 
 
 def reach_blank_store(*sites: Site) -> None:

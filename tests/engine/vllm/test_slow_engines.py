@@ -8,7 +8,6 @@ import pytest
 
 from lanternfall.pod import decode, jobs
 from lanternfall.protocol.serving import Declined, Listening, PassthroughDeltas, Replay, TokenFrame, Working
-from lanternfall.scheduler import dispatcher
 from tests.api.rig import Heard, Site, completion, eventually
 from tests.engine.vllm.fake_vllm import FakeVllm
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO, Rig
@@ -21,7 +20,7 @@ PASSTHROUGH = {"logprobs": 1}
 
 @pytest.fixture(autouse=True)
 def impatient_schedulers(monkeypatch):
-    monkeypatch.setattr(dispatcher, "_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("lanternfall.scheduler.streams.lifecycle._TIMEOUT_S", 0.5)
 
 
 async def begin(rig: Rig, body: dict[str, Any]) -> tuple[Site, asyncio.Task[Heard], FakeVllm]:

@@ -8,7 +8,6 @@ import pytest
 
 from lanternfall.api import errors
 from lanternfall.api.intake import Preprocessor
-from lanternfall.scheduler import dispatcher
 from tests.api.rig import Heard, completion, eventually
 from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
 from tests.engine.vllm.test_real_engine_paths import Rig
@@ -186,7 +185,7 @@ async def test_a_default_request_outlives_an_engine_that_does_not_show_its_defau
 async def test_plain_sampling_leaves_an_engine_that_stays_frozen_and_takes_nothing_more_from_it(
     rig, monkeypatch
 ):
-    monkeypatch.setattr(dispatcher, "_TIMEOUT_S", 0.3)
+    monkeypatch.setattr("lanternfall.scheduler.streams.lifecycle._TIMEOUT_S", 0.3)
     site = await rig.start()
     rig.set_all(repeats_itself=False, token_s=0.02)
     heard = await (await site.open(BODY, x_deadline_ms="15000")).until(lambda heard: heard.tokens)
@@ -199,7 +198,7 @@ async def test_plain_sampling_leaves_an_engine_that_stays_frozen_and_takes_nothi
 
 
 async def test_plain_sampling_is_continued_again_if_its_continuation_never_begins(rig, monkeypatch):
-    monkeypatch.setattr(dispatcher, "_TIMEOUT_S", 0.3)
+    monkeypatch.setattr("lanternfall.scheduler.streams.lifecycle._TIMEOUT_S", 0.3)
     site, stream, frozen = await rig.start(), FakeVllm._stream, []
 
     async def freeze_the_first_continuation(engine: FakeVllm, http: Any, body: Any, usage: Any) -> Any:

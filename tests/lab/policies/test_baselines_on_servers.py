@@ -11,8 +11,8 @@ from lanternfall.protocol.control import Load
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES
+from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.state.pods import ClusterState
-from lanternfall.scheduler.streams.stream import RoutingRequest
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.policies import cores_for
 from lanternfall_lab.policies.baselines import rule_of

@@ -5,7 +5,7 @@ from functools import partial
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.dispatcher import Dispatcher
+from lanternfall.scheduler.admission.policy import Admission
 from lanternfall.scheduler.routing.backpressure import RegionBackpressure
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.streams.stream import Stream
@@ -17,15 +17,13 @@ class _NoBackpressure(RegionBackpressure):
         return 0.0
 
 
-class _UnthrottledPlacer(Dispatcher):
-    def _is_throttled(self, stream: Stream) -> bool:
+class _Unthrottled(Admission):
+    def is_in_debt(self, stream: Stream) -> bool:
         return False
-
-    _is_in_debt = _is_throttled
 
 
 class _UnthrottledScheduler(Scheduler):
-    dispatcher_kind = _UnthrottledPlacer
+    admission_kind = _Unthrottled
 
 
 def _heedless_scheduler(io: NodeIO, config: ClusterConfig) -> Scheduler:
@@ -33,7 +31,7 @@ def _heedless_scheduler(io: NodeIO, config: ClusterConfig) -> Scheduler:
     for region in scheduler.cluster_state.regions.values():
         region.backpressure = _NoBackpressure()
     # Keeping away from pods that do not answer in time is backing off too.
-    scheduler.dispatcher.reachability.on_unanswered = lambda route: None  # type: ignore[method-assign]
+    scheduler.pool.reachability.on_unanswered = lambda route: None  # type: ignore[method-assign]
     return scheduler
 
 

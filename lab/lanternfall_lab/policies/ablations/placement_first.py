@@ -2,10 +2,10 @@
 
 from operator import attrgetter
 
+from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.routing.scoring import Option, OverlapScores, PrefillOption
 from lanternfall.scheduler.state.pods import PodState
-from lanternfall.scheduler.streams.stream import RoutingRequest
 
 
 class PlacementFirst(JointPlanner):

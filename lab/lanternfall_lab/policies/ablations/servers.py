@@ -21,12 +21,15 @@ from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.serving import Keep, KeepWanted, Offer, Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.dispatcher import Dispatcher
+from lanternfall.scheduler.admission.waiting import WaitingRoom
+from lanternfall.scheduler.pool import Pool
+from lanternfall.scheduler.routing.plan import LONG_CONTEXT_TOKENS, RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.routing.scoring import Option, OverlapScores, PrefillOption, Pricing
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.state.pods import ClusterState, CurrentRole, PodState
-from lanternfall.scheduler.streams.stream import LONG_CONTEXT_TOKENS, RoutingRequest, Stream
+from lanternfall.scheduler.state.decode_pool import CurrentRole
+from lanternfall.scheduler.state.pods import ClusterState, PodState
+from lanternfall.scheduler.streams.stream import Stream
 from lanternfall_lab.policies.baselines.stock_pods import FirstCome
 
 _FIXED_DECODE_SHARE = 0.27  # The best for `peak`.
@@ -69,13 +72,17 @@ class _PrefillKeepsPlanner(JointPlanner):
         return False
 
 
-class _ImpatientPlacer(Dispatcher):
-    def _wait_for_holder_s(self, stream: Stream, tokens: int) -> float:
+class _ImpatientRoom(WaitingRoom):
+    def _wait_for_holder_s(self, stream: Stream) -> float:
         return 0.0
 
 
+class _ImpatientPool(Pool):
+    waiting_room_kind = _ImpatientRoom
+
+
 class _ImpatientScheduler(Scheduler):
-    dispatcher_kind = _ImpatientPlacer
+    pool_kind = _ImpatientPool
 
 
 class _WholePrompts(PrefillScheduler):

@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from lanternfall.link.estimator import CapacityEstimator
 from lanternfall.link.gate import Gate, OutboundLink
 from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.routing.scoring import Option, OverlapScores, PrefillOption, Pricing
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.state.pods import PodState
-from lanternfall.scheduler.streams.stream import RoutingRequest
 
 
 class _ShipOnlyPricing(Pricing):

@@ -17,9 +17,9 @@ from lanternfall.pod.admission import DECODE_LIMIT
 from lanternfall.protocol.control import Load
 from lanternfall.protocol.serving import Hop, Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS
+from lanternfall.scheduler.routing.plan import LONG_CONTEXT_TOKENS, Plan, Planner, RoutingRequest
 from lanternfall.scheduler.routing.scoring import OverlapScores
 from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
-from lanternfall.scheduler.streams.stream import LONG_CONTEXT_TOKENS, Plan, Planner, RoutingRequest
 from lanternfall_lab.policies.baselines.exact_index import ExactIndex
 from lanternfall_lab.policies.baselines.rules import Candidate, Rule
 

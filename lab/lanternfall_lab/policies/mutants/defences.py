@@ -10,6 +10,7 @@ from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
 from lanternfall.scheduler.streams.stream import Stream
+from lanternfall.scheduler.streams.watch import Watch
 
 
 class _GivingUp(Dispatcher):
@@ -19,8 +20,7 @@ class _GivingUp(Dispatcher):
         if not stream.accepted:
             super().fail_over(stream, blame)
             return
-        self.abandon(stream)
-        self._sequencer.remove(stream)
+        self._lifecycle.close(stream)
         self._sequencer.api_server.ended(stream.request, Ending.DEADLINE)
 
     def on_migrate(self, sender: str, migrate: Migrate) -> None:
@@ -31,9 +31,13 @@ class _NoFailover(Scheduler):
     dispatcher_kind = _GivingUp
 
 
-class _NoDeadlines(Scheduler):
+class _Timeless(Watch):
     def _run_out(self, stream: Stream, at_s: float) -> None:
         pass
+
+
+class _NoDeadlines(Scheduler):
+    watch_kind = _Timeless
 
 
 class _Trusting(TokenSequencer):

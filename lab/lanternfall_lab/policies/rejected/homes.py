@@ -15,10 +15,10 @@ from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control import KeyChanges
 from lanternfall.protocol.reference import mix
+from lanternfall.scheduler.routing.plan import Plan, RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.state.pods import ClusterState
 from lanternfall.scheduler.state.prefix_index import PrefixIndex
-from lanternfall.scheduler.streams.stream import Plan, RoutingRequest
 
 _HOT_SHARE = 0.5  # Of one pod's fair share of requests.
 _HALVE_AFTER = 20_000  # Requests.

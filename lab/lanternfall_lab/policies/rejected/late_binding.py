@@ -7,16 +7,16 @@ that, and add a second chance for a prefill that would wait behind a long one wh
 from functools import partial
 from operator import attrgetter
 
-from lanternfall.protocol.node import Node
 from lanternfall.protocol.serving import Granted, Urgency
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.dispatcher import Dispatcher
+from lanternfall.scheduler.pool import Pool, Shared
+from lanternfall.scheduler.routing.plan import Plan, RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.routing.scoring import Option, OverlapScores
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.state.pods import CurrentRole, PodState
-from lanternfall.scheduler.streams.sequencer import TokenSequencer
-from lanternfall.scheduler.streams.stream import Plan, Planner, RoutingRequest, SchedulerCounters, Stream
+from lanternfall.scheduler.state.decode_pool import CurrentRole
+from lanternfall.scheduler.streams.stream import Stream
 
 _NEARLY_FREE_S = 0.3  # A server with no more work than this is about to be free.
 _MAX_HELD_S = 0.4  # A client that waits much longer for its `200` tries another scheduler.
@@ -48,13 +48,11 @@ class _SharedQueuePlanner(JointPlanner):
 class _StealingDispatcher(Dispatcher):
     """Offers a prefill that has not started to a server that has run out of work. The first grant then goes."""
 
-    def __init__(
-        self, node: Node, planner: Planner, sequencer: TokenSequencer, counters: SchedulerCounters
-    ) -> None:
-        super().__init__(node, planner, sequencer, counters)
+    def __init__(self, shared: Shared, pool: Pool) -> None:
+        super().__init__(shared, pool)
+        self._cluster_state = pool.cluster_state
         self._queued: dict[Stream, tuple[float, float]] = {}  # When each should start, and when it is due.
-        self._thief: PodState | None = None
-        node.every(_STEAL_INTERVAL_S, self._steal)
+        shared.node.every(_STEAL_INTERVAL_S, self._steal)
 
     def on_granted(self, sender: str, granted: Granted) -> None:
         stream, pod = self._sequencer.find(granted.attempt), self._cluster_state.pods.get(sender)
@@ -84,7 +82,6 @@ class _StealingDispatcher(Dispatcher):
         self._io.rng.shuffle(idle)
         latest_first = sorted(self._queued, key=lambda stream: -self._queued[stream][0])
         for pod, stream in zip(idle, latest_first, strict=False):
-            self._thief = pod
             _, due_s = self._queued.pop(stream)
             if (
                 self._sequencer.holds(stream)
@@ -93,14 +90,9 @@ class _StealingDispatcher(Dispatcher):
                 and not self._sequencer.position(stream)
             ):
                 stream.avoid = set(stream.pods[1:2])  # Its blocks are announced, but have not been computed.
-                self._offer(stream, Urgency.NEW, due_s, now_s)
-        self._thief = None
-
-    def _plan(self, stream: Stream, routing: RoutingRequest) -> Plan | None:
-        if self._thief is None:
-            return super()._plan(stream, routing)
-        assert isinstance(self.planner, JointPlanner)
-        return self.planner.plan_on(routing, [self._thief])
+                planner = stream.pool.planner
+                assert isinstance(planner, JointPlanner)
+                self._offers.make(stream, Urgency.NEW, due_s, now_s, partial(planner.plan_on, pods=[pod]))
 
 
 class _StealingScheduler(Scheduler):

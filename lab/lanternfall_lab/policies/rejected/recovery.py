@@ -7,11 +7,11 @@ from lanternfall.pod.kv_replication import CacheHandover
 from lanternfall.protocol.control import Load
 from lanternfall.protocol.serving import Hop
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.dispatcher import Dispatcher
-from lanternfall.scheduler.routing.planner import ReplicaHolders
+from lanternfall.scheduler.pool import Pool
+from lanternfall.scheduler.routing.plan import Plan
+from lanternfall.scheduler.routing.replicas import ReplicaHolders
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.streams.recovery import PodHealth
-from lanternfall.scheduler.streams.stream import Plan
+from lanternfall.scheduler.state.health import PodHealth
 
 
 class NoReplicaHolders(ReplicaHolders):
@@ -42,14 +42,15 @@ class _TrustingScheduler(PodHealth):
 def _scheduler(
     replica_holders: type[ReplicaHolders], min_tokens: int = 0, health: type[PodHealth] = PodHealth
 ) -> Cores:
-    class OwnPlacer(Dispatcher):
+    class OwnPool(Pool):
         replica_holders_kind = replica_holders
 
     class OwnScheduler(Scheduler):
-        dispatcher_kind, pod_health_kind = OwnPlacer, health
+        pool_kind = OwnPool
+        pod_health_kind = health
 
         def start(self) -> None:
-            self.dispatcher.replica_holders.min_tokens = min_tokens
+            self.pool.replica_holders.min_tokens = min_tokens
             super().start()
 
     return Cores(scheduler=OwnScheduler)

@@ -20,12 +20,12 @@ from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import Urgency
 from lanternfall.protocol.tokens import HASH_BYTES, TOKEN_BYTES, reusable_blocks
 from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.routing.plan import Plan, RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.routing.scoring import WORTH_FETCHING_BLOCKS, OverlapScores
 from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall.scheduler.state.health import PodHealth
 from lanternfall.scheduler.state.pods import ClusterState
-from lanternfall.scheduler.streams.recovery import PodHealth
-from lanternfall.scheduler.streams.stream import Plan, RoutingRequest
 from lanternfall_lab.sim.api_server import VirtualApiServer
 from lanternfall_lab.sim.network import IN_REGION_DELAY_S
 from lanternfall_lab.studies.cells.finders import Answer, Cell, Finder

@@ -127,7 +127,7 @@ def stats(
         metrics.token_s.buckets(),
         {tenant.name: _tenant(keyring.accounts[tenant.name]) for tenant in cluster_state.fleet.tenants},
         cluster_state.fleet.objectives.tpot_ms,
-        scheduler.dispatcher.reachability.probe(ask.probed),
+        scheduler.pool.reachability.probe(ask.probed),
     )
 
 

@@ -23,10 +23,11 @@ from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.sizing import FlexLoad
 from lanternfall.protocol.tokens import TOKEN_BYTES
-from lanternfall.scheduler.admission.policy import FairShareLimiter, QuotaStatus
+from lanternfall.scheduler.admission.shares import FairShareLimiter, QuotaStatus
+from lanternfall.scheduler.counters import SchedulerCounters
 from lanternfall.scheduler.state.pods import ClusterState, RegionState
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
-from lanternfall.scheduler.streams.stream import SchedulerCounters, Stream
+from lanternfall.scheduler.streams.stream import Stream
 
 _KEPT_IDLE = 0.1  # Of each region's lanes, for the bursts of urgent work that come within a reply's length.
 # Between these ages the share that counts as demand rises from none to all. A reclaim's shortage ends sooner.
@@ -44,7 +45,7 @@ _RETRY_S = 1.0  # So that a prompt which fits nowhere does not hold up the other
 
 
 @dataclass(slots=True)
-class _Waiting:
+class _Deferral:
     until_s: float
     retry_s: float = float("-inf")
 
@@ -66,7 +67,7 @@ class FlexQueue:
         admit: Callable[[Stream], None],
     ) -> None:
         self.counters = SchedulerCounters()  # The part of the scheduler's own that is not demand.
-        self.waiting: dict[Stream, _Waiting] = {}
+        self.waiting: dict[Stream, _Deferral] = {}
         self._backlogs: dict[str, _Backlog] = {}  # By tenant, in the order of their turns.
         self._node, self._io, self._cluster_state, self._sequencer = node, node.io, cluster_state, sequencer
         self._fair_share, self._place, self._admit = fair_share, place, admit
@@ -82,7 +83,7 @@ class FlexQueue:
         if not (request.is_deferrable and self._has_room(request)):
             return False
         deferral_s = request.allowed_s * self._io.rng.uniform(*_DEFERRAL_SHARES)
-        self.waiting[stream], stream.is_deferred = _Waiting(request.arrived_s + deferral_s), True
+        self.waiting[stream], stream.is_deferred = _Deferral(request.arrived_s + deferral_s), True
         backlog = self._backlogs.setdefault(request.tenant, _Backlog())
         backlog.streams[stream] = None
         backlog.size_bytes += len(request.tokens)
@@ -174,8 +175,9 @@ class FlexQueue:
         """It starts again as if it had just arrived."""
         self._remove(stream)
         self.counters.offered -= 1
-        stream.is_deferred, stream.patient_offers = False, stream.offers
-        stream.wait_until_s += now_s - stream.request.arrived_s
+        stream.is_deferred = False
+        stream.waiting.patient_offers = stream.offers
+        stream.waiting.until_s += now_s - stream.request.arrived_s
         stream.avoid.clear()
         self._admit(stream)
 

@@ -6,25 +6,24 @@ and two in one cheaper region. Only when none of those will do does it look at e
 cache between them; it does that sooner where links are so cheap that a transfer beats recomputing. A long context
 that a server holds is not computed again for want of room while the request can still wait.
 
-The winner becomes a `Plan`, which records why it won and what lost. The plan becomes an offer to its pods, and
-their grant becomes the `Placement` that the request log shows. A long context is also given a neighbour that
-holds a replica of its KV cache.
+The winner becomes a `Plan`, which records why it won and what lost.
 """
 
 from bisect import bisect
-from collections.abc import Iterable
 from dataclasses import replace
 from itertools import accumulate, chain, islice
 from operator import attrgetter
 from random import Random
 
-import msgspec
-
-from lanternfall.protocol.node import NodeIO
-from lanternfall.protocol.placement import Alternative, Placement
-from lanternfall.protocol.request import Request
-from lanternfall.protocol.serving import ChangeReplicaHolder, Granted, Hop, Offer, Reply, Urgency
-from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
+from lanternfall.protocol.placement import Alternative
+from lanternfall.protocol.serving import Hop, Urgency
+from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES
+from lanternfall.scheduler.routing.plan import (
+    LONG_CONTEXT_TOKENS,
+    Plan,
+    Planner,
+    RoutingRequest,
+)
 from lanternfall.scheduler.routing.reasons import price_reason, recovery_reason
 from lanternfall.scheduler.routing.scoring import (
     Option,
@@ -32,18 +31,9 @@ from lanternfall.scheduler.routing.scoring import (
     PrefillOption,
     Pricing,
     Recovery,
-    name_of,
 )
-from lanternfall.scheduler.state.pods import ClusterState, CurrentRole, PodState, RegionState
-from lanternfall.scheduler.streams.stream import (
-    LONG_CONTEXT_TOKENS,
-    NEAR_DEADLINE_S,
-    PendingOffer,
-    Plan,
-    Planner,
-    RoutingRequest,
-    Stream,
-)
+from lanternfall.scheduler.state.decode_pool import CurrentRole
+from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 
 _LOSERS_KEPT = 2
 
@@ -318,175 +308,3 @@ def _decodes(routing: RoutingRequest, pod: PodState) -> bool:
     return routing.urgency is Urgency.RECOVERY or (
         pod.current_role is not CurrentRole.PREFILL and pod.has_room(routing.context_tokens)
     )
-
-
-def offer_for(
-    stream: Stream,
-    pending: PendingOffer,
-    scheduler: str,
-    so_far: bytes,
-    hashes: bytes,
-    *,
-    due_in_s: float,
-    rtt_s: float,
-    timeout_s: float,
-    tpot_s: float,
-    expected_tokens: float,
-    tenant: str,
-    now_s: float,
-) -> Offer:
-    request, plan, rival = stream.request, pending.plan, stream.rival
-    prefill_pod = next((hop.pod for hop in plan.route if hop.computes), "")
-    reply = Reply(
-        request.id,
-        so_far,
-        request.max_tokens,
-        request.ignore_eos,
-        request.sim_output_tokens,
-        request.deadline_s - now_s,
-        plan.kv_owner,
-        request.sampling,
-        plan.replica_holder,
-        None if request.flex else stream.limit_s - now_s - rtt_s,
-        known_tokens=request.known_tokens,
-        expected_tokens=round(expected_tokens),
-        give_up_in_s=request.give_up_s - now_s - rtt_s,
-        waited_s=now_s - request.arrived_s,
-        tenant=tenant,
-        recovery=request.recovery,
-    )
-    first_byte, end_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES, pending.context_tokens * TOKEN_BYTES
-    tokens = (bytes(request.tokens) + so_far)[first_byte:end_byte]
-    return Offer(
-        pending.attempt,
-        scheduler,
-        plan.route,
-        request.root,
-        hashes,
-        pending.context_tokens,
-        plan.first_block,
-        tokens,
-        pending.urgency,
-        due_in_s,
-        timeout_s,
-        reply,
-        alternates=plan.alternates,
-        adapter=request.adapter,
-        needed_in_s=_needed_in_s(request, tpot_s, now_s),
-        rival_in_s=rival.ready_s - now_s
-        if rival and rival.pod != prefill_pod and now_s < rival.until_s
-        else None,
-    )
-
-
-# Most steps are quicker than the SLO. Allowing all of it puts long replies ahead of short ones that cannot wait.
-_RECOVERED_TPOT_SHARE = 0.7
-
-
-def _needed_in_s(request: Request, tpot_s: float, now_s: float) -> float | None:
-    """If its deadline is near, how soon it must be decoding.
-
-    Even a reply that is nearly done leaves time for all of it, since another failure may mean making it again.
-    Most replies end long before `max_tokens`, so a large one counts for only part of the time that is left.
-    """
-    left_s = request.deadline_s - now_s
-    if left_s > NEAR_DEADLINE_S:
-        return None
-    return max(left_s - request.max_tokens * tpot_s * _RECOVERED_TPOT_SHARE, left_s / 4)
-
-
-def with_prefill_on(plan: Plan, pod: str) -> Plan:
-    """What became of a plan whose decode pod chose the prefill pod itself."""
-    decode = plan.route[0]
-    if pod == decode.pod:
-        reason = "the decode pod had most of the prompt cached, and spare time in its steps for the rest"
-        return replace(plan, route=(Hop(pod, computes=True),), kv_owner="", reason=reason)
-    prefill = msgspec.structs.replace(plan.route[1], pod=pod, expected_blocks=0)
-    return replace(
-        plan, route=(decode, prefill), kv_owner=pod, reason=f"{plan.route[1].pod} declined, and this was next"
-    )
-
-
-def placement_of(pending: PendingOffer, granted: Granted, offers: int) -> Placement:
-    plan, length = pending.plan, pending.context_tokens
-    decode = plan.route[0]
-    prefill = next((hop for hop in plan.route if hop.computes), plan.route[-1])
-    if prefill is decode:
-        # A prefix that another request was computing there counts as reused.
-        reused = granted.reused_tokens if granted.fetched else granted.cached_tokens
-        moved, recomputed = granted.cached_tokens - reused, length - granted.cached_tokens
-    else:
-        reused = 0 if granted.estimated else granted.reused_tokens  # A real engine is offered all of it.
-        moved, recomputed = length - reused, 0
-    transport = name_of(reused, moved, recomputed, layered=prefill.layered)
-    return Placement(
-        plan.route[-1].pod if granted.fetched else None,
-        prefill.pod,
-        decode.pod,
-        "unknown" if granted.estimated and prefill is decode else transport,
-        granted.cached_tokens,
-        reused,
-        moved,
-        recomputed,
-        plan.predicted_s,
-        plan.cost_usd,
-        plan.reason,
-        offers,
-        plan.alternatives,
-        max(prefill.expected_blocks, plan.route[-1].expected_blocks) * BLOCK_TOKENS,
-        granted.estimated,
-        None if granted.estimated else min(granted.host_tokens, granted.cached_tokens),
-        granted.awaits_prefix,
-    )
-
-
-_HOLDER_DRAWS = 4
-
-
-class ReplicaHolders:
-    """Chooses the neighbour that holds a replica of a stream's KV cache, and remembers it until it is needed.
-
-    Replicas are not announced. That would double what every scheduler must follow, and draw other requests to
-    copies that are about to go. Only the stream's own scheduler knows of one, and enters it in its prefix index
-    when the stream loses its pod. From then on the planner treats the replica holder as it does any pod that
-    holds a prefix in host memory.
-    """
-
-    def __init__(self, cluster_state: ClusterState, io: NodeIO) -> None:
-        self._cluster_state, self._io, self._rng = cluster_state, io, io.rng
-        self.min_tokens = cluster_state.fleet.objectives.replicate_from_tokens
-
-    def protect(self, plan: Plan, context_tokens: int) -> None:
-        if context_tokens >= max(self.min_tokens, BLOCK_TOKENS + 1):
-            plan.replica_holder = self._draw(self._cluster_state.pods[plan.route[0].pod])
-
-    def replace(self, streams: Iterable[Stream], lost: str) -> None:
-        """Gives a new replica holder to each stream whose holder was the lost pod."""
-        for stream in streams:
-            if (
-                stream.replica_holder == lost
-                and stream.live
-                and (decode := self._cluster_state.pods.get(stream.pods[0]))
-            ):
-                stream.replica_holder = self._draw(decode)
-                self._io.send(decode.name, ChangeReplicaHolder(stream.live, stream.replica_holder))
-
-    def _draw(self, decode: PodState) -> str:
-        """Picks a holder at random, so that a lost pod's streams start again all over its region."""
-        pods = decode.region.decoders if decode.load.replicates else []
-        for pod in self._rng.sample(pods, min(len(pods), _HOLDER_DRAWS)):
-            if pod is not decode and pod.usable and pod.load.replicates:
-                return pod.name
-        return ""
-
-    def recall(self, stream: Stream) -> None:
-        """Enters the stream's replica in the prefix index, now that the stream needs it.
-
-        If the replica is not there after all, its holder says so, and the key is forgotten like any other.
-        """
-        if pod := self._cluster_state.pods.get(stream.replica_holder):
-            blocks = reusable_blocks(len(stream.request.tokens) // TOKEN_BYTES)
-            key = stream.request.hashes[: blocks * HASH_BYTES][-HASH_BYTES:]
-            self._cluster_state.prefix_index.note(pod.number + 1, key, b"")
-            self._cluster_state.prefix_index.apply()
-        stream.replica_holder = ""

@@ -4,9 +4,9 @@ The words are derived from the figures that ranked the plans, so they cannot nam
 Call these before the winner's load is added to its pods, since that changes their prices.
 """
 
+from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.routing.scoring import Option, Pricing
 from lanternfall.scheduler.state.pods import PodState
-from lanternfall.scheduler.streams.stream import RoutingRequest
 
 ONLY_PLAN = "the only workable plan on the pods that were considered"
 _TIE = "about equal to the next best"

@@ -18,8 +18,9 @@ from lanternfall.protocol.placement import Transport
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS, TOKEN_BYTES, reusable_blocks
-from lanternfall.scheduler.state.pods import ClusterState, CurrentRole, PodState, RegionState
-from lanternfall.scheduler.streams.stream import RoutingRequest
+from lanternfall.scheduler.routing.plan import RoutingRequest
+from lanternfall.scheduler.state.decode_pool import CurrentRole
+from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 
 _FABRIC_SHARING = 1.5  # A transfer takes about this many times longer than it would on an idle fabric.
 # A server's fabric is narrow, and whole contexts come in bursts that delay others.

@@ -12,8 +12,9 @@ from lanternfall.protocol.control import AllKeys, Follow, KeyChanges, Load, Resy
 from lanternfall.protocol.links import LinkReport, LinkState
 from lanternfall.protocol.node import POD_ROLES, Node
 from lanternfall.protocol.serving import AskCacheTargets, CacheTargets
-from lanternfall.scheduler.state.pods import ClusterState, CurrentRole, PodState, RegionState
-from lanternfall.scheduler.streams.recovery import STALLS_ALLOWED, PodHealth
+from lanternfall.scheduler.state.decode_pool import CurrentRole
+from lanternfall.scheduler.state.health import STALLS_ALLOWED, PodHealth
+from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 
 _RANK_INTERVAL_S = 0.2
 _SUMMARY_INTERVAL_S = 0.4

@@ -1,526 +1,98 @@
-"""Detects failing pods, and moves their streams elsewhere without turning a false alarm into an outage.
+"""The rules for replacing a lost attempt, which follow from the model's `Recovery` mode.
 
-A pod that is silent may be dead or only late, and a scheduler cannot tell which. So `PodHealth` judges each pod
-against its neighbours, `Hedging` starts a second attempt while the first may still win, and a `RetryBudget`
-bounds the load that these reactions add.
+If every attempt makes the same reply, a new one simply continues from the delivered tokens. If attempts may differ,
+a new one starts from the prompt and must repeat them, and may fail to. A running attempt is then precious, so it is
+kept for longer, and everything that a pod sends is compared with what has been delivered.
 """
 
-from collections import OrderedDict
-from collections.abc import Callable
-from dataclasses import dataclass, field
-from math import inf
+from random import Random
 
 from msgspec.structs import replace
 
-from lanternfall.config.objectives import Objectives
-from lanternfall.protocol.control import MAX_STATUS_GAP_S, Load
-from lanternfall.protocol.node import NodeIO
-from lanternfall.protocol.reply import DIVERGED
-from lanternfall.protocol.serving import Attach, Cancel, Declined, Replay, Urgency
-from lanternfall.protocol.tokens import GOES_ON, ROW_BYTES, TOKEN_BYTES, attempt_of
-from lanternfall.scheduler.dispatcher import Dispatcher
-from lanternfall.scheduler.state.pods import ClusterState, PodState
-from lanternfall.scheduler.streams.sequencer import TokenSequencer
-from lanternfall.scheduler.streams.stream import (
-    NEAR_DEADLINE_S,
-    Hedge,
-    PendingOffer,
-    SchedulerCounters,
-    Stream,
-    StreamState,
+from lanternfall.config.models import Recovery
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.sampling import SamplingDefaults
+from lanternfall.protocol.serving import (
+    Reply,
 )
+from lanternfall.scheduler.streams.stream import Stream
 
-_MAX_DEBT_S = 180.0  # Of refilling. One large pod's streams must not put a budget out of use for an hour.
+
+class RecoveryRules:
+    """For `Recovery.CONTINUE`."""
+
+    attempts_may_differ = False
+    awaits_resume_s = 3.0  # How long an attempt runs on after a hang-up, for a resume to claim it.
+
+    def left_running_s(self, stream: Stream, *, has_begun: bool, may_come_back: bool) -> float:
+        """How long its attempt should outlive its client's connection. 0 cancels it at once."""
+        return RecoveryRules.awaits_resume_s if stream.live and may_come_back else 0.0
+
+    def can_move(self, request: Request) -> bool:
+        """Whether its client could go on with the reply at another scheduler."""
+        return True
+
+    def continues(self, stream: Stream, position: int) -> bool:
+        """Whether the next attempt is given the delivered tokens as its context."""
+        return True
+
+    def adapt(self, stream: Stream, reply: Reply, rng: Random, *, continues: bool) -> Reply:
+        """Adds to an offer what its pod needs to carry on from an earlier attempt."""
+        return reply
 
 
-@dataclass(slots=True)
-class RetryBudget:
-    """Bounds on how much a scheduler does about trouble that it only suspects.
+class RegenerateRules(RecoveryRules):
+    """For `Recovery.REGENERATE`."""
 
-    A hedge or a failover is load, and it comes when there is least room for it. If the cause was load, it makes
-    more pods look silent, and so feeds itself. As with Envoy's and gRPC's retry budgets, each is therefore paid
-    for from a token bucket that useful work refills. What is over budget is not dropped. It waits, either for
-    the budget or for better evidence, and the stream's deadline is watched meanwhile. A pod that is known to be
-    gone needs no budget.
+    attempts_may_differ = True
+    awaits_resume_s = 10.0
+
+    def left_running_s(self, stream: Stream, *, has_begun: bool, may_come_back: bool) -> float:
+        if not stream.request.may_resume:
+            return 0.0
+        if has_begun:
+            return self.awaits_resume_s
+        return super().left_running_s(stream, has_begun=has_begun, may_come_back=may_come_back)
+
+    def can_move(self, request: Request) -> bool:
+        return request.may_resume
+
+    def continues(self, stream: Stream, position: int) -> bool:
+        return stream.accepted and stream.running.continues_at == position and not stream.hedge
+
+    def adapt(self, stream: Stream, reply: Reply, rng: Random, *, continues: bool) -> Reply:
+        if continues and reply.sampling:  # The old seed would draw the reply's first random numbers again.
+            return replace(reply, continues=True, sampling=replace(reply.sampling, seed=rng.getrandbits(56)))
+        if (resume := stream.request.resume) and stream.silent_until:
+            return replace(reply, resumed=(*resume.furthest, resume.digest_key))
+        return reply
+
+
+RECOVERY_RULES = {Recovery.CONTINUE: RecoveryRules(), Recovery.REGENERATE: RegenerateRules()}
+
+
+def may_contradict(stream: Stream, now_s: float) -> bool:
+    """Whether a new attempt might differ from tokens that a resume's client had, unknown to anybody here."""
+    resume = stream.request.resume
+    fleet_model = stream.pool.cluster_state.fleet_model
+    if not (resume and fleet_model.model and fleet_model.is_settled(now_s)):
+        return False
+    has_all = stream.running.was_replayed and not stream.silent_until
+    return not (resume.is_sure or has_all or fleet_model.model.repeats_itself)
+
+
+def may_continue(stream: Stream) -> bool:
+    """Whether a reply that could not be made again may go on from its last token instead.
+
+    Its client must have asked for no particular sample. And no client may have a later token. A resume knows that
+    if it is sure or has taken a running attempt over, and it needs the tokens, from a pod or its client.
     """
-
-    per_request: float
-    per_s: float  # So that a scheduler with few requests can react too.
-    burst_share: float  # The bucket holds this share of the open streams.
-    min_burst: int  # It holds this many even when few are open.
-    balance: float = inf
-    _capacity: float = inf
-    _refill_per_s: float = 0.0
-
-    def refill(self, requests: int, open_streams: int) -> None:
-        """Call each second, with the requests that came in it."""
-        self._refill_per_s = self.per_s + self.per_request * requests
-        capacity = max(self.burst_share * open_streams, self.min_burst)
-        was_full, self._capacity = self.balance >= self._capacity, capacity
-        self.balance = capacity if was_full else min(self.balance + self._refill_per_s, capacity)
-
-    def try_spend(self, count: int = 1) -> bool:
-        """The last spender may overdraw it, since a pod's streams are hedged together or not at all."""
-        if is_allowed := self.balance > 0:
-            self.balance -= count
-        return is_allowed
-
-    def refund(self, count: int) -> None:
-        self.balance = min(self.balance + count, self._capacity)
-
-    def note_wasted(self) -> None:
-        """One false alarm shows that the fleet is noisy, so it forfeits all that a quiet fleet had saved up."""
-        self.balance = max(min(self.balance, self.min_burst), -_MAX_DEBT_S * self._refill_per_s)
-
-
-def hedge_budget() -> RetryBudget:
-    """For pods that have been silent for under a second. Only false alarms are paid for in the end."""
-    return RetryBudget(per_request=0.0005, per_s=0.05, burst_share=1 / 3, min_burst=10)
-
-
-def timeout_budget() -> RetryBudget:
-    """For streams that are overdue although their pod seems well, as when a link is losing packets."""
-    return RetryBudget(per_request=0.05, per_s=10.0, burst_share=0.05, min_burst=50)
-
-
-_FIRST_ASKING_INTERVAL_S, _MAX_ASKING_INTERVAL_S = 0.7, 4.0
-_REVIEW_S, _WORTH_RACING_S = 1.0, 2.0  # For a recovery that waits in a pod's queue.
-_MAX_WAITED_SHARE = 0.25  # Of the time to a far deadline. Its reply may need the rest.
-_AFRESH_AFTER_FAILOVERS = 3  # By then the first attempt has been quiet for about four seconds.
-
-
-class Hedging:
-    """Races a second attempt against a pod that has gone quiet, so that a false alarm costs no client anything.
-
-    A pod is suspected after a third of a second, and may only have been kept off its core. So its streams are
-    offered elsewhere, but it is not told to stop them. Whichever attempt delivers the next token keeps the
-    stream, and the other is cancelled. If the pod wakes first, the only loss is the work that the second attempt
-    had done. The client's record names the second attempt's pods only if they win.
-
-    That is the only way in which a suspicion ends an attempt: the first is given up once a successor has
-    delivered, or it is known to be gone. A successor is replaced only after a timeout that doubles each time, so
-    pods that are merely slow always get long enough in the end.
-
-    A recovery with a near deadline, or a very long wait, is raced too while it is in a queue, as soon as
-    another pod would be much quicker. It was placed in the worst moment, and since then pods may have returned, or
-    computed its prefix.
-
-    A real engine may never make the same reply twice, so there a successor that fails leaves the stream
-    waiting for the first again.
-    """
-
-    def __init__(
-        self, io: NodeIO, sequencer: TokenSequencer, dispatcher: Dispatcher, counters: SchedulerCounters
-    ) -> None:
-        self._io, self._sequencer, self._dispatcher, self._counters = io, sequencer, dispatcher, counters
-
-    def start(self, streams: list[Stream], suspect: str) -> None:
-        """The streams all need that pod."""
-        for stream in filter(self._sequencer.holds, streams):
-            if stream.hedge and stream.live:
-                at_s = self._io.now_s() + self._dispatcher.timeout_s(stream)
-                self._io.call_at(
-                    at_s, self._replace_if_silent, stream, stream.live, suspect, self._io.now_s()
-                )
-            else:
-                self.race(stream, suspect)
-
-    def race(self, stream: Stream, suspect: str | None) -> None:
-        """Starts another attempt. It replaces any second one, and never the first."""
-        if stream.state in (StreamState.RUNNING, StreamState.MIGRATING):
-            self._keep_first(stream)
-        self._dispatcher.fail_over(stream, suspect)
-
-    def _keep_first(self, stream: Stream) -> None:
-        stream.hedge = Hedge(stream.live, stream.pods, stream.context_made, stream.replica_holder)
-        stream.live = 0  # So that its successor does not cancel it.
-        if stream.request.sampling:
-            self._ask_after_first(stream, stream.hedge, _FIRST_ASKING_INTERVAL_S)
-
-    def on_recovery_granted(self, stream: Stream, pending: PendingOffer, ready_in_s: float) -> None:
-        """Called before the dispatcher is told. A real engine's recovery shows no progress to judge it by."""
-        now_s = self._io.now_s()
-        if stream.live and self._sequencer.position(stream) > stream.context_made:
-            self._dispatcher.drop_pending(stream)
-            return
-        if stream.live:
-            stream.failovers += 1
-            self._counters.failovers += 1
-            if not stream.hedge:
-                self._keep_first(stream)
-        if not stream.request.sampling:
-            self._io.call_at(now_s + _REVIEW_S, self._review, stream, pending, now_s, now_s + ready_in_s)
-
-    def _review(self, stream: Stream, granted: PendingOffer, since_s: float, ready_s: float) -> None:
-        """Later recoveries may overtake it, so the longer it has waited, the longer it is taken to need."""
-        if not (self._sequencer.holds(stream) and stream.live == granted.attempt):
-            return
-        if stream.pending and stream.pending.urgency is Urgency.RECOVERY:
-            self._dispatcher.drop_pending(stream)  # It was not answered.
-        if self._sequencer.position(stream) > stream.context_made:
-            return
-        now_s, pods = self._io.now_s(), self._dispatcher.planner.cluster_state.pods
-        self._io.call_at(now_s + _REVIEW_S, self._review, stream, granted, since_s, ready_s)
-        wait_s, left_s = max(ready_s - now_s, now_s - since_s), stream.request.deadline_s - now_s
-        if left_s > NEAR_DEADLINE_S and wait_s < _MAX_WAITED_SHARE * left_s:
-            return
-        if not (stream.hedge or all(name in pods and pods[name].up for name in stream.pods)):
-            self.race(stream, None)  # Its region has gone silent, which by itself ends no stream.
-        elif wait_s > max(_WORTH_RACING_S, self._dispatcher.timeout_s(stream)):
-            prefill_pod = next(hop.pod for hop in granted.plan.route if hop.computes)
-            self._dispatcher.seek_quicker(stream, wait_s / 2, prefill_pod)
-
-    def on_ended(self, stream: Stream) -> None:
-        if stream.hedge:
-            self._give_up_first(stream, stream.hedge)
-
-    def _replace_if_silent(self, stream: Stream, attempt: int, suspect: str, since_s: float) -> None:
-        pod = self._dispatcher.planner.cluster_state.pods.get(suspect)
-        if self._sequencer.holds(stream) and stream.live == attempt and not (pod and pod.heard_s > since_s):
-            self.race(stream, suspect)
-
-    def on_tokens(
-        self, stream: Stream, hedge: Hedge, attempt: int, position: int, tokens: bytes, end: int
-    ) -> None:
-        """Called before they are released. Tokens that the client has decide nothing, but an ending does."""
-        if position + len(tokens) // TOKEN_BYTES + (end != GOES_ON) <= self._sequencer.position(stream):
-            return
-        if attempt == stream.live:
-            self._give_up_first(stream, hedge)
-        elif attempt == hedge.attempt:
-            self.on_false_alarm(stream, hedge)
-
-    def on_false_alarm(self, stream: Stream, hedge: Hedge) -> None:
-        stream.failovers -= 1
-        self._counters.false_alarms += 1
-        self._return_to_first(stream, hedge)
-
-    def on_replay(self, stream: Stream, hedge: Hedge, replay: Replay) -> None:
-        """The first attempt's pod has said what it has. Having lost that attempt, it may have an older one's."""
-        known = self._sequencer.reply(stream)[replay.position * TOKEN_BYTES :]
-        is_same_reply = known[: len(replay.tokens)] == replay.tokens[: len(known)]
-        if not is_same_reply or not (replay.running or replay.end != GOES_ON):
-            self._give_up_first(stream, hedge)
-
-    def on_declined(self, stream: Stream, hedge: Hedge, declined: Declined) -> None:
-        """Called before the dispatcher is told, since it would end the request at a successor's failure."""
-        if declined.attempt == hedge.attempt:
-            self._give_up_first(stream, hedge)
-        elif declined.failure and declined.attempt == (
-            stream.pending.attempt if stream.pending else stream.live
-        ):
-            is_stuck = declined.failure == DIVERGED and stream.failovers >= _AFRESH_AFTER_FAILOVERS
-            has_sent_tokens = self._sequencer.api_server.has_sent_tokens(stream.request)
-            if is_stuck and (not has_sent_tokens or self._dispatcher.may_continue(stream)):
-                hedge.placement = None
-                self._give_up_first(stream, hedge)
-            else:
-                self._return_to_first(stream, hedge)
-
-    def on_pod_gone(self, name: str) -> None:
-        for stream in list(self._sequencer.by_request.values()):
-            if stream.hedge and stream.hedge.pods[0] == name:
-                self._give_up_first(stream, stream.hedge)
-
-    def _ask_after_first(self, stream: Stream, hedge: Hedge, again_in_s: float) -> None:
-        """Its last tokens, or word of its end, may have been lost on the way."""
-        if stream.hedge is not hedge:
-            return
-        if (
-            not self._sequencer.holds(stream)
-            or hedge.pods[0] not in self._dispatcher.planner.cluster_state.pods
-        ):
-            self._give_up_first(stream, hedge)
-            return
-        is_unclaimed = bool(stream.silent_until)  # A resume's own claim may have been lost too.
-        age_s = self._io.now_s() - stream.request.arrived_s
-        self._io.send(hedge.pods[0], Attach(hedge.attempt, stream.request.id, 0, is_unclaimed, age_s))
-        next_in_s = min(2 * again_in_s, _MAX_ASKING_INTERVAL_S)
-        self._io.call_at(self._io.now_s() + again_in_s, self._ask_after_first, stream, hedge, next_in_s)
-
-    def _return_to_first(self, stream: Stream, hedge: Hedge) -> None:
-        self._dispatcher.abandon(stream)
-        stream.live, stream.pods, stream.context_made = hedge.attempt, hedge.pods, hedge.context_made
-        stream.replica_holder, stream.hedge, stream.waits = hedge.replica_holder, None, 0
-        stream.avoid.clear()
-        self._sequencer.listen_to(stream, stream.live, self._dispatcher.timeout_s(stream))
-        self._sequencer.expect_by(stream, self._io.now_s() + self._dispatcher.timeout_s(stream))
-
-    def _give_up_first(self, stream: Stream, hedge: Hedge) -> None:
-        stream.hedge = None
-        self._io.send(hedge.pods[0], Cancel(hedge.attempt))
-        if hedge.placement and self._sequencer.holds(stream):
-            self._sequencer.listen_to(stream, stream.live, self._dispatcher.timeout_s(stream))
-            self._sequencer.api_server.placed(stream.request, hedge.placement)
-            if hedge.cached_tokens is not None:
-                self._sequencer.api_server.measured(stream.request, hedge.cached_tokens)
-
-
-_TICK_S = 0.1
-_JITTER_S = 0.03  # A timer or a status that is later than this has been held up.
-_MIN_GRACE_S = 0.1  # How far overdue a status may be on a quiet machine.
-_USUAL_LATENESS_LASTS_S = 20.0
-_MAX_SUSPECT_SHARE, _MAX_EJECTED_SHARE = 1 / 3, 1 / 5  # Of the region's pods, but always at least one.
-
-_STUTTER_WINDOW_S, _MAX_LATE_IN_WINDOW_S = 1.5, 0.45
-_MAX_COUNTED_LATE_S = 0.4  # So that one stall alone is never a stutter.
-
-_MIN_STALL_S, _MAX_STALL_S = 0.3, 10.0
-_LONG_STALL_S, _WAKING_SHARE = 2.0, 0.25  # After such a stall a pod must run this long, for new requests.
-STALLS_ALLOWED = 2  # In a starved region a pod may be silent for this many times the usual stall.
-
-_SLOW_OVER_OBJECTIVE = 1.4  # A pod that is merely overfull stays well under this.
-_RECOVERING_STEP_S = 0.15  # What a pod may add to each step on purpose, while it recovers other streams.
-_MAX_BEHIND_S = 0.3  # Beyond the usual wait for a frame.
-_SPEED_KNOWN_FOR_S = 30.0
-_SAMPLED_STREAMS = 3  # More than one, since a single stream may be waiting for memory.
-
-# An ejection moves all of a pod's streams. Many at once would overload the rest, which would be ejected in turn.
-_MAX_NEW_EJECTIONS, _NEW_EJECTIONS_WINDOW_S = 2, 10.0
-_MIN_EJECTION_S, _MAX_EJECTION_S, _FORGIVEN_AFTER_S = 5.0, 80.0, 120.0
-
-
-@dataclass(slots=True, eq=False)
-class HealthRecord:
-    """What one pod has been seen to do."""
-
-    heard_s: float
-    stood_still_s: float  # This scheduler's total when it last heard from the pod.
-    late: list[tuple[float, float]] = field(default_factory=list)  # When each late status came, and how late.
-    # The attempts that are being timed, each with its position at the last status, once there has been one.
-    sampled: dict[int, int | None] = field(default_factory=dict)
-    sampled_s: float = float("-inf")
-    behind_s: float = 0.0
-    fault: str = ""  # Why it is ejected, while it is.
-    ejected_until_s: float = float("-inf")
-    ejection_s: float = 0.0
-    woke_s: float = float("-inf")  # When its last stall ended.
-    last_stall_s: float = 0.0  # How long that was.
-    stall_s: float = 0.0  # How long its stalls are, while it stands still for more time than it runs.
-
-    def note_lateness(self, late_s: float, now_s: float) -> None:
-        ran_s = now_s - max(late_s, 0.0) - self.woke_s
-        if late_s > _MIN_STALL_S:
-            late_s = min(late_s, _MAX_STALL_S)
-            is_habit = ran_s < max(min(late_s, self.last_stall_s), self.stall_s)
-            self.stall_s = max(late_s, self.stall_s * 0.8) if is_habit else 0.0
-            self.woke_s, self.last_stall_s = now_s, late_s
-        elif ran_s > self.stall_s + MAX_STATUS_GAP_S:
-            self.stall_s = 0.0
-
-    def is_waking(self, now_s: float) -> bool:
-        return self.last_stall_s > _LONG_STALL_S and now_s < self.woke_s + _WAKING_SHARE * self.last_stall_s
-
-    def late_s(self, now_s: float) -> float:
-        recent = [late_s for at_s, late_s in self.late if now_s - at_s < _STUTTER_WINDOW_S]
-        return sum([min(late_s, _MAX_COUNTED_LATE_S) for late_s in recent])
-
-
-class PodHealth:
-    """Judges the pods of this scheduler's region by what they deliver, whatever they say of themselves.
-
-    A pod promises a status at a fixed interval, and tokens at the TPOT SLO. It fails in three ways:
-
-    - It is *silent* when a status is overdue. Its streams are then hedged, which is cheap if the alarm is false.
-    - It *stutters* when its statuses keep coming late, as they do from a process that is stopped or starved of CPU.
-    - It is *slow* when the fastest of a few of its streams gets tokens far less often than it should. One that
-      says it is recovering streams is allowed longer steps, but only by as much as that can explain.
-
-    A pod that stutters or is slow is ejected: it gets no work, and is asked to hand its streams over. Every
-    verdict is relative, because when all pods look bad the cause is load or this scheduler, and moving streams
-    only adds work. So time in which this scheduler stood still is left out, the silence that is allowed grows
-    with the lateness that is usual, and only a few pods can be suspected early or ejected at once. An ejected
-    pod returns after a while if it is keeping time, and stays out twice as long the next time. It also returns
-    for as long as the region cannot spare it.
-
-    When most pods keep standing still, the region is *starved*. Their stalls are then waited out, and new
-    requests are kept away, so that what time they get goes to the streams that they have. That takes two
-    stalls to tell, so after one long stall a pod gets no new requests until it has kept running for a moment.
-    """
-
-    def __init__(
-        self,
-        io: NodeIO,
-        cluster_state: ClusterState,
-        sequencer: TokenSequencer,
-        counters: SchedulerCounters,
-        on_silent: Callable[[PodState], None],
-    ) -> None:
-        self._io, self._cluster_state, self._sequencer, self._counters = (
-            io,
-            cluster_state,
-            sequencer,
-            counters,
-        )
-        self._on_silent = on_silent
-        self._records: dict[str, HealthRecord] = {}
-        self._awaited: OrderedDict[str, HealthRecord] = OrderedDict()  # The longest unheard first.
-        self._worst_late: dict[str, tuple[float, float]] = {}  # By node: how late it has been, and when.
-        self._suspected_s: list[float] = []
-        self._ejected_s: list[float] = []
-        self._tick_due_s, self._stood_still_s = io.now_s(), 0.0
-        self.set_objectives(cluster_state.fleet.objectives)
-
-    def set_objectives(self, objectives: Objectives) -> None:
-        self._slow_tpot_s = _SLOW_OVER_OBJECTIVE * objectives.tpot_s
-        self._max_behind_s = _MAX_BEHIND_S + objectives.delivery_interval_s + objectives.tpot_s
-
-    def start(self) -> None:
-        self._tick_due_s = self._io.now_s()
-        self._tick()
-
-    def on_status(self, load: Load) -> Load:
-        """Returns the load as this scheduler, and those that it informs, should take it."""
-        name, now_s = load.pod, self._io.now_s()
-        stood_still_s = self._stood_still_s + max(now_s - self._tick_due_s, 0.0)
-        if (record := self._records.get(name)) is None:
-            record = self._records[name] = HealthRecord(now_s, stood_still_s)
-        late_s = now_s - record.heard_s - MAX_STATUS_GAP_S - (stood_still_s - record.stood_still_s)
-        record.heard_s, record.stood_still_s = now_s, stood_still_s
-        self._awaited[name] = record
-        self._awaited.move_to_end(name)
-        record.note_lateness(late_s, now_s)
-        if late_s > _JITTER_S:
-            self._note_late(name, record, late_s, now_s)
-        if record.sampled:
-            self._judge_speed(load, record, late_s + MAX_STATUS_GAP_S, now_s)
-        if record.fault and now_s > record.ejected_until_s and not self._is_late(record, now_s):
-            record.fault = ""
-        if record.fault and self._can_spare(name):
-            load = replace(load, open=False, ejected=True, fault=record.fault)
-        if record.is_waking(now_s):
-            load = replace(load, is_waking=True)
-        return replace(load, stall_s=record.stall_s) if record.stall_s else load
-
-    def on_frame(self, sender: str, rows: bytes) -> None:
-        """Samples a few of the pod's streams to time, in place of any that have ended."""
-        record, count = self._records.get(sender), len(rows) // ROW_BYTES
-        if record and len(record.sampled) < min(count, _SAMPLED_STREAMS):
-            for row in (0, count // 2, count - 1):
-                record.sampled.setdefault(attempt_of(rows, row), None)
-
-    def forget(self, name: str) -> None:
-        """Its next incarnation starts with a clean record."""
-        self._records.pop(name, None)
-        self._awaited.pop(name, None)
-
-    # Silence.
-
-    def _tick(self) -> None:
-        now_s = self._io.now_s()
-        late_s = max(now_s - self._tick_due_s, 0.0)
-        self._stood_still_s += late_s
-        wait_s = _JITTER_S
-        try:
-            if late_s > _JITTER_S:  # Statuses are probably waiting to be read.
-                self._note_worst(self._io.me.name, late_s, now_s)
-            else:
-                wait_s = self._suspect_the_silent(now_s)
-        finally:
-            self._tick_due_s = now_s + min(max(wait_s, 0.005), _TICK_S)
-            self._io.call_at(self._tick_due_s, self._tick)
-
-    def _suspect_the_silent(self, now_s: float) -> float:
-        """Returns how soon the next pod could be overdue. Those over the limit are left to `StateSync`."""
-        while self._awaited:
-            name, record = next(iter(self._awaited.items()))
-            overdue_s = now_s - record.heard_s - MAX_STATUS_GAP_S
-            if overdue_s < _MIN_GRACE_S:
-                return _MIN_GRACE_S - overdue_s
-            if overdue_s < (grace_s := self._grace_s(now_s)):
-                return grace_s - overdue_s
-            del self._awaited[name]
-            self._suspected_s = [at_s for at_s in self._suspected_s if now_s - at_s < 1.0]
-            pod = self._cluster_state.pods.get(name)
-            if pod and pod.up and len(self._suspected_s) < self._at_most(_MAX_SUSPECT_SHARE):
-                self._suspected_s.append(now_s)
-                self._counters.suspicions += 1
-                self._on_silent(pod)
-        return _TICK_S
-
-    def _grace_s(self, now_s: float) -> float:
-        """Half as much again as the second worst node's lateness, so that one bad pod cannot raise it."""
-        self._worst_late = {
-            name: worst
-            for name, worst in self._worst_late.items()
-            if now_s - worst[1] < _USUAL_LATENESS_LASTS_S
-        }
-        lates_s = sorted([late_s for late_s, _ in self._worst_late.values()])
-        usual_s = 1.5 * lates_s[-2] if len(lates_s) > 1 else 0.0
-        return usual_s + STALLS_ALLOWED * self._cluster_state.local.stall_s
-
-    def _note_worst(self, name: str, late_s: float, now_s: float) -> None:
-        worst_s, at_s = self._worst_late.get(name, (0.0, now_s))
-        is_noise = late_s < _MAX_COUNTED_LATE_S  # A longer stall is a failure, and nothing to get used to.
-        if is_noise and (late_s > worst_s or now_s - at_s > _USUAL_LATENESS_LASTS_S / 2):
-            self._worst_late[name] = late_s, now_s
-
-    # Ejection.
-
-    def _note_late(self, name: str, record: HealthRecord, late_s: float, now_s: float) -> None:
-        self._note_worst(name, late_s, now_s)
-        record.late = [each for each in record.late if now_s - each[0] < _STUTTER_WINDOW_S]
-        record.late.append((now_s, late_s))
-        if record.fault:
-            return
-        if record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S:
-            late_pods = sum([self._is_late(each, now_s) for each in self._awaited.values()])
-            if 2 * late_pods <= len(self._awaited):
-                self._eject(name, record, "its reports keep coming late", now_s)
-        elif record.stall_s:  # Its stalls are too long for two to fall in the window.
-            steady_pods = sum([each.woke_s < now_s - _MAX_STALL_S for each in self._awaited.values()])
-            if 2 * steady_pods >= len(self._records):
-                self._eject(name, record, "it stands still for longer than it runs", now_s)
-
-    @staticmethod
-    def _is_late(record: HealthRecord, now_s: float) -> bool:
-        return record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S / 3
-
-    def _judge_speed(self, load: Load, record: HealthRecord, elapsed_s: float, now_s: float) -> None:
-        """Keeps a running sum of how far the sampled streams have fallen behind a generous TPOT."""
-        made: list[int] = []
-        sampled, record.sampled = record.sampled, {}
-        for attempt, before in sampled.items():
-            if (stream := self._sequencer.find(attempt)) and stream.live == attempt and not stream.pending:
-                position = record.sampled[attempt] = self._sequencer.position(stream)
-                if before is not None:
-                    made.append(position - before)
-        if not made:
-            return
-        if now_s - record.sampled_s > 1.0:
-            record.behind_s = 0.0
-        slow_tpot_s = self._slow_tpot_s + _RECOVERING_STEP_S * load.is_recovering
-        behind_s = record.behind_s + min(elapsed_s, MAX_STATUS_GAP_S) - max(made) * slow_tpot_s
-        record.behind_s, record.sampled_s = min(max(behind_s, 0.0), 2 * self._max_behind_s), now_s
-        if record.behind_s > self._max_behind_s and not record.fault:
-            peers_keep_up = [
-                peer.behind_s < self._max_behind_s / 2
-                for peer in self._awaited.values()
-                if peer is not record and now_s - peer.sampled_s < _SPEED_KNOWN_FOR_S
-            ]
-            if peers_keep_up and 2 * sum(peers_keep_up) >= len(peers_keep_up):
-                self._eject(load.pod, record, "its streams are far slower than its neighbours'", now_s)
-
-    def _eject(self, name: str, record: HealthRecord, why: str, now_s: float) -> None:
-        ejected = sum([bool(each.fault) and now_s - each.heard_s < 2.0 for each in self._records.values()])
-        self._ejected_s = [at_s for at_s in self._ejected_s if now_s - at_s < _NEW_EJECTIONS_WINDOW_S]
-        is_over_budget = len(self._ejected_s) >= _MAX_NEW_EJECTIONS
-        if not self._can_spare(name) or is_over_budget or ejected >= self._at_most(_MAX_EJECTED_SHARE):
-            return
-        self._ejected_s.append(now_s)
-        is_repeat = now_s - record.ejected_until_s < _FORGIVEN_AFTER_S
-        record.ejection_s = min(2 * record.ejection_s, _MAX_EJECTION_S) if is_repeat else _MIN_EJECTION_S
-        record.fault, record.ejected_until_s = f"ejected, since {why}", now_s + record.ejection_s
-        record.behind_s = 0.0
-        self._counters.ejections += 1
-
-    def _can_spare(self, name: str) -> bool:
-        """Asked again at each of an ejected pod's statuses, since its neighbours may have been lost meanwhile."""
-        local, pods = self._cluster_state.local, self._cluster_state.pods
-        others = [pod for other in self._records if other != name and (pod := pods.get(other)) and pod.up]
-        has_decoder = any(pod.usable and pod.load.decodes for pod in others)
-        out = sum([pod.load.ejected for pod in others])
-        return has_decoder and not local.stall_s and out < max(int(_MAX_EJECTED_SHARE * (len(others) + 1)), 1)
-
-    def _at_most(self, share: float) -> int:
-        return max(int(share * len(self._cluster_state.local.pods)), 1)
+    request = stream.request
+    model = stream.pool.cluster_state.fleet_model.model
+    has_furthest = not (resume := request.resume) or (
+        (stream.running.took_over or (resume.is_sure and not resume.has_ended))
+        and (not stream.silent_until or bool(resume.tokens and not resume.sent))
+    )
+    if request.names_a_sample or not (has_furthest and request.sampling and model):
+        return False
+    return request.sampling.is_plain(SamplingDefaults() if model.samples_plainly else model.defaults)

@@ -14,10 +14,13 @@ from lanternfall.protocol.control import AskHealth, Ping, Pong, TellHealth
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.tokens import TOKEN_BYTES
+from lanternfall.scheduler.admission.policy import Verdict
+from lanternfall.scheduler.counters import SchedulerCounters
 from lanternfall.scheduler.dispatcher import Dispatcher
-from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
+from lanternfall.scheduler.pool import Pool
+from lanternfall.scheduler.state.pods import PodState, RegionState
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
-from lanternfall.scheduler.streams.stream import SchedulerCounters, Stream
+from lanternfall.scheduler.streams.stream import Stream
 
 _HEALTH_TICK_S = 0.1
 _MIN_STALL_S, _MAX_STALL_S = 0.05, 0.4  # A stall counts for no more than this, so one alone is never enough.
@@ -160,8 +163,10 @@ class Isolation:
     off from half of the other regions. It then fails `/health` for a while, or their clients would come back.
     """
 
-    def __init__(self, node: Node, sequencer: TokenSequencer, dispatcher: Dispatcher) -> None:
-        self._node, self._sequencer, self._dispatcher = node, sequencer, dispatcher
+    def __init__(self, node: Node, sequencer: TokenSequencer, pool: Pool) -> None:
+        self._node = node
+        self._sequencer = sequencer
+        self._pool = pool
         self._no_better_s: dict[str, float] = {}  # When each other scheduler last said that it had no pod.
         self._better_s = -inf  # When any last said that it had one.
         self._held_until_s: dict[Stream, float] = {}
@@ -181,21 +186,21 @@ class Isolation:
 
     def tick(self) -> None:
         io, sequencer = self._node.io, self._sequencer
-        if self._dispatcher.can_serve() and (pods := self._slow_pods_if_cut_off()):
+        if self._pool.availability.can_serve() and (pods := self._slow_pods_if_cut_off()):
             self._let_go_of_the_stranded(pods)
             return
         self._avoided_until_s = -inf
-        if self._dispatcher.can_serve() or not sequencer.by_request:
+        if self._pool.availability.can_serve() or not sequencer.by_request:
             self._held_until_s, self._no_better_s = {}, {}
             return
         now_s, others = io.now_s(), [name for name in self._node.names_of("scheduler") if name != io.me.name]
         io.broadcast(others, Ping())
         streams = [stream for stream in sequencer.by_request.values() if stream.accepted]
-        self._hold(streams, self._dispatcher.had_pods_s)
+        self._hold(streams, self._pool.availability.had_pods_s)
         # A scheduler that is cut off may not even know the others by name.
         expected = max(len(others), sum(region.schedulers for region in self._node.config.fleet.regions) - 1)
         if sum(now_s - at_s < 2 * _MIN_HOLD_S for at_s in self._no_better_s.values()) < expected:
-            is_guess = self._dispatcher.has_pods() and now_s - self._better_s > 2 * _MIN_HOLD_S
+            is_guess = self._pool.availability.has_pods() and now_s - self._better_s > 2 * _MIN_HOLD_S
             if is_guess and self._sees_every_pod():
                 return
             self._let_go_of_the_held(is_guess=is_guess)
@@ -208,13 +213,13 @@ class Isolation:
     def _let_go_of_the_held(self, *, is_guess: bool) -> None:
         for stream, until_s in self._held_until_s.items():
             if until_s <= self._node.io.now_s() and self._sequencer.holds(stream):
-                stream.may_come_back = is_guess
+                stream.running.may_come_back = is_guess
                 self._sequencer.api_server.let_go(stream.request)
-                stream.may_come_back = False  # It may be one that cannot be let go.
+                stream.running.may_come_back = False  # It may be one that cannot be let go.
 
     def _slow_pods_if_cut_off(self) -> list[PodState]:
         """All the decode pods in sight, if all are slow and half of the other regions are out of sight."""
-        cluster_state = self._dispatcher.planner.cluster_state
+        cluster_state = self._pool.cluster_state
         regions = cluster_state.regions.values()
         is_seen = [bool(each.pods) for each in regions if each.spec.pods and each is not cluster_state.local]
         if all(is_seen) or 2 * sum(is_seen) > len(is_seen):
@@ -249,7 +254,7 @@ class Isolation:
     def _is_stranded(self, stream: Stream, pod: PodState) -> bool:
         """Whether it may miss its deadline at that pod's pace, and could go elsewhere."""
         request, made = stream.request, self._sequencer.position(stream)
-        if not stream.accepted or (request.sampling and not request.may_resume):
+        if not (stream.accepted and stream.rules.can_move(request)):
             return False
         left_tokens = min(max(request.known_tokens - made, _GUESSED_TOKENS), request.max_tokens - made)
         needed_s = left_tokens * _step_s(pod)
@@ -260,7 +265,7 @@ class Isolation:
 
     def _sees_every_pod(self) -> bool:
         """Then a scheduler that is silent can have none better. One that is cut off may not know them by name."""
-        cluster_state = self._dispatcher.planner.cluster_state
+        cluster_state = self._pool.cluster_state
         seen = {name: pod.region for name, pod in cluster_state.pods.items() if pod.up}
         listed = self._node.names_of("prefill") + self._node.names_of("decode")
         regions = [region for region in cluster_state.regions.values() if region.spec.pods]
@@ -320,13 +325,16 @@ class PartitionDetector:
     def __init__(
         self,
         node: Node,
-        cluster_state: ClusterState,
+        pool: Pool,
         sequencer: TokenSequencer,
         dispatcher: Dispatcher,
         on_cut: Callable[[str], None],
     ) -> None:
         self.token_senders: set[str] = set()  # Since the last tick. The scheduler adds to it.
-        self._node, self._io, self._cluster_state = node, node.io, cluster_state
+        self._node = node
+        self._io = node.io
+        self._pool = pool
+        self._cluster_state = cluster_state = pool.cluster_state
         self._sequencer, self._dispatcher, self._on_cut = sequencer, dispatcher, on_cut
         self._contacts = {
             name: _Contact(each)
@@ -336,7 +344,7 @@ class PartitionDetector:
         self._unreachable: list[RegionState] = []
         self._ticked_s, self._hinted_s = self._io.now_s(), -inf
         self._pings = 0
-        self.isolation = Isolation(node, sequencer, dispatcher)
+        self.isolation = Isolation(node, sequencer, pool)
 
     def start(self) -> None:
         self._node.every(_ISOLATION_TICK_S, self.isolation.tick)
@@ -367,10 +375,10 @@ class PartitionDetector:
         if stream.pending:
             self._io.call_at(self._io.now_s() + _LOCAL_ANSWER_S, self._redirect, stream)
         else:
-            self._dispatcher.refuse(stream)
+            stream.pool.waiting_room.refuse(stream, Verdict.CUT_OFF)
 
     def on_ping(self, sender: str, _: Ping) -> None:
-        self._io.send(sender, Pong(self._dispatcher.can_serve()))
+        self._io.send(sender, Pong(self._pool.availability.can_serve()))
 
     def on_pong(self, sender: str, pong: Pong) -> None:
         self.isolation.on_pong(sender, pong)

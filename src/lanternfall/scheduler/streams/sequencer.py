@@ -95,7 +95,7 @@ class TokenSequencer:
         The last is left out. It is made again and checked, and if it ends the reply then the engine says so.
         """
         resume, reply = stream.request.resume, self._replies[stream.slot]
-        if stream.request.sampling:  # It is made again anyway, and its pod checks it by the client's digest.
+        if stream.rules.attempts_may_differ:  # It is all made again, and checked by the client's digest.
             return
         if resume and stream.silent_until and len(resume.tokens) - TOKEN_BYTES > len(reply):
             reply[:] = resume.tokens[:-TOKEN_BYTES]
@@ -173,7 +173,7 @@ class TokenSequencer:
         if tokens := tokens[(known - position) * TOKEN_BYTES :]:
             self._replies[slot] += tokens
             self._expect_by_s[slot] = max(
-                self._expect_by_s[slot] if stream.waiting else 0, now_s + self._timeout_s[slot]
+                self._expect_by_s[slot] if stream.awaits_answer else 0, now_s + self._timeout_s[slot]
             )
         if stream.silent_until:
             if self.position(stream) < stream.silent_until and end == GOES_ON:

@@ -1,0 +1,221 @@
+"""Refuses a few costly requests in an overload, to make room for many cheap ones."""
+
+import math
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+from random import Random
+
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.tokens import (
+    TOKEN_BYTES,
+)
+from lanternfall.scheduler.admission.shares import (
+    shortfalls,
+)
+from lanternfall.scheduler.counters import SchedulerCounters
+from lanternfall.scheduler.routing.scoring import cached_tokens_of
+from lanternfall.scheduler.state.pods import ClusterState
+
+# With the pressure x past the point where shedding starts, a share of exp(-x) of the work asked for is let in.
+_MAX_EXCESS = 3.0
+_GAIN = 0.4  # Per second. Queues take a few seconds to respond, which a higher gain would not wait for.
+_TOLERATED_NO_ROOM = 0.02  # A fleet in which every request finds room has lanes to spare.
+_RELEASE = 0.004  # For each second of calm so far, so that even the highest pressure is gone within a minute.
+_LEAK = 0.01  # It keeps schedulers that see the same trouble at the same pressure.
+# A costly request that finds no room counts for several, but one alone must not look like an overload.
+_MAX_NO_ROOM_WEIGHT, _MIN_SAMPLE_REQUESTS = 5.0, 50
+_BUSY_OCCUPANCY = 0.6  # Below this, whatever keeps a request from being placed, it is not other requests.
+
+_LENGTH_FLOOR = 0.6  # Prompts of each length are served at least this many times as often as all prompts.
+_MAX_SAVED_REQUESTS = 4.0  # The depth of each token bucket.
+_WINDOW_REQUESTS = 400
+_SHEDDING_DECAY = 0.8  # Of the totals, from one second to the next.
+_TIE_BREAK = 0.02  # Costs are blurred by this share, so that a part of many equal requests can be shed.
+
+
+@dataclass(slots=True)
+class _Totals:
+    """Decaying totals for the last few seconds. A request that was shed counts as refused too."""
+
+    asked: float = 0.0
+    asked_s: float = 0.0
+    refused: float = 0.0
+    refused_s: float = 0.0
+
+    @property
+    def mean_served_s(self) -> float:
+        return max(self.asked_s - self.refused_s, 0.0) / max(self.asked - self.refused, 1.0)
+
+    def fade(self) -> None:
+        self.asked, self.asked_s = self.asked * _SHEDDING_DECAY, self.asked_s * _SHEDDING_DECAY
+        self.refused, self.refused_s = self.refused * _SHEDDING_DECAY, self.refused_s * _SHEDDING_DECAY
+
+
+@dataclass(slots=True)
+class _Tenant:
+    asked_s: float = 0.0  # It fades as the totals do.
+    # The cost of each recent request, and the bit length of its prompt.
+    recent: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=_WINDOW_REQUESTS))
+    threshold_s: float = math.inf  # Its requests that cost this much are shed.
+
+    def set_threshold(self, share_of_work: float, limit: float, starved_lengths: set[int]) -> bool:
+        """Sets the threshold that would have shed that much of its work. False if the limit is in the way."""
+        excess_s, allowed = (
+            share_of_work * sum([cost_s for cost_s, _ in self.recent]),
+            limit * len(self.recent),
+        )
+        for cost_s, length in sorted(self.recent, reverse=True):
+            if allowed <= 0:
+                return False
+            self.threshold_s, excess_s = cost_s, excess_s - cost_s
+            allowed -= length not in starved_lengths
+            if excess_s <= 0:
+                break
+        return True
+
+
+class LoadShedder:
+    """Load shedding: while the fleet cannot serve every request, refuses the costliest before they are planned.
+
+    Left alone, a full fleet refuses whoever happens to fit worst, which may be every prompt of some length, and
+    each refusal takes plans and offers. Here a request costs the lane time that it would take. The next turn of
+    a conversation under way is mostly cached, and so is cheap: new ones, and those whose KV cache is gone, go
+    first.
+
+    *How much* is shed follows the requests that find no room. Each second they raise a pressure, which falls
+    again when there are few. It takes seconds to build up, so a burst sheds nothing. A fleet with room does no
+    work here at all.
+
+    *Whose* requests are shed follows the tenants' weights: the work comes off those who ask most, and each loses
+    its costliest. No length of prompt is starved, since each keeps a floor that follows the share of all that is
+    served. The operator's limit (`objectives.shed`) is kept by token buckets.
+
+    It is asked before planning, so it treats every policy alike, and a refusal sends nothing to any pod.
+    """
+
+    def __init__(self, cluster_state: ClusterState, counters: SchedulerCounters, rng: Random) -> None:
+        self._cluster_state, self._counters, self._rng = cluster_state, counters, rng
+        self.is_coping = False  # It is shedding, and no limit keeps it from shedding as much as it should.
+        self._pressure, self._calm_s = 0.0, 0
+        self._admitted, self._no_room = 0, 0.0  # In this second.
+        # The rest is kept up only from a request that finds no room until the pressure is back at zero.
+        self._is_watching = self._has_refused = False
+        # This is frozen meanwhile. Were it to fall, every new request would cost less than the threshold.
+        self._mean_reply_tokens = counters.mean_reply_tokens
+        self._totals = _Totals()
+        self._tenants: defaultdict[str, _Tenant] = defaultdict(_Tenant)
+        # How many may yet be refused, by the bit length of the prompt, without starving that length.
+        self._spare: defaultdict[int, float] = defaultdict(float)
+        # How many the operator allows to be shed, by limit and bit length, with 0 for all lengths.
+        self._allowed: defaultdict[tuple[float, int], float] = defaultdict(float)
+
+    def sheds(self, request: Request) -> bool:
+        """Whether to shed a new request. Call it once for each."""
+        is_shed = self._is_watching and self._judge(request)
+        self._admitted += not is_shed
+        return is_shed
+
+    def note_no_room(self, request: Request, *, was_best_effort: bool = False) -> None:
+        """A new request was refused because no pod would take it.
+
+        Best-effort work may be refused by a fleet that is not full, so it counts only if its length is starved.
+        """
+        cluster_state = self._cluster_state
+        is_busy = max(cluster_state.occupancy, cluster_state.local.occupancy) > _BUSY_OCCUPANCY
+        if not is_busy or not cluster_state.fleet.max_shed:
+            return
+        self._is_watching = self._has_refused = True
+        cost_s, mean_s = self._cost_of(request)[0], self._totals.mean_served_s
+        if not was_best_effort or self._spare[_length_of(request)] < 0:
+            self._no_room += min(max(cost_s / mean_s, 1.0), _MAX_NO_ROOM_WEIGHT) if mean_s else 1.0
+        self._count_refusal(request, cost_s)
+
+    def review(self) -> None:
+        """Called each second."""
+        no_room = min(self._no_room / max(self._admitted, _MIN_SAMPLE_REQUESTS), 1.0)
+        self._admitted, self._no_room = 0, 0.0
+        self._calm_s = 0 if no_room > _TOLERATED_NO_ROOM / 2 else self._calm_s + 1
+        change = _GAIN * (no_room - _TOLERATED_NO_ROOM) - _RELEASE * self._calm_s
+        change -= _LEAK * self._excess()
+        self._pressure = min(
+            max(self._pressure + change, 0.0), self._cluster_state.fleet.max_shed + _MAX_EXCESS
+        )
+        self._is_watching, self._has_refused = self._has_refused or self._pressure > 0, False
+        self._set_thresholds()
+        self._totals.fade()
+        for tenant in self._tenants.values():
+            tenant.asked_s *= _SHEDDING_DECAY
+        if not self._is_watching:
+            self._tenants.clear()
+            self._mean_reply_tokens = self._counters.mean_reply_tokens
+
+    def _excess(self) -> float:
+        """The pressure beyond where shedding starts: sooner if little may be shed, as a false start is cheap."""
+        return max(self._pressure - self._cluster_state.fleet.max_shed, 0.0)
+
+    def _set_thresholds(self) -> None:
+        fleet, totals = self._cluster_state.fleet, self._totals
+        asked_s = {name: tenant.asked_s for name, tenant in self._tenants.items()}
+        short: dict[str, float] = {}
+        if self._excess() and totals.asked_s and asked_s:
+            served = max(1 - totals.refused_s / totals.asked_s, 0.0)
+            weights = {tenant.name: tenant.weight for tenant in fleet.tenants}
+            short = shortfalls(asked_s, weights, math.exp(-self._excess()), served)
+        self.is_coping = bool(short)
+        starved = {length for length, spare in self._spare.items() if spare < 0}
+        for name, tenant in self._tenants.items():
+            tenant.threshold_s = math.inf
+            if name in short and not tenant.set_threshold(
+                short[name], fleet.objectives_of(name).shed, starved
+            ):
+                self.is_coping = False
+
+    def _judge(self, request: Request) -> bool:
+        cost_s, cached_share = self._cost_of(request)
+        cost_s *= 1 + _TIE_BREAK * self._rng.random()
+        tenant, objectives = (
+            self._tenants[request.tenant],
+            self._cluster_state.fleet.objectives_of(request.tenant),
+        )
+        length = _length_of(request)
+        tenant.recent.append((cost_s, length))
+        tenant.asked_s += cost_s
+        self._totals.asked += 1
+        self._totals.asked_s += cost_s
+
+        served = max(1 - self._totals.refused / self._totals.asked, 0.0)
+        self._spare[length] = min(self._spare[length] + 1 - _LENGTH_FLOOR * served, _MAX_SAVED_REQUESTS)
+        limits = {
+            (objectives.shed, 0): objectives.shed,
+            (objectives.shed, length): objectives.shed_of_one_length,
+        }
+        for key, share in limits.items():
+            self._allowed[key] = min(self._allowed[key] + share, _MAX_SAVED_REQUESTS)
+        # When few of this length can be spared, it is the prompts with least cached that go.
+        can_spare = self._spare[length] >= 1 + (_MAX_SAVED_REQUESTS - 1) * cached_share
+        if cost_s < tenant.threshold_s or not can_spare or any(self._allowed[key] < 1 for key in limits):
+            return False
+        for key in limits:
+            self._allowed[key] -= 1
+        self._count_refusal(request, cost_s)
+        return True
+
+    def _count_refusal(self, request: Request, cost_s: float) -> None:
+        self._totals.refused += 1
+        self._totals.refused_s += cost_s
+        length = _length_of(request)
+        self._spare[length] = max(self._spare[length] - 1, -_MAX_SAVED_REQUESTS)
+
+    def _cost_of(self, request: Request) -> tuple[float, float]:
+        """The lane time that it would take at the pod that has most of its prompt, and the share cached there."""
+        fleet, tokens = self._cluster_state.fleet, len(request.tokens) // TOKEN_BYTES
+        profile, objectives = fleet.default_profile, fleet.objectives
+        cached_tokens = cached_tokens_of(self._cluster_state, request)
+        share_of_lane = profile.decode_load_s(1, tokens) / objectives.decode_room_s(profile)
+        decode_s = share_of_lane * objectives.step_target_s * min(self._mean_reply_tokens, request.max_tokens)
+        return profile.work_s(tokens - cached_tokens, cached_tokens) + decode_s, cached_tokens / tokens
+
+
+def _length_of(request: Request) -> int:
+    """Prompts are of like length if they lie between the same two powers of two."""
+    return (len(request.tokens) // TOKEN_BYTES).bit_length()

@@ -1,0 +1,76 @@
+"""One model's part of a scheduler: its picture of the pods, its planner and its queues.
+
+Every stream names its pool. What all models have in common is in `Shared`. A scheduler has one pool so far.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.models import ModelSpec
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.tokens import (
+    memory_blocks,
+)
+from lanternfall.scheduler.admission.flex import FlexQueue
+from lanternfall.scheduler.admission.policy import Admission
+from lanternfall.scheduler.admission.shedding import LoadShedder
+from lanternfall.scheduler.admission.waiting import WaitingRoom
+from lanternfall.scheduler.counters import LoopLag, SchedulerCounters
+from lanternfall.scheduler.routing.plan import Planner
+from lanternfall.scheduler.routing.replicas import ReplicaHolders
+from lanternfall.scheduler.state.availability import Availability
+from lanternfall.scheduler.state.reachability import Reachability
+from lanternfall.scheduler.streams.lifecycle import Lifecycle
+from lanternfall.scheduler.streams.recovery import RECOVERY_RULES
+from lanternfall.scheduler.streams.sequencer import TokenSequencer
+from lanternfall.scheduler.streams.stream import Stream
+
+
+@dataclass(frozen=True, slots=True)
+class Shared:
+    """The parts of a scheduler that serve every model."""
+
+    node: Node
+    sequencer: TokenSequencer
+    lifecycle: Lifecycle
+    admission: Admission
+    counters: SchedulerCounters
+    lag: LoopLag
+
+
+class Pool:
+    # The lab's policies replace these parts in a subclass.
+    waiting_room_kind = WaitingRoom
+    replica_holders_kind = ReplicaHolders
+
+    def __init__(
+        self, model: ModelSpec, planner: Planner, shared: Shared, place: Callable[[Stream], None]
+    ) -> None:
+        """`place` offers a stream to pods, and is called when one of the queues lets it ask."""
+        node = shared.node
+        self.profile = model.profile
+        self.rules = RECOVERY_RULES[model.recovery]
+        self.planner = planner
+        self.cluster_state = state = planner.cluster_state
+        self.availability = Availability(node.io, state)
+        self.reachability = Reachability(node.io, state)
+        self.replica_holders = self.replica_holders_kind(state, node.io)
+        self.shedder = LoadShedder(state, shared.counters, node.io.rng)
+        self.waiting_room = self.waiting_room_kind(self, shared, place)
+        fair_share = shared.admission.fair_share
+        self.flex = FlexQueue(node, state, shared.sequencer, fair_share, place, self.waiting_room.admit)
+        # A decode pod's memory, by region. External engines declare none, and report a context window instead.
+        fleet = node.config.fleet
+        declared = () if fleet.has_real_engines else state.regions
+        self.memory_blocks = {name: memory_blocks(fleet.profile_of(name, "decode")) for name in declared}
+        self.largest_memory_blocks = max(self.memory_blocks.values(), default=0)
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        self.cluster_state.reconfigure(fleet)
+        self.replica_holders.min_tokens = fleet.objectives.replicate_from_tokens
+
+    def review(self) -> None:
+        """Called each second."""
+        self.shedder.review()
+        self.flex.review()

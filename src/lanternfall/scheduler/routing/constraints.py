@@ -1,0 +1,96 @@
+"""Says where a stream's next attempt may go, as the question that its planner is asked. It changes nothing."""
+
+from dataclasses import dataclass
+
+from lanternfall.protocol.reply import (
+    EngineFailure,
+)
+from lanternfall.protocol.serving import (
+    Urgency,
+    room_tokens_in,
+)
+from lanternfall.protocol.tokens import (
+    HASH_BYTES,
+    TOKEN_BYTES,
+    reusable_blocks,
+)
+from lanternfall.scheduler.routing.plan import RoutingRequest
+from lanternfall.scheduler.state.pods import RegionState
+from lanternfall.scheduler.streams.stream import Stream
+
+_NO_ROOM = -1.0  # Even a context that is all cached in that region may not go there.
+
+
+@dataclass(slots=True)
+class Context:
+    """What an attempt starts from."""
+
+    so_far: bytes  # The reply's tokens that this scheduler has.
+    continues: bool  # Whether those follow the prompt. Otherwise they only check a reply that is made again.
+    tokens: int
+    hashes: bytes
+
+
+def routing_for(
+    stream: Stream, context: Context, urgency: Urgency, due_s: float, output_tokens: float, now_s: float
+) -> RoutingRequest:
+    request = stream.request
+    reusable = context.hashes[: reusable_blocks(context.tokens) * HASH_BYTES]
+    avoid = _pods_to_avoid(stream)
+    routing = RoutingRequest(
+        request, context.tokens, reusable, due_s - now_s, urgency, avoid, output_tokens, now_s
+    )
+    routing.room_tokens = _room_tokens(stream, context, urgency, now_s)
+    routing.can_wait = stream.pool.waiting_room.is_patient(stream)
+    if request.is_deferrable and not stream.accepted:
+        # Egress can cost a hundred times the prefill, so work that can wait pays it only to avoid a refusal.
+        routing.may_pay_egress = stream.missed_slo
+    if urgency is Urgency.RECOVERY:
+        routing.is_hopeful = not stream.live
+        if (rival := stream.running.rival) and now_s < rival.until_s:
+            routing.busy_pod = rival.pod
+    return routing
+
+
+def _pods_to_avoid(stream: Stream) -> set[str]:
+    cluster_state = stream.pool.cluster_state
+    avoid = stream.avoid
+    if cluster_state.waking and not stream.accepted:
+        avoid = avoid | cluster_state.waking
+    if stream.request.adapter:
+        avoid = avoid | cluster_state.lacking(stream.request.adapter)
+    return avoid
+
+
+def _room_tokens(
+    stream: Stream, context: Context, urgency: Urgency, now_s: float
+) -> dict[RegionState, float]:
+    """The most uncached tokens that the attempt may take to each region that it cannot freely use."""
+    pool = stream.pool
+    cluster_state = pool.cluster_state
+    closed = [] if stream.accepted else cluster_state.starved_regions()
+    if stream.is_deferred and urgency is Urgency.BEST_EFFORT:
+        closed += pool.flex.busy_regions()
+    # Otherwise it would spend all of its offers on pods that can never hold it.
+    prompt_tokens = len(stream.request.tokens) // TOKEN_BYTES
+    least_tokens = max(context.tokens + 1, prompt_tokens + stream.request.known_tokens)
+    for name, blocks in pool.memory_blocks.items():
+        if blocks < pool.largest_memory_blocks and room_tokens_in(blocks, urgency) < least_tokens:
+            closed.append(cluster_state.regions[name])
+    return cluster_state.room_tokens(urgency, now_s) | dict.fromkeys(closed, _NO_ROOM)
+
+
+def size_failure(stream: Stream, made_tokens: int) -> EngineFailure | None:
+    """The error for a request that even an empty pod has no memory for."""
+    request = stream.request
+    if not (blocks := stream.pool.largest_memory_blocks):
+        return None
+    room_tokens = room_tokens_in(blocks, Urgency.RECOVERY if stream.accepted else Urgency.NEW)
+    prompt_tokens = len(request.tokens) // TOKEN_BYTES
+    if prompt_tokens + max(request.known_tokens, made_tokens + 1) <= room_tokens:
+        return None
+    culprit = "prompt" if prompt_tokens >= room_tokens else "max_tokens"
+    rule = (
+        f"A pod has memory for {room_tokens} tokens of prompt and reply, and the prompt has {prompt_tokens}."
+    )
+    return EngineFailure(400, "context_length_exceeded", rule, culprit)

@@ -1,0 +1,178 @@
+"""Makes one offer in three steps: the stream's constraints, a plan that meets them, and the message to its pods."""
+
+from collections.abc import Callable
+
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.serving import (
+    Offer,
+    Reply,
+    Urgency,
+)
+from lanternfall.protocol.tokens import (
+    BLOCK_TOKENS,
+    TOKEN_BYTES,
+    PrefixHasher,
+)
+from lanternfall.scheduler.admission.shares import SHORT_PROMPT_TOKENS
+from lanternfall.scheduler.pool import Shared
+from lanternfall.scheduler.routing.constraints import Context, routing_for
+from lanternfall.scheduler.routing.plan import NEAR_DEADLINE_S, Plan, RoutingRequest
+from lanternfall.scheduler.streams.lifecycle import ANSWER_S
+from lanternfall.scheduler.streams.stream import PendingOffer, Stream
+
+Plans = Callable[[RoutingRequest], Plan | None]
+
+
+class Offers:
+    def __init__(self, shared: Shared) -> None:
+        self._io = shared.node.io
+        self._sequencer = shared.sequencer
+        self._lifecycle = shared.lifecycle
+        self._admission = shared.admission
+        self._counters = shared.counters
+        self._lag = shared.lag
+        self._hasher = PrefixHasher(shared.node.config.secret)
+
+    def make(
+        self, stream: Stream, urgency: Urgency, due_s: float, now_s: float, plans: Plans | None = None
+    ) -> bool:
+        """Returns False if there is no plan. `plans` stands in for the pool's planner."""
+        if not stream.pool.cluster_state.fleet_model.is_settled(now_s):
+            return False
+        context = self._context(stream)
+        if (hedge := stream.hedge) and stream.rules.attempts_may_differ:
+            # The same engine would be no quicker with a second attempt, unless the first waits for another pod.
+            is_on_its_engine = stream.has_first_token or stream.request.resume or len(hedge.pods) == 1
+            stream.avoid.update(hedge.pods[:1] if is_on_its_engine else ())
+        output_tokens = self._counters.expected_output_tokens(stream.request)
+        routing = routing_for(stream, context, urgency, due_s, output_tokens, now_s)
+        if (plan := self._plan(routing, plans or stream.pool.planner.plan)) is None:
+            return False
+        if urgency <= Urgency.MIGRATE:
+            # A prediction for a server that decodes may be minutes too long, so beyond this its own quote counts.
+            longest_s = stream.limit_s - stream.request.arrived_s + ANSWER_S
+            due_s = now_s + min(plan.predicted_s, longest_s) + ANSWER_S / 2
+        stream.pool.replica_holders.protect(plan, context.tokens)
+        pending = self._lifecycle.offer(stream, plan, urgency, context.tokens, due_s)
+        if routing.can_wait:
+            stream.waiting.patient_offers += 1
+        self._send(stream, pending, context, routing)
+        return True
+
+    def hashes_with(self, request: Request, reply: bytes) -> bytes:
+        """The block hashes of a prompt followed by some of its reply."""
+        return self._hasher.extend(request.root, request.hashes, bytes(request.tokens) + reply)
+
+    def _context(self, stream: Stream) -> Context:
+        request = stream.request
+        so_far = self._sequencer.reply(stream) if stream.accepted else b""
+        continues = stream.rules.continues(stream, len(so_far) // TOKEN_BYTES)
+        given = so_far if continues else b""
+        hashes = self.hashes_with(request, given) if given else request.hashes
+        return Context(so_far, continues, (len(request.tokens) + len(given)) // TOKEN_BYTES, hashes)
+
+    def _plan(self, routing: RoutingRequest, plans: Plans) -> Plan | None:
+        plan = plans(routing)
+        is_short = routing.urgency is Urgency.NEW and routing.context_tokens <= SHORT_PROMPT_TOKENS
+        if plan is None and is_short and self._admission.fairness.is_outweighed(routing.request.tenant):
+            routing.is_hopeful = True  # It can overtake nearly all of a flood's long prefills.
+            plan = plans(routing)
+        return plan
+
+    def _send(self, stream: Stream, pending: PendingOffer, context: Context, routing: RoutingRequest) -> None:
+        cluster_state = stream.pool.cluster_state
+        now_s = routing.now_s
+        route = [cluster_state.pods[hop.pod] for hop in pending.plan.route]
+        region = route[0].region
+        offer = self._offer(stream, pending, context, region.rtt_s, now_s)
+        if stream.accepted:
+            self._add_rival(offer, stream, routing)
+        self._counters.offers += 1
+        self._io.send(route[0].name, offer)
+        if region is not cluster_state.local:
+            answer_s = cluster_state.answer_s(route) + self._lag.seconds
+            sent_tokens = len(offer.tokens) // TOKEN_BYTES
+            region.backpressure.note_offer(pending.attempt, pending.urgency, answer_s, now_s, sent_tokens)
+        if not stream.live:
+            round_trips_s = 2 * sum([pod.region.rtt_s for pod in route])
+            self._sequencer.expect_by(stream, now_s + offer.timeout_s + round_trips_s)
+
+    def _offer(
+        self, stream: Stream, pending: PendingOffer, context: Context, rtt_s: float, now_s: float
+    ) -> Offer:
+        request = stream.request
+        plan = pending.plan
+        cluster_state = stream.pool.cluster_state
+        objectives = cluster_state.fleet.objectives
+        first_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES
+        reply = self._reply(stream, plan, context.so_far, rtt_s, now_s)
+        return Offer(
+            pending.attempt,
+            self._io.me.name,
+            plan.route,
+            request.root,
+            context.hashes,
+            context.tokens,
+            plan.first_block,
+            (bytes(request.tokens) + context.so_far)[first_byte : context.tokens * TOKEN_BYTES],
+            pending.urgency,
+            pending.due_s - now_s - rtt_s - 2 * objectives.step_target_s,
+            self._lifecycle.timeout_s(stream),
+            stream.rules.adapt(stream, reply, self._io.rng, continues=context.continues),
+            alternates=plan.alternates,
+            adapter=request.adapter,
+            needed_in_s=_needed_in_s(request, objectives.tpot_s, now_s),
+            model=cluster_state.fleet_model.for_offer(now_s, request.adapter),
+        )
+
+    def _reply(self, stream: Stream, plan: Plan, so_far: bytes, rtt_s: float, now_s: float) -> Reply:
+        request = stream.request
+        return Reply(
+            request.id,
+            so_far,
+            request.max_tokens,
+            request.ignore_eos,
+            request.sim_output_tokens,
+            request.deadline_s - now_s,
+            plan.kv_owner,
+            request.sampling,
+            plan.replica_holder,
+            None if request.flex else stream.limit_s - now_s - rtt_s,
+            known_tokens=request.known_tokens,
+            expected_tokens=round(min(self._counters.usual_tokens_of(request.tenant), request.max_tokens)),
+            give_up_in_s=request.give_up_s - now_s - rtt_s,
+            waited_s=now_s - request.arrived_s,
+            tenant=request.tenant if len(stream.pool.cluster_state.fleet.tenants) > 1 else "",
+            recovery=request.recovery,
+        )
+
+    def _add_rival(self, offer: Offer, stream: Stream, routing: RoutingRequest) -> None:
+        """Tells the pods how soon another could recover the stream, and whether they may hold room for it."""
+        running = stream.running
+        prefill_pod = next((hop.pod for hop in offer.route if hop.computes), "")
+        if (rival := running.rival) and rival.pod != prefill_pod and routing.now_s < rival.until_s:
+            offer.rival_in_s = rival.ready_s - routing.now_s
+        if offer.urgency is not Urgency.RECOVERY:
+            return
+        if running.was_hung_up and not running.was_granted:
+            tenant = stream.request.tenant
+            offer.may_claim_room = self._admission.fair_share.may_claim_room(tenant, offer.route[0].pod)
+        if stream.live:  # A pod allows itself a wide margin over a rival.
+            offer.rival_in_s = routing.budget_s / 2
+            offer.may_claim_room = False
+
+
+# Most steps are quicker than the SLO. Allowing all of it puts long replies ahead of short ones that cannot wait.
+_RECOVERED_TPOT_SHARE = 0.7
+
+
+def _needed_in_s(request: Request, tpot_s: float, now_s: float) -> float | None:
+    """If its deadline is near, how soon it must be decoding.
+
+    Even a reply that is nearly done leaves time for all of it, since another failure may mean making it again.
+    Most replies end long before `max_tokens`, so a large one counts for only part of the time that is left.
+    """
+    left_s = request.deadline_s - now_s
+    if left_s > NEAR_DEADLINE_S:
+        return None
+    return max(left_s - request.max_tokens * tpot_s * _RECOVERED_TPOT_SHARE, left_s / 4)

@@ -1,0 +1,121 @@
+"""Lets a resume take over the attempt that an earlier connection left, so that nothing is computed again.
+
+An attempt whose client may resume runs on for a few seconds after the hang-up. The resume, at any scheduler, claims
+it from its pod. If the pod no longer has it, the resume is recovered as after any failure.
+"""
+
+from collections import defaultdict
+
+from lanternfall.protocol.reply import (
+    TAKEN_OVER,
+)
+from lanternfall.protocol.request import Resume
+from lanternfall.protocol.serving import (
+    Attach,
+    Cancel,
+    Claimed,
+)
+from lanternfall.scheduler.dispatcher import Dispatcher
+from lanternfall.scheduler.pool import Shared
+from lanternfall.scheduler.streams.stream import Stream
+
+_CLOSE_RESUMES_S = 1.0
+_CATCH_UP_INTERVAL_S = 1.0
+# Beyond this, each new request of a tenant's ends one attempt that it has left, so hanging up buys no more work.
+_MAX_LEFT_RUNNING = 8
+
+
+class Resumes:
+    def __init__(self, shared: Shared, dispatcher: Dispatcher) -> None:
+        self._io = shared.node.io
+        self._sequencer = shared.sequencer
+        self._lifecycle = shared.lifecycle
+        self._fair_share = shared.admission.fair_share
+        self._dispatcher = dispatcher
+        self.left_running: dict[int, str] = {}  # Attempts whose clients have hung up, each with its pod.
+        self._left_by_tenant = defaultdict[str, dict[int, None]](dict)  # The same, oldest first.
+
+    def begin(self, stream: Stream, resume: Resume) -> None:
+        """Accepts a resume, and asks the pod that was decoding for what it has."""
+        request = stream.request
+        self._lifecycle.accept(stream)
+        stream.silent_until = resume.furthest[0]
+        self._sequencer.api_server.accepted(request, stream.slot)
+        if not self._sequencer.holds(stream):
+            return
+        self._fair_share.note_asked(request.tenant)
+        self.claim(stream, resume.decode_pod, age_s=self._io.now_s() - request.arrived_s)
+        if not stream.rules.attempts_may_differ:
+            self._catch_up_later(stream, resume.decode_pod)
+
+    def claim(self, stream: Stream, decode_pod: str, *, age_s: float) -> None:
+        pod = stream.pool.cluster_state.pods.get(decode_pod)
+        # For a reply that may never be made again, even a silent pod is asked, and raced meanwhile.
+        if pod and (pod.up or stream.rules.attempts_may_differ):
+            self._lifecycle.claim(stream, pod, age_s)
+        else:
+            self._dispatcher.place(stream)
+
+    def _catch_up_later(self, stream: Stream, pod: str) -> None:
+        if self._sequencer.holds(stream) and stream.silent_until:
+            self._io.call_at(self._io.now_s() + _CATCH_UP_INTERVAL_S, self._catch_up, stream, pod)
+
+    def _catch_up(self, stream: Stream, name: str) -> None:
+        """Asks the old pod for its tokens, since it may be back in reach before the new one has made them again."""
+        pod = stream.pool.cluster_state.pods.get(name)
+        is_behind = self._sequencer.holds(stream) and stream.silent_until
+        if is_behind and stream.live and stream.pods[0] != name and pod and pod.up:
+            self._io.send(
+                name, Attach(stream.live, stream.request.id, self._sequencer.position(stream), claim=False)
+            )
+        self._catch_up_later(stream, name)
+
+    def on_claimed(self, sender: str, claimed: Claimed) -> None:
+        """Lets go of a stream whose client has resumed on another connection. Nobody would read a new attempt.
+
+        But of two resumes that came close together, a pod may take the older for the newer. So each claims once
+        more, and one that its client has left does not. Where attempts may differ, a resume has already ended all
+        others.
+        """
+        if not (stream := self._sequencer.find(claimed.attempt)) or stream.live != claimed.attempt:
+            return
+        request = stream.request
+        now_s = self._io.now_s()
+        self._lifecycle.abandon(stream)
+        is_fresh = request.resume and now_s < request.arrived_s + _CLOSE_RESUMES_S
+        if is_fresh and not (stream.rules.attempts_may_differ or stream.running.has_claimed_again):
+            stream.running.has_claimed_again = True
+            self.claim(stream, sender, age_s=0.0)
+        else:
+            self._sequencer.expect_by(stream, now_s + self._lifecycle.timeout_s(stream))
+            self._sequencer.api_server.let_go(request, TAKEN_OVER)
+
+    def on_hang_up(self, stream: Stream, *, is_scheduler_to_blame: bool) -> None:
+        """Ends a stream. Its attempt runs on for a while, if a resume is likely to claim it."""
+        has_begun = bool(stream.silent_until or stream.has_first_token or self._sequencer.position(stream))
+        may_come_back = is_scheduler_to_blame or (stream.accepted and stream.running.may_come_back)
+        for_s = stream.rules.left_running_s(stream, has_begun=has_begun, may_come_back=may_come_back)
+        if for_s and (detached := self._lifecycle.detach(stream)):
+            pod, attempt = detached
+            tenant = stream.request.tenant
+            self.left_running[attempt] = pod
+            self._left_by_tenant[tenant][attempt] = None
+            self._io.call_at(self._io.now_s() + for_s, self._cancel_unless_claimed, tenant, attempt)
+        self._lifecycle.close(stream)
+
+    def on_new_request(self, stream: Stream) -> None:
+        """Cancels the oldest attempt that its tenant has left running, if that has left many."""
+        tenant = stream.request.tenant
+        if not stream.rules.attempts_may_differ:  # Attempts are then left only when a scheduler is at fault.
+            return
+        if (
+            len(left := self._left_by_tenant[tenant]) > _MAX_LEFT_RUNNING
+            and stream.pool.availability.has_pods()
+        ):
+            self._cancel_unless_claimed(tenant, next(iter(left)))
+
+    def _cancel_unless_claimed(self, tenant: str, attempt: int) -> None:
+        """Cancels by the old attempt id, which no longer matches once a resume has claimed the attempt."""
+        if pod := self.left_running.pop(attempt, None):
+            del self._left_by_tenant[tenant][attempt]
+            self._io.send(pod, Cancel(attempt))
