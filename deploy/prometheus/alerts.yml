@@ -167,6 +167,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has outcomes that the store has not taken."
 
+      - alert: LanternfallUsageBehind
+        expr: max by (instance) (lanternfall_settler_checkpoint_age_seconds) > 120
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Usage totals are falling behind at {{ $labels.instance }}."
+
+      - alert: LanternfallRecordersSilent
+        expr: max(lanternfall_settler_marks_lag_seconds) > 300
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A trio of recorders holds outcomes back."
+
+      - alert: LanternfallRecorderDiskFailing
+        expr: lanternfall_recorder_disk_failing > 0
+        for: 3m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} refuses its recorder's writes."
+
       - alert: LanternfallStoreDiskLow
         expr: lanternfall_store_disk_free_bytes < 256 * 2^20
         for: 1m

@@ -563,6 +563,69 @@ tests:
           - exp_labels: { region: us-east, instance: a, job: lanternfall, severity: ticket }
             exp_annotations: { summary: "a has outcomes that the store has not taken." }
 
+  - name: UsageBehind stays quiet
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_settler_checkpoint_age_seconds{job="lanternfall",region="us-east",instance="a",partition="0"}'
+        values: 25x40
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallUsageBehind
+
+  - name: UsageBehind fires
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_settler_checkpoint_age_seconds{job="lanternfall",region="us-east",instance="a",partition="0"}'
+        values: 0+60x40
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallUsageBehind
+        exp_alerts:
+          - exp_labels: { instance: a, severity: ticket }
+            exp_annotations: { summary: "Usage totals are falling behind at a." }
+
+  - name: RecordersSilent stays quiet
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_settler_marks_lag_seconds{job="lanternfall",region="us-east",instance="a",partition="0"}'
+        values: 3x40
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallRecordersSilent
+
+  - name: RecordersSilent fires
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_settler_marks_lag_seconds{job="lanternfall",region="us-east",instance="a",partition="0"}'
+        values: 0+60x40
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallRecordersSilent
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "A trio of recorders holds outcomes back." }
+
+  - name: RecorderDiskFailing stays quiet
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_recorder_disk_failing{job="lanternfall",region="us-east",instance="a"}'
+        values: 0x18 1 0x20
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallRecorderDiskFailing
+
+  - name: RecorderDiskFailing fires
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_recorder_disk_failing{job="lanternfall",region="us-east",instance="a"}'
+        values: 1x40
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallRecorderDiskFailing
+        exp_alerts:
+          - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: ticket }
+            exp_annotations: { summary: "The disk of a refuses its recorder's writes." }
+
   - name: MessagesDropped stays quiet
     interval: 1m
     input_series:

@@ -242,7 +242,7 @@ async def _run_scheduler(
         await settings.until_current()
 
     await settings.load_copy()
-    async with runtime.running(scheduler), recording(scheduler, runtime.connection, records):
+    async with runtime.running(scheduler), recording(scheduler, runtime.connection, records, server.offer):
         if not await _unless_stopped(wait_until_connected(), stopping):
             return
         await server.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
@@ -293,7 +293,7 @@ async def _run_behind_admin_server(
     settings = _follow_settings(setup, runtime, node, reconfigure_frontend, stopping)
     _offer_operations(server, settings, stopping)
     await settings.load_copy()
-    async with runtime.running(node), recording(node, runtime.connection, records):
+    async with runtime.running(node), recording(node, runtime.connection, records, server.offer):
         if reconfigure_frontend and not await _unless_stopped(settings.until_current(), stopping):
             return
         async with (

@@ -35,6 +35,8 @@ from lanternfall.dashboard.snapshot import Answers, ClusterSnapshot, SnapshotBui
 from lanternfall.protocol.links import Reading
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall.protocol.sizing import CLOUD_NODE, Listing
+from lanternfall.records.live import RecordsStatus
+from lanternfall.records.settling import SETTLING_ROLES
 from lanternfall.records.usage import Export, Query, Row, read_time_s
 from lanternfall.scheduler.state.reachability import MAX_PROBED, PROBING_S
 
@@ -182,6 +184,8 @@ class Poller:
 
     async def _ask(self, node: NodeEntry, regions: list[str], answers: Answers) -> None:
         call, url = self.admin.call, node.url
+        if node.role in SETTLING_ROLES and not node.is_link_emulator:
+            answers.records[node.name] = await call(url, "records", None, RecordsStatus)
         if node.role == "scheduler":
             answers.snapshots[node.name] = await call(url, "glance", StatsQuery(regions), StatsSnapshot)
             answers.settings[node.name] = await call(url, "settings", None, SettingsStatus)
@@ -190,8 +194,6 @@ class Poller:
             answers.controller = snapshot or answers.controller
             if snapshot and not answers.is_emulated:
                 answers.listing = await call(url, "listing", None, Listing | None)
-        elif node.role == "link":
-            await call(url, "settings")  # Nothing else would show that a standby has gone.
         elif node.role == "store" and not self.manifest.is_supervised:
             if not await store_greets(url, _CONNECT_S):
                 if (

@@ -23,6 +23,10 @@ from lanternfall.controller.policy import Snapshot
 from lanternfall.protocol.links import Reading
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall.protocol.sizing import Instance, Listing
+from lanternfall.records.live import RecordsStatus
+from lanternfall.records.settling import SettlerStatus
+
+_STALLED_S = 60.0  # A settler saves a checkpoint at least twice as often.
 
 WINDOW_S = 10.0
 
@@ -209,6 +213,7 @@ class Answers:
     unwritable_stores: set[str] = field(default_factory=set)
     waiting_stores: dict[str, str] = field(default_factory=dict)  # For what.
     settings: dict[str, SettingsStatus] = field(default_factory=dict)  # By scheduler.
+    records: dict[str, RecordsStatus] = field(default_factory=dict)  # By node.
     is_emulated: bool = True
 
 
@@ -270,6 +275,7 @@ class ClusterSnapshot(Struct, frozen=True):
     is_emulated: bool  # Whether links and cloud are `up`'s, which can be broken from the page.
     has_real_engines: bool
     nodes: dict[str, str]  # Each one's URL.
+    settlers: dict[str, list[SettlerStatus]] = {}  # By the node that runs them.
 
 
 class SnapshotBuilder:
@@ -310,7 +316,8 @@ class SnapshotBuilder:
             ],
             controller=answers.controller,
             down=sorted(answers.silent | {node.name for node in answers.nodes if not node.running}),
-            storage_troubles=_storage_troubles(answers),
+            storage_troubles=_storage_troubles(answers) + _records_troubles(answers.records),
+            settlers={name: each.settlers for name, each in answers.records.items() if each.settlers},
             requests=sorted(requests.values(), key=lambda request: -request.at_s)[:_LISTED_REQUESTS],
             tenants=tenant_figures([self._windows[name] for name in answers.snapshots]),
             settings_troubles=_settings_troubles(answers.settings) + _model_troubles(answers.nodes),
@@ -361,6 +368,22 @@ def _storage_troubles(answers: Answers) -> list[str]:
     if full := sorted(name for name, stats in snapshots.items() if stats.unspooled_records):
         troubles.append(f"Disk refuses writes at {', '.join(full)}")
     return troubles
+
+
+def _records_troubles(records: dict[str, RecordsStatus]) -> list[str]:
+    settlers = [(name, settler) for name, each in records.items() for settler in each.settlers]
+    found = {
+        "A recorder's disk refuses writes at": {
+            name for name, each in records.items() if each.is_disk_failing
+        },
+        "Usage totals are falling behind at": {
+            name for name, each in settlers if each.checkpoint_age_s > _STALLED_S
+        },
+        "Some outcomes cannot become final without two recorders of": {
+            trio for _, each in settlers for trio in each.lagging_trios
+        },
+    }
+    return [f"{trouble} {', '.join(sorted(names))}" for trouble, names in found.items() if names]
 
 
 def _settings_troubles(settings: dict[str, SettingsStatus]) -> list[str]:

@@ -60,6 +60,9 @@ def print_status(snapshot: ClusterSnapshot) -> None:
         f"{_or_dash(snapshot.usd_per_million_good, '${:,.0f}')} per million good, "
         f"{_or_dash(snapshot.spent_usd, '${:,.2f}')} so far"
     )
+    if settlers := snapshot.settlers:
+        pending = sum(each.pending_requests for some in settlers.values() for each in some)
+        console.print(f"Records      {pending:,} not final yet; settled at {in_runs(sorted(settlers))}")
     _print_pools(console, regions, is_tiered)
     _print_tenants(console, snapshot.tenants)
     if snapshot.links:

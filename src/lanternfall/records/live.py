@@ -1,11 +1,12 @@
 """Runs a node's part of the records on its real disk and store connection."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, suppress
 from math import inf
 from pathlib import Path
 
+from msgspec import Struct
 from prometheus_client import REGISTRY
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -18,7 +19,7 @@ from lanternfall.records.jetstream import StoreLog, UsageTable, live_bytes
 from lanternfall.records.log import PARTITIONS
 from lanternfall.records.metrics import SettlerMetrics
 from lanternfall.records.service import Records
-from lanternfall.records.settling import Progress, settle_own_share
+from lanternfall.records.settling import SETTLING_ROLES, Progress, SettlerStatus, settle_own_share
 from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.store import StoreConnection
 
@@ -26,7 +27,11 @@ FOLDER = "recorder"
 _DRAIN_S = 2.0
 # The parts of the store's link quota. Any link may carry the whole fleet's appends, from a leader to a follower.
 _RECORDERS_PART, _SETTLERS_PART, _WRITERS_PART = 0.45, 0.3, 0.05
-_SETTLING_ROLES = ("scheduler", "link", "controller")
+
+
+class RecordsStatus(Struct, frozen=True):
+    settlers: list[SettlerStatus]
+    is_disk_failing: bool
 
 
 def live_records(node: Node, connection: StoreConnection, disk: Path) -> Records:
@@ -44,12 +49,25 @@ def live_records(node: Node, connection: StoreConnection, disk: Path) -> Records
 
 
 @asynccontextmanager
-async def recording(node: Node, connection: StoreConnection, records: Records) -> AsyncIterator[None]:
-    """Records and settles while it is entered. As it is left, it saves and ships what it can."""
+async def recording(
+    node: Node,
+    connection: StoreConnection,
+    records: Records,
+    offer: Callable[[str, Callable[[], object]], None],
+) -> AsyncIterator[None]:
+    """Records and settles while it is entered. As it is left, it saves and ships what it can.
+
+    `offer` adds an operation to the node's admin API.
+    """
+    progress = Progress()
+    offer(
+        "records",
+        lambda: RecordsStatus(progress.status(), bool(records.recorder and records.recorder.is_disk_failing)),
+    )
     jobs = [records.run()]
     REGISTRY.register(RecordsMetrics(records, is_writer=node.io.me.role == "scheduler"))
-    if node.io.me.role in _SETTLING_ROLES:
-        fleet, progress = node.config.fleet, Progress()
+    if node.io.me.role in SETTLING_ROLES:
+        fleet = node.config.fleet
         bytes_per_s = _SETTLERS_PART / PARTITIONS * _store_quota_bytes_per_s(fleet)
         log = StoreLog(connection, live_bytes(fleet), bytes_per_s)
         jobs.append(settle_own_share(node, log, records.usage_table, progress))
