@@ -9,9 +9,9 @@ from lanternfall.calibration import probe
 from lanternfall.calibration.fit import Points, describe
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
+from lanternfall_lab.emulation.fake_vllm import FakeVllm
 from tests.api.rig import TOKENIZER
 from tests.calibration.test_calibrate import timings
-from tests.engine.vllm.fake_vllm import FakeVllm
 
 
 @pytest.fixture

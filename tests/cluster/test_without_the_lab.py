@@ -13,7 +13,7 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
+from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
 
 ALONE = """
 import importlib.metadata, sys

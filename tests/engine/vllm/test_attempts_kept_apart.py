@@ -11,8 +11,8 @@ from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.protocol.peers import AskOutcome
 from lanternfall.protocol.serving import Attach, Replay, TokenFrame
 from lanternfall.protocol.tokens import AT_LENGTH, attempt_of
+from lanternfall_lab.emulation.fake_vllm import reply_to
 from tests.api.rig import completion, eventually
-from tests.engine.vllm.fake_vllm import reply_to
 from tests.engine.vllm.test_real_engine_paths import RACK, SAMPLED
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import lose, outcome

@@ -3,13 +3,13 @@
 from collections import Counter
 
 from lanternfall.api.tenants.quotas import CpuBudget
+from lanternfall_lab.fuzz.api.world import World, run_in_virtual_time
 from tests.engine.vllm.test_rival_replies import TOKEN_S, read_from, slow_client
-from tests.engine.vllm.world import World, run_in_virtual_time
 
 RESUMES, DECODING_S = 100, 4e-6  # For one record, as measured.
 
 
-def test_a_resume_is_charged_for_a_long_history_and_not_for_a_short_one(tmp_path, monkeypatch):
+def test_a_resume_is_charged_for_a_long_history_and_not_for_a_short_one(monkeypatch):
     charged_s, charge = Counter[CpuBudget](), CpuBudget.charge
 
     def note(budget, started_s, unmeasured_s=0.0, **more):
@@ -34,4 +34,4 @@ def test_a_resume_is_charged_for_a_long_history_and_not_for_a_short_one(tmp_path
         assert client.ending == "completed" and not client.wrongs
 
     monkeypatch.setattr(CpuBudget, "charge", note)
-    run_in_virtual_time(0, tmp_path, story)
+    run_in_virtual_time(0, story)

@@ -2,8 +2,8 @@
 
 import pytest
 
+from lanternfall_lab.emulation.fake_vllm import SAYS_SPARE_TOKENS, WINDOW_TOKENS, reply_to
 from tests.api.rig import completion
-from tests.engine.vllm.fake_vllm import SAYS_SPARE_TOKENS, WINDOW_TOKENS, reply_to
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
 

@@ -5,8 +5,8 @@ from typing import Any
 import pytest
 
 from lanternfall.protocol.serving import PassthroughDeltas, TokenFrame
+from lanternfall_lab.emulation.fake_vllm import WINDOW_TOKENS, ending_after, ending_of, reply_to
 from tests.api.rig import completion
-from tests.engine.vllm.fake_vllm import WINDOW_TOKENS, ending_after, ending_of, reply_to
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 

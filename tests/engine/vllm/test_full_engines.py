@@ -9,29 +9,24 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.engine.vllm.health import HUNG_S, QUIET_S
+from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
+from lanternfall_lab.fuzz.api.world import World, run_in_virtual_time
 from tests.api.rig import completion
-from tests.engine.vllm import fake_vllm
-from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
-from tests.engine.vllm.test_rival_replies import Call
-from tests.engine.vllm.world import World, run_in_virtual_time
 from tests.real.servers import CPU_ENGINE
 
 TOKEN_S = 0.03
 SHORT, LONG = 500, 700  # Tokens, which take 15 s and 21 s.
 
 
-@pytest.fixture(autouse=True)
-def servers_with_one_lane(monkeypatch):
-    """As quick as their profile says, or their pods would keep a request back for the others' sake."""
-    profile = replace(CPU_ENGINE, decode_d_ms=1000 * TOKEN_S)
-    monkeypatch.setattr("tests.engine.vllm.world.Profile", lambda: profile)
+# As quick as their profile says, or their pods would keep a request back for the others' sake.
+PROFILE = replace(CPU_ENGINE, decode_d_ms=1000 * TOKEN_S)
 
 
 async def leave_one_engine(world: World, slots: int) -> FakeVllm:
     engine, *others = world.engines
     for other in others:
         other.is_dead = True
-    world._patch.setattr(fake_vllm, "reply_to", reply_to)
+    engine.reply_to = reply_to
     engine.slots, engine.token_s = asyncio.Semaphore(slots), TOKEN_S
     await asyncio.sleep(2)
     return engine
@@ -43,7 +38,7 @@ def ask(world: World, tokens: int, *, streams: bool, after_s: float = 0.0) -> as
     async def hear() -> tuple[int | str, float]:
         await asyncio.sleep(after_s)
         body = completion(tokens, temperature=0, presence_penalty=0.5, stream=streams)
-        call = Call(world, world.schedulers[0], "POST /v1/completions", {"X-Deadline-Ms": 30_000}, body)
+        call = world.call(world.schedulers[0], "POST /v1/completions", {"X-Deadline-Ms": 30_000}, body)
         began_s, events = time.monotonic(), []
         while (line := await call.lines.get()) is not None:
             if (data := line.removeprefix(b"data:").strip()).startswith(b"{"):
@@ -63,7 +58,7 @@ def is_healthy(world: World) -> bool:
 
 
 @pytest.mark.parametrize("streams", [False, True], ids=["unstreamed", "streamed"])
-def test_a_full_engine_stays_in_service_and_its_replies_are_not_held(tmp_path, streams):
+def test_a_full_engine_stays_in_service_and_its_replies_are_not_held(streams):
     async def story(world):
         await leave_one_engine(world, slots=2)
         asked = [
@@ -76,13 +71,13 @@ def test_a_full_engine_stays_in_service_and_its_replies_are_not_held(tmp_path, s
             seen.add((fault_of(world), is_healthy(world)))
         return seen, [each.result() for each in asked]
 
-    seen, replies = run_in_virtual_time(0, tmp_path, story)
+    seen, replies = run_in_virtual_time(0, story, PROFILE)
     assert seen == {("", True)}
     assert [tokens for tokens, _ in replies] == [SHORT, LONG, 200]
     assert replies[0][1] < SHORT * TOKEN_S + 2
 
 
-def test_a_finished_reply_does_not_wait_for_its_own_probe(tmp_path, monkeypatch):
+def test_a_finished_reply_does_not_wait_for_its_own_probe(monkeypatch):
     """On a CPU a probe follows each unstreamed request, and another request may get between them."""
 
     async def with_slow_probes(engine, http):
@@ -99,11 +94,11 @@ def test_a_finished_reply_does_not_wait_for_its_own_probe(tmp_path, monkeypatch)
 
     complete = FakeVllm._complete
     monkeypatch.setattr(FakeVllm, "_complete", with_slow_probes)
-    assert run_in_virtual_time(0, tmp_path, story)[0] == 50
+    assert run_in_virtual_time(0, story, PROFILE)[0] == 50
 
 
 @pytest.mark.parametrize("streams", [False, True], ids=["unstreamed", "streamed"])
-def test_a_full_engine_that_hangs_is_still_caught(tmp_path, streams):
+def test_a_full_engine_that_hangs_is_still_caught(streams):
     async def story(world):
         engine = await leave_one_engine(world, slots=1)
         asked = [ask(world, LONG, streams=streams), ask(world, LONG, streams=True, after_s=2)]
@@ -112,7 +107,7 @@ def test_a_full_engine_that_hangs_is_still_caught(tmp_path, streams):
         await asyncio.sleep(QUIET_S + 2 * HUNG_S)
         return fault_of(world), is_healthy(world), any(each.done() for each in asked)
 
-    fault, is_well, has_ended = run_in_virtual_time(0, tmp_path, story)
+    fault, is_well, has_ended = run_in_virtual_time(0, story, PROFILE)
     assert "no token" in fault and not is_well and not has_ended
 
 
@@ -120,7 +115,7 @@ ANSWERS_PROBES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="I
 
 
 @pytest.mark.parametrize(("running", "slots"), [(1, 1), (16, 1), pytest.param(1, 2, marks=ANSWERS_PROBES)])
-def test_so_is_one_that_crawls(tmp_path, running, slots):
+def test_so_is_one_that_crawls(running, slots):
     async def story(world):
         engine = await leave_one_engine(world, slots=slots)
         asked, faults = ask(world, LONG, streams=False), set()
@@ -132,11 +127,11 @@ def test_so_is_one_that_crawls(tmp_path, running, slots):
         asked.cancel()
         return faults
 
-    assert any("no token" in fault for fault in run_in_virtual_time(0, tmp_path, story))
+    assert any("no token" in fault for fault in run_in_virtual_time(0, story, PROFILE))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It cannot be told from one that crawls.")
-def test_a_full_engine_whose_steps_are_slow_stays_in_service(tmp_path):
+def test_a_full_engine_whose_steps_are_slow_stays_in_service():
     async def story(world):
         engine = await leave_one_engine(world, slots=1)
         engine.token_s, engine.running, engine.waiting = 1.2, 1, 1
@@ -147,11 +142,11 @@ def test_a_full_engine_whose_steps_are_slow_stays_in_service(tmp_path):
         asked.cancel()
         return faults
 
-    assert run_in_virtual_time(0, tmp_path, story) == {""}
+    assert run_in_virtual_time(0, story, PROFILE) == {""}
 
 
 @pytest.mark.parametrize("waiting", [0, 1])
-def test_tokens_excuse_a_late_probe_only_if_the_engine_has_a_queue(tmp_path, waiting):
+def test_tokens_excuse_a_late_probe_only_if_the_engine_has_a_queue(waiting):
     """Without one, they may be from before it began to crawl."""
 
     async def story(world):
@@ -164,11 +159,11 @@ def test_tokens_excuse_a_late_probe_only_if_the_engine_has_a_queue(tmp_path, wai
         asked.cancel()
         return faults
 
-    assert any("no token" in fault for fault in run_in_virtual_time(0, tmp_path, story)) == (not waiting)
+    assert any("no token" in fault for fault in run_in_virtual_time(0, story, PROFILE)) == (not waiting)
 
 
 @pytest.mark.parametrize("logs_stats", [True, False], ids=["busy", "seems hung"])
-def test_a_full_engine_that_gets_other_weights_completes_no_reply_with_them(tmp_path, logs_stats):
+def test_a_full_engine_that_gets_other_weights_completes_no_reply_with_them(logs_stats):
     async def story(world):
         engine = await leave_one_engine(world, slots=1)
         engine.logs_stats = logs_stats
@@ -177,7 +172,7 @@ def test_a_full_engine_that_gets_other_weights_completes_no_reply_with_them(tmp_
         engine.weights, engine.started_s = 1, 2e9
         return [said for said, _ in await asyncio.gather(*asked)], fault_of(world)
 
-    said, fault = run_in_virtual_time(0, tmp_path, story)
+    said, fault = run_in_virtual_time(0, story, PROFILE)
     assert SHORT not in said and "does not serve the fleet's model" in fault
 
 
@@ -189,11 +184,11 @@ async def fill_one_that_counts_no_tokens(world: World) -> tuple[str, tuple[int |
     return fault_of(world), await asked[0]
 
 
-def test_a_reply_is_not_held_even_if_its_engine_seemed_hung(tmp_path):
-    _, (tokens, took_s) = run_in_virtual_time(0, tmp_path, fill_one_that_counts_no_tokens)
+def test_a_reply_is_not_held_even_if_its_engine_seemed_hung():
+    _, (tokens, took_s) = run_in_virtual_time(0, fill_one_that_counts_no_tokens, PROFILE)
     assert tokens == SHORT and took_s < SHORT * TOKEN_S + 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing tells it from one that is hung.")
-def test_a_full_engine_that_counts_no_tokens_stays_in_service(tmp_path):
-    assert not run_in_virtual_time(0, tmp_path, fill_one_that_counts_no_tokens)[0]
+def test_a_full_engine_that_counts_no_tokens_stays_in_service():
+    assert not run_in_virtual_time(0, fill_one_that_counts_no_tokens, PROFILE)[0]

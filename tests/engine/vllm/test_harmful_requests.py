@@ -6,14 +6,12 @@ import json
 import pytest
 
 from lanternfall.engine.vllm import health
+from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
+from lanternfall_lab.fuzz.api.world import run_in_virtual_time
 from tests.api.rig import completion, eventually
-from tests.engine.vllm import fake_vllm
-from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, SERVER
 from tests.engine.vllm.test_real_engine_paths import rig as rig
-from tests.engine.vllm.test_rival_replies import Call
 from tests.engine.vllm.test_slow_engines import outcome
-from tests.engine.vllm.world import run_in_virtual_time
 
 
 @pytest.mark.parametrize(
@@ -112,15 +110,15 @@ def test_its_engine_is_back_in_service_within_the_usual_wait_for_news(tmp_path, 
         engine, *others = world.engines
         for other in others:
             other.is_dead = True
-        world._patch.setattr(fake_vllm, "reply_to", reply_to)
+        engine.reply_to = reply_to
         await asyncio.sleep(5 + after_s)
         engine.dies_of = [6, 6, 6]
-        call = Call(world, world.schedulers[0], "POST /v1/completions", {}, body | {"stream": False})
+        call = world.call(world.schedulers[0], "POST /v1/completions", {}, body | {"stream": False})
         await eventually(lambda: "not serving" in world.nodes[world.pods[0]].engine.fault)
         engine.dies_of, engine.is_dead = None, False
         return json.loads(await call.lines.get())
 
     monkeypatch.setattr(health, "CHECK_INTERVAL_S", 1.0)
-    answer = run_in_virtual_time(0, tmp_path, story)
+    answer = run_in_virtual_time(0, story)
     assert "error" not in answer
     assert answer["choices"][0]["token_ids"] == reply_to(body)

@@ -7,8 +7,8 @@ import pytest
 from lanternfall.engine.vllm import client, lease_meter, leases
 from lanternfall.engine.vllm.lease_meter import LeaseMeter
 from lanternfall.protocol.serving import Blocks
+from lanternfall_lab.emulation.fake_vllm import reply_to
 from tests.api.rig import Site, completion, eventually
-from tests.engine.vllm.fake_vllm import reply_to
 from tests.engine.vllm.test_real_engine_paths import LoopIO, Rig, hand_everything_off
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome

@@ -8,8 +8,8 @@ import pytest
 
 from lanternfall.engine.vllm import health
 from lanternfall.engine.vllm.errors import EngineAway
+from lanternfall_lab.emulation.fake_vllm import LOADED_TOKEN, reply_to
 from tests.api.rig import TOKENIZER, completion, eventually
-from tests.engine.vllm.fake_vllm import LOADED_TOKEN, reply_to
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
 

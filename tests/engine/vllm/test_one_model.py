@@ -16,8 +16,8 @@ from lanternfall.engine.vllm.errors import EngineAway
 from lanternfall.protocol.identity import EngineModel
 from lanternfall.protocol.sampling import Sampling
 from lanternfall.scheduler.fleet_model import FleetModel
+from lanternfall_lab.emulation.fake_vllm import LOADED_TOKEN, reply_to
 from tests.api.rig import completion, eventually
-from tests.engine.vllm.fake_vllm import LOADED_TOKEN, reply_to
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
 

@@ -13,11 +13,11 @@ from lanternfall.api.reply.transcript import Transcript
 from lanternfall.engine.vllm import client
 from lanternfall.engine.vllm.errors import NoSpareSlot
 from lanternfall.protocol.serving import Attach, Offer, PassthroughDeltas, TokenFrame
+from lanternfall_lab.emulation import fake_vllm
+from lanternfall_lab.emulation.fake_vllm import choice_for, reply_to, whole_choice_for
 from tests.api.rig import Heard, completion, eventually
 from tests.api.test_one_call import Proxy, call_async
-from tests.engine.vllm import fake_vllm
 from tests.engine.vllm.agents import HISTORY, TOOLS, added_up
-from tests.engine.vllm.fake_vllm import choice_for, reply_to, whole_choice_for
 from tests.engine.vllm.test_real_engine_paths import RACK, LoopIO, hand_everything_off
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 

@@ -23,8 +23,15 @@ from lanternfall.protocol.sizing import NOTICE_MIGRATIONS_S, Drain
 from lanternfall.runtime.store import StoreConnection
 from lanternfall.scheduler import dispatcher
 from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall_lab.emulation.fake_vllm import (
+    CPU_CONFIG,
+    GPU_CONFIG,
+    STEP_TOKENS,
+    WINDOW_TOKENS,
+    FakeVllm,
+    reply_to,
+)
 from tests.api.rig import TENANTS, TOKENIZER, Heard, Site, completion, eventually, ignore_saturation
-from tests.engine.vllm.fake_vllm import CPU_CONFIG, GPU_CONFIG, STEP_TOKENS, WINDOW_TOKENS, FakeVllm, reply_to
 from tests.engine.vllm.rig import wrapping
 
 RACK = Profile()

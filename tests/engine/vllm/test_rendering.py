@@ -5,9 +5,9 @@ from itertools import count
 
 import pytest
 
+from lanternfall_lab.emulation.fake_vllm import prompt_for, reply_to
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.engine.vllm.agents import HISTORY, QUESTION, added_up
-from tests.engine.vllm.fake_vllm import prompt_for, reply_to
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
 CHAT = {"messages": QUESTION, "temperature": 0, "stream": True, "return_token_ids": True}

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from lanternfall.api.request_log import copies
 from lanternfall.api.request_log.records import Record, outline_after_moves, unpack
 from lanternfall.scheduler.admission.policy import Verdict
+from lanternfall_lab.emulation.fake_vllm import reply_to
 from tests.api.rig import Heard, Site, completion, eventually
-from tests.engine.vllm.fake_vllm import reply_to
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO, Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome

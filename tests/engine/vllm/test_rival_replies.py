@@ -17,15 +17,15 @@ from functools import partial
 from random import Random
 from typing import Any
 
-import httptools
 import pytest
 
 from lanternfall.api.request_log import resumes
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.protocol.peers import AskOutcome, TellOutcome
 from lanternfall.protocol.tokens import GOES_ON
+from lanternfall_lab.fuzz.api.pipes import Exchange
+from lanternfall_lab.fuzz.api.world import STORE, World, run_in_virtual_time
 from tests.api.rig import TOKENIZER
-from tests.engine.vllm.world import STORE, World, run_in_virtual_time
 
 CLIENTS, DEADLINE_S, FAULTS_S, TOKEN_S = 24, 50, 20, 0.2
 BODY = {"max_tokens": 80, "stream": True, "return_token_ids": True}
@@ -36,40 +36,6 @@ SILENT = "does not say so"
 REWINDS = "resumes from any event"
 MIXES = "mixes those, truthfully"
 LIES = "lies: it calls any event its latest, in the hope of tokens that are not billed"
-
-
-class Call(asyncio.Protocol):
-    """One HTTP exchange. Its lines end with `None`."""
-
-    def __init__(self, world: World, scheduler: str, target: str, headers: dict[str, Any], body: Any = None):
-        self.lines, self._rest = asyncio.Queue[bytes | None](), b""
-        self._parser, self._pipe = httptools.HttpResponseParser(self), world.connect(scheduler, self)
-        data = json.dumps(body).encode() if body else b""
-        headers = headers | {"Authorization": "Bearer ada", "Content-Length": len(data)}
-        head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
-        if self._pipe:
-            self._pipe.write(f"{target} HTTP/1.1\r\n{head}\r\n".encode() + data)
-        else:
-            self.lines.put_nowait(None)
-
-    def data_received(self, data: bytes) -> None:
-        self._parser.feed_data(data)
-
-    def on_body(self, part: bytes) -> None:
-        *lines, self._rest = (self._rest + part).split(b"\n")
-        for line in lines:
-            self.lines.put_nowait(line)
-
-    def on_message_complete(self) -> None:
-        self.lines.put_nowait(self._rest)
-        self.close()
-
-    def connection_lost(self, _: Exception | None) -> None:
-        self.lines.put_nowait(None)
-
-    def close(self) -> None:
-        if self._pipe:
-            self._pipe.close()
 
 
 @dataclass
@@ -124,7 +90,7 @@ class Client:
         scheduler = rng.choice(
             [each for each in self.world.schedulers if self.world.can_reach(self.name, each)]
         )
-        connect = partial(Call, self.world, scheduler, "POST /v1/completions", headers, self.body)
+        connect = partial(self.world.call, scheduler, "POST /v1/completions", headers, self.body)
         self._note(f"asks {scheduler} from {position}, latest: {headers.get('X-Is-Latest')}")
         if may_break and self.marks and rng.random() < 0.08:
             asyncio.get_running_loop().call_later(delay_s := rng.uniform(1, 6), connect)
@@ -145,7 +111,7 @@ class Client:
         if is_noticed:
             call.close()
 
-    async def _read(self, call: Call, position: int, loses_the_end: bool) -> None:
+    async def _read(self, call: Exchange, position: int, loses_the_end: bool) -> None:
         event_id = ""
         while (line := await call.lines.get()) is not None:
             name, _, value = line.decode().partition(": ")
@@ -173,7 +139,7 @@ class Client:
 
     async def look_up(self) -> None:
         if self.id:
-            call = Call(self.world, self.rng.choice(self.world.schedulers), f"GET /v1/requests/{self.id}", {})
+            call = self.world.call(self.rng.choice(self.world.schedulers), f"GET /v1/requests/{self.id}", {})
             if (line := await call.lines.get()) and "status" in (answer := json.loads(line)):
                 self.answers.append(answer)
 
@@ -235,9 +201,11 @@ async def cause_faults(world: World, clients: list[Client], kinds: list[str], st
 
 async def restart(world: World, name: str, kind: str, story: list[str]) -> None:
     story.append(f"{time.monotonic():.2f} {kind}s {name}")
-    world.kill(name, wipes=kind == "wipe")
+    world.kill(name)
+    if kind == "wipe":
+        world.wipe(name)
     await asyncio.sleep(world.rng.uniform(0.5, 3))
-    await world.start_scheduler(name)
+    await world.restart(name)
 
 
 FAULTS = {
@@ -248,7 +216,7 @@ FAULTS = {
 }
 
 
-def explore(seed: int, faults: str, folder: Any) -> list[Client]:
+def explore(seed: int, faults: str) -> list[Client]:
     async def story(world: World) -> list[Client]:
         rng, told = world.rng, list[str]()
         for engine in world.engines:
@@ -266,7 +234,7 @@ def explore(seed: int, faults: str, folder: Any) -> list[Client]:
         ]
         for client in clients:
             if rng.random() < 0.7:
-                world.tasks.append(asyncio.create_task(client.keep_looking_up()))
+                asyncio.get_running_loop().create_task(client.keep_looking_up())
         over = asyncio.sleep(FAULTS_S / 2 + DEADLINE_S + 10)
         await asyncio.gather(
             cause_faults(world, clients, FAULTS[faults], told), over, *map(Client.run, clients)
@@ -276,11 +244,11 @@ def explore(seed: int, faults: str, folder: Any) -> list[Client]:
             client.story = sorted(client.story + told)
         return clients
 
-    return [client for client in run_in_virtual_time(seed, folder, story) if client.id]
+    return [client for client in run_in_virtual_time(seed, story) if client.id]
 
 
-def judged(seed: int, faults: str, folder: Any) -> list[Client]:
-    clients = explore(seed, faults, folder)
+def judged(seed: int, faults: str) -> list[Client]:
+    clients = explore(seed, faults)
     for client in clients:
         assert not client.judge(was_wiped=faults == "wipes"), (
             client.habit,
@@ -291,15 +259,15 @@ def judged(seed: int, faults: str, folder: Any) -> list[Client]:
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_with_no_fault_every_resume_succeeds_and_no_lie_gains_a_token(seed, tmp_path):
-    clients = judged(seed, "none", tmp_path)
+def test_with_no_fault_every_resume_succeeds_and_no_lie_gains_a_token(seed):
+    clients = judged(seed, "none")
     assert all(client.answers[-1]["final"] for client in clients)
     assert {client.ending for client in clients if client.habit != LIES} <= {"completed", "left"}
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_after_partitions_our_clients_records_are_all_final_and_true(seed, tmp_path):
-    ours = [client for client in judged(seed, "partitions", tmp_path) if client.habit == OURS]
+def test_after_partitions_our_clients_records_are_all_final_and_true(seed):
+    ours = [client for client in judged(seed, "partitions") if client.habit == OURS]
     assert all(client.answers[-1]["final"] for client in ours)
     # Only plain sampling can go on without its pod, and not if tokens were lost on their way.
     endings = Counter(client.ending for client in ours if client.body.keys() == {*BODY, "prompt"})
@@ -308,16 +276,16 @@ def test_after_partitions_our_clients_records_are_all_final_and_true(seed, tmp_p
 
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("faults", ["kills", "wipes"])
-def test_what_a_scheduler_forgets_makes_no_record_wrong_unless_that_says_so(faults, seed, tmp_path):
-    clients = judged(seed, faults, tmp_path)
+def test_what_a_scheduler_forgets_makes_no_record_wrong_unless_that_says_so(faults, seed):
+    clients = judged(seed, faults)
     assert 2 * sum(client.answers[-1]["final"] for client in clients) > len(clients)
 
 
 @pytest.mark.parametrize("faults", ["none", "partitions"])
 @pytest.mark.parametrize("seed", range(3))
-def test_merged_connections_keep_to_the_same_rule(seed, faults, tmp_path, monkeypatch):
+def test_merged_connections_keep_to_the_same_rule(seed, faults, monkeypatch):
     monkeypatch.setattr(resumes, "MAX_RECORDED_BYTES", -1)
-    judged(seed, faults, tmp_path)
+    judged(seed, faults)
 
 
 async def read_from(
@@ -331,7 +299,7 @@ async def read_from(
         event_id, position = client.marks[mark]
         text = b64encode(array("I", client.tokens[:position]).tobytes()).decode()
         headers |= {"Last-Event-ID": event_id, "X-Delivered-Text": text, "X-Is-Latest": int(is_latest)}
-    call = Call(client.world, scheduler, "POST /v1/completions", headers, client.body)
+    call = client.world.call(scheduler, "POST /v1/completions", headers, client.body)
     with suppress(TimeoutError):
         await asyncio.wait_for(client._read(call, position, loses_the_end=False), for_s)
     call.close()
@@ -351,7 +319,7 @@ async def last_answer(client: Client) -> tuple[str, bool, int]:
     return answer["status"], answer["final"], (answer["usage"] or {}).get("completion_tokens")
 
 
-def test_a_client_whose_connections_are_merged_cannot_undo_its_bill(tmp_path, monkeypatch):
+def test_a_client_whose_connections_are_merged_cannot_undo_its_bill(monkeypatch):
     async def story(world: World) -> None:
         client, (one, other, _) = slow_client(world), world.schedulers
         await read_from(client, one, None, 1.5 * TOKEN_S)
@@ -365,10 +333,10 @@ def test_a_client_whose_connections_are_merged_cannot_undo_its_bill(tmp_path, mo
         assert not client.wrongs
 
     monkeypatch.setattr(resumes, "MAX_RECORDED_BYTES", -1)
-    run_in_virtual_time(0, tmp_path, story)
+    run_in_virtual_time(0, story)
 
 
-def test_going_back_among_merged_connections_changes_no_token(tmp_path, monkeypatch):
+def test_going_back_among_merged_connections_changes_no_token(monkeypatch):
     async def story(world: World) -> None:
         client, (one, *_) = slow_client(world), world.schedulers
         await read_from(client, one, None, 1.5 * TOKEN_S)
@@ -379,47 +347,49 @@ def test_going_back_among_merged_connections_changes_no_token(tmp_path, monkeypa
         assert client.ending and not client.wrongs
 
     monkeypatch.setattr(resumes, "MAX_RECORDED_BYTES", -1)
-    run_in_virtual_time(0, tmp_path, story)
+    run_in_virtual_time(0, story)
 
 
-def test_a_resume_that_waits_to_hear_of_a_rival_is_not_sent_a_kept_reply_at_the_last(tmp_path):
-    judged(3038, "kills", tmp_path)
+def test_a_resume_that_waits_to_hear_of_a_rival_is_not_sent_a_kept_reply_at_the_last():
+    judged(3038, "kills")
 
 
-def test_a_stream_goes_on_though_its_pod_answers_with_another_connections_reply(tmp_path):
+def test_a_stream_goes_on_though_its_pod_answers_with_another_connections_reply():
     async def story(world: World) -> Client:
         for engine in world.engines:
             engine.token_s = TOKEN_S
         client = Client(
             world, Random(0), OURS, BODY | {"prompt": [int(TOKENIZER.alphabet[0])], "max_tokens": 5}
         )
-        call = Call(world, world.schedulers[0], "POST /v1/completions", {"X-Resumable": 1}, client.body)
+        call = world.call(world.schedulers[0], "POST /v1/completions", {"X-Resumable": 1}, client.body)
         with suppress(TimeoutError):
             await asyncio.wait_for(client._read(call, 0, loses_the_end=False), 3.5 * TOKEN_S)
         world.kill(world.schedulers[0])
         await asyncio.sleep(10)
         for name in world.pods:
-            world.nodes[name].streams.replay_buffer.keep(client.id, bytes(16), GOES_ON, time.monotonic())
+            world.nodes[name].streams.replay_buffer.keep(
+                client.id, bytes(16), GOES_ON, world.host(name).now_s()
+            )
         assert client.tokens
         while not client.ending:
             await client._try(may_break=False)
         return client
 
-    client = run_in_virtual_time(0, tmp_path, story)
+    client = run_in_virtual_time(0, story)
     assert (client.ending, client.judge(was_wiped=False)) == ("completed", [])
 
 
 @pytest.mark.parametrize("tries_before", [0, 1])
-def test_a_try_that_arrives_after_the_one_that_its_client_reads_begins_no_rival(tries_before, tmp_path):
+def test_a_try_that_arrives_after_the_one_that_its_client_reads_begins_no_rival(tries_before):
     async def story(world: World) -> Client:
         for engine in world.engines:
             engine.token_s = TOKEN_S
         client = Client(world, Random(0), OURS, BODY | {"prompt": [int(TOKENIZER.alphabet[0])]})
         near, far, _ = world.schedulers
 
-        def send(scheduler: str, tries: int) -> Call:
+        def send(scheduler: str, tries: int) -> Exchange:
             headers = {"X-Resumable": 1, "X-Call-Key": "key", "X-Sent-Before": tries, "X-Deadline-Ms": 60_000}
-            return Call(world, scheduler, "POST /v1/completions", headers, client.body)
+            return world.call(scheduler, "POST /v1/completions", headers, client.body)
 
         reading = asyncio.create_task(client._read(send(near, 2), 0, loses_the_end=False))
         await asyncio.sleep(3 * TOKEN_S)
@@ -433,7 +403,7 @@ def test_a_try_that_arrives_after_the_one_that_its_client_reads_begins_no_rival(
         await client.look_up()
         return client
 
-    client = run_in_virtual_time(0, tmp_path, story)
+    client = run_in_virtual_time(0, story)
     assert (client.ending, client.answers[-1]["final"], client.judge(was_wiped=False)) == (
         "completed",
         True,
@@ -442,7 +412,7 @@ def test_a_try_that_arrives_after_the_one_that_its_client_reads_begins_no_rival(
 
 
 @pytest.mark.parametrize("late_tries", [1, 2, 3])
-def test_late_tries_that_know_only_of_each_other_are_no_part_of_the_reply(late_tries, tmp_path):
+def test_late_tries_that_know_only_of_each_other_are_no_part_of_the_reply(late_tries):
     async def story(world: World) -> None:
         client, (near, far, _) = slow_client(world, OURS), world.schedulers
         await read_from(client, far, None, 1.5 * TOKEN_S)
@@ -465,11 +435,11 @@ def test_late_tries_that_know_only_of_each_other_are_no_part_of_the_reply(late_t
         assert (client.ending, client.wrongs) == ("completed", [])
         assert await last_answer(client) == ("completed", True, len(client.tokens))
 
-    run_in_virtual_time(0, tmp_path, story)
+    run_in_virtual_time(0, story)
 
 
 @pytest.mark.parametrize("left_s", [1.5, 1.6, 2.1])
-def test_a_resume_with_little_time_to_hear_of_a_completion_cannot_undo_it(left_s, tmp_path, monkeypatch):
+def test_a_resume_with_little_time_to_hear_of_a_completion_cannot_undo_it(left_s, monkeypatch):
     async def story(world: World) -> None:
         client, (near, far, _) = slow_client(world, OURS), world.schedulers
         deadline_s = time.monotonic() + 120
@@ -493,11 +463,11 @@ def test_a_resume_with_little_time_to_hear_of_a_completion_cannot_undo_it(left_s
         asyncio.get_running_loop().call_later(0.125 * (to in far_names), send, to, message)
 
     monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
-    run_in_virtual_time(0, tmp_path, story)
+    run_in_virtual_time(0, story)
 
 
 @pytest.mark.parametrize("left_s", [1.6, 1.75, 2.1])
-def test_nor_can_one_from_an_earlier_event_while_the_completion_is_on_its_way(left_s, tmp_path, monkeypatch):
+def test_nor_can_one_from_an_earlier_event_while_the_completion_is_on_its_way(left_s, monkeypatch):
     async def story(world: World) -> None:
         client, (near, far, _) = slow_client(world), world.schedulers
         deadline_s, can_reach, io = time.monotonic() + 120, world.can_reach, world.nodes[far].io
@@ -527,10 +497,10 @@ def test_nor_can_one_from_an_earlier_event_while_the_completion_is_on_its_way(le
             asyncio.get_running_loop().call_later(0.25, send, to, message)
 
     monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
-    run_in_virtual_time(0, tmp_path, story)
+    run_in_virtual_time(0, story)
 
 
-def test_a_restarted_scheduler_does_not_overlook_a_resume_that_it_crashed_with(tmp_path):
+def test_a_restarted_scheduler_does_not_overlook_a_resume_that_it_crashed_with():
     async def story(world: World) -> None:
         client, name, can_reach = slow_client(world, REWINDS), world.schedulers[0], world.can_reach
         world.can_reach = lambda *ends: STORE not in ends and can_reach(*ends)
@@ -543,12 +513,12 @@ def test_a_restarted_scheduler_does_not_overlook_a_resume_that_it_crashed_with(t
         assert client.tokens and not client.ending
         await asyncio.sleep(30)  # Its pod forgets the reply.
         world.can_reach = can_reach
-        await world.start_scheduler(name)
+        await world.restart(name)
         await asyncio.sleep(8)
         await read_from(client, name, 0, 30, is_latest=False)
         assert not client.wrongs
 
-    run_in_virtual_time(0, tmp_path, story)
+    run_in_virtual_time(0, story)
 
 
 def test_nor_one_that_its_old_disk_lacks(tmp_path):
@@ -562,11 +532,12 @@ def test_nor_one_that_its_old_disk_lacks(tmp_path):
         await asyncio.sleep(30)
         await read_from(client, name, 0, 4 * TOKEN_S, is_latest=False)
         await asyncio.sleep(30)  # Its pod forgets the reply.
-        world.kill(name, wipes=True)
+        world.kill(name)
+        world.wipe(name)
         shutil.copytree(tmp_path / "backup", world._folder / name)
-        await world.start_scheduler(name)
+        await world.restart(name)
         await asyncio.sleep(8)
         await read_from(client, name, 0, 30, is_latest=False)
         assert not client.wrongs
 
-    run_in_virtual_time(0, tmp_path, story)
+    run_in_virtual_time(0, story)

@@ -9,11 +9,10 @@ import pytest
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.controller.observation import Telemetry
+from lanternfall_lab.emulation import fake_vllm
+from lanternfall_lab.fuzz.api.world import run_in_virtual_time
 from tests.api.rig import completion
-from tests.engine.vllm import fake_vllm
 from tests.engine.vllm.sizing import sized_site, surge_and_lull
-from tests.engine.vllm.test_rival_replies import Call
-from tests.engine.vllm.world import run_in_virtual_time
 
 # As `fake_vllm` takes when it is run as a program.
 PROFILE = Profile(
@@ -63,7 +62,7 @@ def test_the_controller_sees_all_the_time_that_an_engine_spends_on_prompts(tmp_p
         for _ in range(25):
             for _ in range(per_s):
                 body = completion(1, prompt=[1000 + len(calls)] * prompt_tokens, stream=False)  # Not cached.
-                calls.append(Call(world, world.schedulers[0], "POST /v1/completions", {}, body))
+                calls.append(world.call(world.schedulers[0], "POST /v1/completions", {}, body))
                 await asyncio.sleep(1 / per_s)
             telemetry.tick(time.monotonic())
         traffic = telemetry.traffic(time.monotonic(), pod.io.me.region, [pod.io.me.name])
@@ -71,6 +70,5 @@ def test_the_controller_sees_all_the_time_that_an_engine_spends_on_prompts(tmp_p
             assert "error" not in json.loads(await call.lines.get())
         return traffic.load_pods
 
-    monkeypatch.setattr("tests.engine.vllm.world.Profile", lambda: PROFILE)
     busy_share = per_s * prompt_tokens * prompt_token_s  # Each call's fixed costs come on top.
-    assert busy_share <= run_in_virtual_time(0, tmp_path, story) <= 1.4 * busy_share
+    assert busy_share <= run_in_virtual_time(0, story, PROFILE) <= 1.4 * busy_share

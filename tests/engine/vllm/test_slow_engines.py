@@ -8,8 +8,8 @@ import pytest
 
 from lanternfall.pod import decode, jobs
 from lanternfall.protocol.serving import Declined, Listening, PassthroughDeltas, Replay, TokenFrame, Working
+from lanternfall_lab.emulation.fake_vllm import FakeVllm
 from tests.api.rig import Heard, Site, completion, eventually
-from tests.engine.vllm.fake_vllm import FakeVllm
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO, Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 

@@ -8,8 +8,8 @@ import pytest
 
 from lanternfall.api import errors
 from lanternfall.api.intake import Preprocessor
+from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
 from tests.api.rig import Heard, completion, eventually
-from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
 from tests.engine.vllm.test_real_engine_paths import Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_resumes import crowd_out_kept_replies, lose_scheduler, resume_without_its_pod

@@ -7,12 +7,12 @@ import time
 import pytest
 
 from lanternfall.engine.vllm import client
+from lanternfall_lab.emulation.fake_vllm import reply_to
+from lanternfall_lab.fuzz.api.world import run_in_virtual_time
 from tests.api.rig import completion, eventually
-from tests.engine.vllm.fake_vllm import reply_to
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, SERVER
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
-from tests.engine.vllm.world import run_in_virtual_time
 
 BODY = completion(100, **SAMPLED)
 
@@ -107,7 +107,7 @@ def test_an_engine_counts_as_away_only_while_new_calls_are_not_answered_either(t
         await asyncio.sleep(10)
         return absences_s
 
-    (absence_s,) = run_in_virtual_time(0, tmp_path, story)
+    (absence_s,) = run_in_virtual_time(0, story)
     assert silent_s <= absence_s <= away_s + 1
 
 

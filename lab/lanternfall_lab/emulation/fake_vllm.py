@@ -120,6 +120,7 @@ class FakeVllm:
     def reset(self) -> None:
         self.calls: list[dict[str, Any]] = []  # All but the pod's probes.
         self.replies: list[list[int]] = []  # What it set out to say in each reply.
+        self.reply_to: Callable[[dict[str, Any], int], list[int]] = reply_to
         self.token_s = self.prefill_s = 0.0
         self.prompt_token_s, self._lane = 0.0, asyncio.Lock()  # Unlike `prefill_s`, this is spent in turn.
         self.requests_stop_streams = False  # For `prefill_s`, as when HTTP and the model share a core.
@@ -436,7 +437,7 @@ class FakeVllm:
         return step_tokens
 
     async def _whole(self, body: dict[str, Any], usage: Any) -> web.Response:
-        tokens = reply_to(body, self._next_quirk())
+        tokens = self.reply_to(body, self._next_quirk())
         self.replies.append(tokens)
         made, self.breaks_after = tokens[: self.breaks_after], None
         for _ in made:
@@ -458,7 +459,7 @@ class FakeVllm:
             return response
         fetched = body.get("kv_transfer_params", {}).get("prompt_tokens", len(body["prompt"]))
         # Another prompt's KV spoils it.
-        tokens = reply_to(body, self._next_quirk() + fetched - len(body["prompt"]))
+        tokens = self.reply_to(body, self._next_quirk() + fetched - len(body["prompt"]))
         self.replies.append(tokens)
         with suppress(ConnectionError):
             if "messages" in body:

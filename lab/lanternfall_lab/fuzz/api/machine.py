@@ -1,0 +1,105 @@
+"""Replaces what the product asks of its machine: clocks, randomness, sockets and threads.
+
+The replacements hold for the whole process, so one world runs at a time.
+"""
+
+import asyncio
+import os
+import random
+import sys
+import time
+from base64 import b64decode
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import cache
+from typing import Any
+from unittest.mock import patch
+
+import aiohttp
+from aiohttp import web
+
+from lanternfall.api import server
+from lanternfall.api.http import connection
+from lanternfall.api.http.orphans import Orphans
+from lanternfall.api.intake import Preprocessor
+from lanternfall.api.prompt import tokenizer
+from lanternfall.api.reply import delivery
+from lanternfall.api.request_log import wal, writer
+from lanternfall.engine.vllm import leases
+from lanternfall.engine.vllm.lease_meter import LeaseMeter
+from lanternfall.runtime.process import DiskThread
+from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
+
+_escape_vocabulary = cache(vars(delivery)["escape_vocabulary"])
+
+
+@contextmanager
+def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], object]) -> Iterator[None]:
+    """`dial` connects a protocol to the engine on that port. Code on no host reads the clocks of `outside`."""
+
+    class Connector(aiohttp.BaseConnector):
+        async def _create_connection(self, req: Any, traces: Any, timeout: Any) -> Any:
+            dial(req.url.port, protocol := self._factory())
+            return protocol
+
+    def monotonic_s(*_: object) -> float:
+        return (current_host() or outside).now_s()
+
+    def wall_s() -> float:
+        return (current_host() or outside).wall_s()
+
+    def close_generator(generator: Any) -> None:
+        (current_host() or outside).loop.create_task(generator.aclose())
+
+    replacements: list[tuple[object, str, object]] = [
+        (os, "urandom", random.randbytes),
+        (random, "_urandom", random.randbytes),  # `secrets` draws from this.
+        (time, "monotonic", monotonic_s),
+        (time, "clock_gettime", monotonic_s),
+        (time, "time", wall_s),
+        (time, "time_ns", lambda: int(1e9 * wall_s())),
+        (time, "thread_time", lambda: 0.0),
+        (connection, "read_at_s", monotonic_s),
+        (connection, "unacked_bytes", lambda _: 0),
+        (connection, "_unsent_bytes", lambda _: 0),
+        (Orphans, "adopt", lambda *_: None),
+        (server, "listen", _listen_nowhere),
+        (DiskThread, "__init__", lambda _: None),
+        (DiskThread, "run", _on_disk),
+        (wal, "_sync", lambda _: None),
+        (writer, "_write_time", lambda *_: None),
+        (aiohttp, "TCPConnector", lambda **_: Connector(limit=0, force_close=True)),
+        (web.TCPSite, "start", _listen_nowhere),
+        (web.AppRunner, "addresses", [("engine", 0)]),
+        # These only save time, but for the last: a client sends back packed tokens in place of their text.
+        (LeaseMeter, "_time_an_export", _see_the_whole_lease),
+        (delivery, "escape_vocabulary", _escape_vocabulary),
+        (tokenizer.Tokenizer, "encoders_for", _one_encoder),
+        (Preprocessor, "_delivered", lambda _, header, *__: b64decode(header)),
+    ]
+    state = random.getstate()
+    random.seed(seed)
+    with ExitStack() as stack:
+        stack.callback(random.setstate, state)
+        stack.callback(sys.set_asyncgen_hooks, *sys.get_asyncgen_hooks())
+        sys.set_asyncgen_hooks(finalizer=close_generator)
+        for owner, name, replacement in replacements:
+            stack.enter_context(patch.object(owner, name, replacement))
+        yield
+
+
+async def _listen_nowhere(*_: Any) -> tuple[None, int]:
+    return None, 0
+
+
+async def _on_disk(_: DiskThread, function: Callable[..., Any], *args: Any) -> Any:
+    await asyncio.sleep(0.002)
+    return function(*args)
+
+
+async def _see_the_whole_lease(meter: LeaseMeter) -> None:
+    meter.seen_s = leases.LEASE_S
+
+
+def _one_encoder(each: tokenizer.Tokenizer, fleet: Any) -> dict[str, Any]:
+    return dict.fromkeys(vars(tokenizer)["cache_domains"](fleet), each.encoder)

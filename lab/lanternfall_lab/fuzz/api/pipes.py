@@ -1,0 +1,130 @@
+"""Connections between simulated hosts, and an HTTP exchange over one."""
+
+import asyncio
+import json
+from collections.abc import Callable, Mapping
+from types import SimpleNamespace
+from typing import Any
+
+import httptools
+
+from lanternfall.api.http.connection import HttpConnection
+from lanternfall_lab.fuzz.api.loop import LoopHost
+
+_ESTABLISHED = SimpleNamespace(setsockopt=lambda *_: None, getsockopt=lambda *_: b"\1\0\0\0")
+
+
+class Pipe(asyncio.Transport):
+    """One end of a connection. It has no delay, and its buffer never fills."""
+
+    other: "Pipe"
+
+    def __init__(self, host: LoopHost, protocol: Any) -> None:
+        super().__init__()
+        self._host = host
+        self._protocol = protocol
+        self._is_closing = False
+
+    @staticmethod
+    def join(near_host: LoopHost, client: Any, far_host: LoopHost, accept: Callable[[], Any]) -> "Pipe":
+        """Returns the client's end. As the kernel does, a paused host accepts and reads later."""
+        near = Pipe(near_host, client)
+        far = Pipe(far_host, None)
+        near.other = far
+        far.other = near
+        client.connection_made(near)
+        far_host.loop.call_soon(far._accept, accept)
+        return near
+
+    def _accept(self, accept: Callable[[], Any]) -> None:
+        self._protocol = accept()
+        self._protocol.connection_made(self)
+
+    def write(self, data: Any) -> None:
+        if not self._is_closing:
+            self.other._host.loop.call_soon(self.other._receive, bytes(data))
+
+    def _receive(self, data: bytes) -> None:
+        if not self._is_closing:
+            self._protocol.data_received(data)
+
+    def close(self) -> None:
+        if not self._is_closing:
+            self._is_closing = True
+            self._host.loop.call_soon(lambda: self._protocol.connection_lost(None))
+            self.other._host.loop.call_soon(self.other.close)
+
+    abort = close
+
+    def is_closing(self) -> bool:
+        return self._is_closing
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return _ESTABLISHED if name == "socket" and isinstance(self._protocol, HttpConnection) else default
+
+    def get_write_buffer_size(self) -> int:
+        return 0
+
+    def can_write_eof(self) -> bool:
+        return False
+
+    def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None: ...
+    def pause_reading(self) -> None: ...
+    def resume_reading(self) -> None: ...
+
+
+class Exchange(asyncio.Protocol):
+    """One HTTP request, and the lines of its response's body, which end with `None`."""
+
+    def __init__(
+        self,
+        connect: Callable[[asyncio.Protocol], Pipe | None],
+        target: str,
+        headers: Mapping[str, Any],
+        body: Any = None,
+    ) -> None:
+        self.lines = asyncio.Queue[bytes | None]()
+        self.status = 0
+        self.request_id = ""
+        self._rest = b""
+        self._parser = httptools.HttpResponseParser(self)  # type: ignore[arg-type, unused-ignore]
+        self._pipe = connect(self)
+        data = json.dumps(body).encode() if body else b""
+        head = "".join(
+            f"{name}: {value}\r\n" for name, value in {**headers, "Content-Length": len(data)}.items()
+        )
+        if self._pipe:
+            self._pipe.write(f"{target} HTTP/1.1\r\n{head}\r\n".encode() + data)
+        else:
+            self.lines.put_nowait(None)
+
+    async def json(self) -> Any:
+        """Returns the whole body, decoded, or `None` if the connection was lost first."""
+        line = await self.lines.get()
+        return line and json.loads(line)
+
+    def data_received(self, data: bytes) -> None:
+        self._parser.feed_data(data)
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if name.lower() == b"x-request-id":
+            self.request_id = value.decode()
+
+    def on_headers_complete(self) -> None:
+        self.status = self._parser.get_status_code()
+
+    def on_body(self, part: bytes) -> None:
+        *lines, self._rest = (self._rest + part).split(b"\n")
+        for line in lines:
+            self.lines.put_nowait(line)
+
+    def on_message_complete(self) -> None:
+        self.lines.put_nowait(self._rest)
+        self.close()
+
+    def connection_lost(self, _: Exception | None) -> None:
+        self.lines.put_nowait(None)
+
+    def close(self) -> None:
+        if self._pipe:
+            self._pipe.close()

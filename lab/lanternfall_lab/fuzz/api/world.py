@@ -1,0 +1,278 @@
+"""A virtual cluster with real API servers, records and engine adapters, and no socket or thread.
+
+Only the engines, the store, the disks and the wires are stand-ins, so a seed decides all that happens. A *story* is
+a coroutine that runs outside the cluster, beside the engines, and plays its clients and its faults.
+"""
+
+import asyncio
+import logging
+import random
+import shutil
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import ExitStack
+from functools import partial
+from hashlib import sha256
+from itertools import count
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any, TypeVar, cast
+
+from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.api.server import ApiServer
+from lanternfall.cluster.roles import vllm_pod
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Region
+from lanternfall.config.tenants import Tenant
+from lanternfall.pod.agent import Pod
+from lanternfall.protocol.message import Message
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO, Role, engine_urls
+from lanternfall.runtime.cores import Cores
+from lanternfall.runtime.process import CrashNote
+from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall_lab.emulation import fake_vllm
+from lanternfall_lab.emulation.fake_vllm import FakeVllm
+from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
+from lanternfall_lab.fuzz.api.machine import virtual_machine
+from lanternfall_lab.fuzz.api.old_log import StoreStandIn
+from lanternfall_lab.fuzz.api.pipes import Exchange, Pipe
+from lanternfall_lab.fuzz.stage import off_the_wire
+from lanternfall_lab.sim.cluster import Build, VirtualCluster
+from lanternfall_lab.sim.emulation import VirtualEmulation
+from lanternfall_lab.sim.faults import VirtualFaults
+from lanternfall_lab.sim.host import Host
+
+T = TypeVar("T")
+
+STORE = "store"  # Its name in a partition.
+TENANTS = tuple(Tenant(name=name, key_sha256=(sha256(name.encode()).hexdigest(),)) for name in ("ada", "bob"))
+_READY_S = 5.0
+_AUDIT_S = 5.0
+
+
+def fleet_of_engines(profile: Profile | None = None) -> Fleet:
+    """Returns one region of three schedulers, and three pods that wrap fake vLLMs."""
+    engines = tuple(engine_url(number) for number in range(3))
+    region = Region(name="here", cloud="any", prefill_pods=0, decode_pods=3, schedulers=3, engines=engines)
+    profiles = {DEFAULT_PROFILE: profile or Profile()}
+    return Fleet(name="world", regions=(region,), profiles=profiles, stores=1, controllers=0, tenants=TENANTS)
+
+
+def engine_url(number: int) -> str:
+    return f"http://engine:{number + 1}"
+
+
+class _Emulation(VirtualEmulation):
+    def pods(self) -> list[tuple[Host, Pod]]:
+        """Only a simulated engine has memory to audit."""
+        return [] if self.cluster.config.fleet.has_real_engines else super().pods()
+
+
+class World:
+    def __init__(self, seed: int, fleet: Fleet, *, repeats: bool = False) -> None:
+        """`repeats` says whether fake vLLMs give one request the same reply twice. Simulated engines always do."""
+        self.fleet = fleet
+        self.rng = random.Random(seed)
+        self.alphabet = load_tokenizer(None).alphabet
+        self.cluster = VirtualCluster(ClusterConfig(fleet, b"secret", self.alphabet), seed, LoopHost)
+        self.clock = self.cluster.clock
+        self.outside = LoopHost(Member("outside", "world", "", 0), self.clock, self._send, random.Random(0))
+        self.far_side: set[str] = set()  # The nodes, and perhaps the store, that are cut off from the rest.
+        self.wall_errors_s: dict[str, float] = {}  # By node. They outlast a restart.
+        self.store_trip_s = 0.002
+        self.servers: dict[str, ApiServer] = {}
+        self.engines = [FakeVllm() for _ in engine_urls(fleet)]
+        # Each whole reply that an engine set out to make, by the first token of its prompt.
+        self.replies: dict[int, list[list[int]]] = defaultdict(list)
+        self.errors: list[str] = []  # Exceptions that a node survived.
+        self.stored: dict[str, list[tuple[int, bytes]]] = defaultdict(list)
+        self.sequence = count(1)
+        self._crash_notes = defaultdict[str, CrashNote](CrashNote)
+        self._seed = seed
+        self._hosts = [self.outside]  # Dead ones too.
+        self._pipes = defaultdict[str, list[Pipe]](list)
+        self._carry = self.cluster.network.send
+        self.cluster.network.send = self._send  # type: ignore[method-assign]
+        self._kill = self.cluster.kill
+        self.cluster.kill = self.kill  # type: ignore[method-assign]
+        for engine in self.engines:
+            engine.repeats_itself = repeats
+            engine.reply_to = partial(self._reply, repeats)
+
+    @property
+    def nodes(self) -> dict[str, Any]:
+        return {name: host.node for name, host in self.cluster.hosts.items() if host.alive}
+
+    @property
+    def schedulers(self) -> list[str]:
+        return self.named("scheduler")
+
+    @property
+    def pods(self) -> list[str]:
+        return self.named(*POD_ROLES)
+
+    def named(self, *roles: str) -> list[str]:
+        return [name for name, host in self.cluster.hosts.items() if host.me.role in roles]
+
+    def host(self, name: str) -> LoopHost:
+        return cast(LoopHost, self.cluster.hosts[name])
+
+    def run(self, story: Callable[["World"], Awaitable[T]]) -> T:
+        """Starts the cluster, and runs the story to its end. It raises if any node had an exception."""
+
+        async def tell() -> T:
+            for engine in self.engines:
+                await engine.start()
+            await asyncio.sleep(_READY_S)
+            return await story(self)
+
+        with ExitStack() as stack:
+            self._folder = Path(stack.enter_context(TemporaryDirectory()))
+            stack.enter_context(virtual_machine(self._seed, self.outside, self._dial_engine))
+            logging.root.addHandler(handler := _ExceptionLog(self.errors))
+            stack.callback(self._close, handler)
+            self.emulation = _Emulation(self.cluster, lambda role: partial(self._build, role), _AUDIT_S)
+            self.faults = VirtualFaults(self.emulation, self.rng)
+            task: asyncio.Task[T] = self.outside.loop.create_task(tell())
+            while not (task.done() or self.errors):
+                self.clock.run_until(self.clock.now_s + 0.25)
+            if self.errors:
+                raise AssertionError(self.errors[0])
+            return task.result()
+
+    def _close(self, handler: logging.Handler) -> None:
+        logging.root.removeHandler(handler)
+        for host in self._hosts:
+            host.kill()
+            host.loop.abandon_tasks()
+
+    def _build(self, role: Role, io: NodeIO, config: ClusterConfig) -> Node:
+        host = cast(LoopHost, io)
+        host.wall_error_s = self.wall_errors_s.get(host.me.name, 0.0)
+        self._hosts.append(host)
+        url = engine_urls(self.fleet).get(host.me.name)
+        build: Build = partial(vllm_pod, url=url) if url else Cores().for_role(role)
+        node: Node = host.enter(build, io, config)
+        jobs: list[Callable[[], Any]] = []
+        if isinstance(node, Scheduler):
+            jobs.append(partial(self._serve, host, host.enter(self._api_server, host, node)))
+        elif url:
+            pod: Any = node
+            jobs.append(partial(pod.engine.watch, pod.reporter.send_status))
+        start_core = node.start
+
+        def start() -> None:
+            start_core()
+            for job in jobs:
+                host.loop.create_task(job())
+
+        # The simulator calls these directly.
+        for name, method in {
+            "start": start,
+            "on_message": node.on_message,
+            "on_members": node.on_members,
+        }.items():
+            setattr(node, name, partial(host.enter, method))
+        return node
+
+    def _api_server(self, host: LoopHost, scheduler: Scheduler) -> ApiServer:
+        name = host.me.name
+        store: Any = StoreStandIn(self, host)
+        return ApiServer(scheduler, store, self._folder / name, self._crash_notes[name])
+
+    async def _serve(self, host: LoopHost, server: ApiServer) -> None:
+        await server.wait_until_connected()
+        await server.start("", 0)
+        self.servers[host.me.name] = server
+
+    def _reply(self, repeats: bool, body: dict[str, Any], quirk: int = 0) -> list[int]:
+        if repeats:
+            reply = fake_vllm.reply_to({"seed": random.random()} | body, quirk)
+        else:  # It has other tokens each time, and mostly another length.
+            tokens = [random.randrange(1000, 6000) for _ in range(random.randrange(5, 90))]
+            reply = [*tokens, fake_vllm.EOS][: body["max_tokens"]]
+        self.replies[body["prompt"][0]].append(body["prompt"][1:] + reply)
+        return reply
+
+    def _dial_engine(self, port: int, protocol: Any) -> None:
+        server = self.engines[port - 1].runner.server
+        self._join(current_host() or self.outside, protocol, self.outside, cast(Any, server))
+
+    def _join(self, near_host: LoopHost, client: Any, far_host: LoopHost, accept: Callable[[], Any]) -> Pipe:
+        near = Pipe.join(near_host, client, far_host, accept)
+        host, end = (far_host, near.other) if near_host is self.outside else (near_host, near)
+        self._pipes[host.me.name] = [each for each in self._pipes[host.me.name] if not each.is_closing()] + [
+            end
+        ]
+        return near
+
+    def _send(self, sender: Host, to: str, message: Message) -> None:
+        if sender.alive and self.can_reach(sender.me.name, to):
+            self._carry(sender, to, off_the_wire(message))
+
+    def can_reach(self, one: str, other: str) -> bool:
+        return (one in self.far_side) == (other in self.far_side)
+
+    def reaches_store(self, host: Host) -> bool:
+        return (
+            self.can_reach(host.me.name, STORE)
+            and self.cluster.store.round_trip_s(host.me.region) is not None
+        )
+
+    def break_cut_links(self) -> None:
+        """Tells schedulers of the pods that they cannot reach, as when connections time out for good."""
+        for name in self.servers:
+            for pod in [pod for pod in self.pods if not self.can_reach(name, pod)] * 2:
+                self.host(name).run(self.host(name).node.on_peer_down, (pod,))
+
+    def set_wall_clock(self, name: str, error_s: float) -> None:
+        self.wall_errors_s[name] = error_s
+        self.host(name).wall_error_s = error_s
+
+    def kill(self, name: str, *, silently: bool = False) -> None:
+        self._kill(name, silently=silently)
+        self.servers.pop(name, None)
+        for pipe in self._pipes.pop(name, []):
+            pipe.abort()
+
+    def wipe(self, name: str) -> None:
+        shutil.rmtree(self._folder / name, ignore_errors=True)
+
+    async def restart(self, name: str) -> None:
+        """Starts a node that was killed. For a scheduler, it returns once that serves."""
+        me = self.host(name).me
+        self.emulation.boot(name, me.role, me.region)
+        while me.role == "scheduler" and name not in self.servers:
+            await asyncio.sleep(0.05)
+
+    def call(
+        self, scheduler: str, target: str, headers: Mapping[str, Any], body: Any = None, key: str = "ada"
+    ) -> Exchange:
+        """Sends one HTTP request from outside. A tenant's key is its name."""
+
+        def connect(client: asyncio.Protocol) -> Pipe | None:
+            if not (server := self.servers.get(scheduler)):
+                return None
+            return self._join(
+                self.outside, client, self.host(scheduler), partial(HttpConnection, server.listener)
+            )
+
+        return Exchange(connect, target, {"Authorization": f"Bearer {key}", **headers}, body)
+
+
+class _ExceptionLog(logging.Handler):
+    def __init__(self, errors: list[str]) -> None:
+        super().__init__(logging.ERROR)
+        self._errors = errors
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if record.exc_info:
+            self._errors.append(self.format(record))
+
+
+def run_in_virtual_time(
+    seed: int, story: Callable[[World], Awaitable[T]], profile: Profile | None = None
+) -> T:
+    """Runs a story on three schedulers and three fake vLLMs, which never make the same reply twice."""
+    return World(seed, fleet_of_engines(profile)).run(story)
