@@ -161,21 +161,28 @@ def campaign(
     # spoil replies, so the promises go unchecked. Turn on: as a second run, after changing a message or its
     # handler. See journal/the-fault-campaign.md.
     hostile: Annotated[bool, typer.Option(help="Forge messages too, and look only for crashes.")] = False,
+    api: Annotated[
+        bool, typer.Option(help="Go through the real API servers, and check the records.")
+    ] = False,
     processes: Annotated[int | None, typer.Option(min=1, help="By default, one for each core.")] = None,
 ) -> None:
     """Run small simulated fleets through random faults, heal them, and check every promise."""
     from rich.console import Console
     from rich.progress import track
 
+    from lanternfall_lab.fuzz.api.run import run_api_seed
     from lanternfall_lab.fuzz.run import run_seed
     from lanternfall_lab.policies import cores_for
 
     cores_for(policy)
+    if api and (hostile or policy != "lanternfall"):
+        raise typer.BadParameter("--api goes with neither --hostile nor --policy")
     logging.disable(logging.WARNING)  # Nodes rightly complain while faults are injected.
     failures, seen = 0, Counter[str]()
-    options = f" --policy {policy}" * (policy != "lanternfall") + " --hostile" * hostile
+    options = f" --policy {policy}" * (policy != "lanternfall") + " --hostile" * hostile + " --api" * api
+    run = run_api_seed if api else partial(run_seed, policy=policy, hostile=hostile)
     with ProcessPoolExecutor(1 if seeds == 1 else processes) as pool:
-        reports = pool.map(partial(run_seed, policy=policy, hostile=hostile), range(seed, seed + seeds))
+        reports = pool.map(run, range(seed, seed + seeds))
         console = Console(stderr=True)
         for report in track(reports, "seeds", seeds, console=console, disable=not console.is_terminal):
             seen += report.seen

@@ -41,7 +41,7 @@ def reply_to(body: dict[str, Any], quirk: int = 0) -> list[int]:
     settings = [body.get(name) for name in ("temperature", "top_p", "top_k", "min_p")]
     context[0] += (body.get("model") == "adapter") + body.get("weights", 0)
     while not (tokens and ending_of(body, tokens)[0]):
-        noise = () if body.get("temperature") == 0 else (rng.random(), settings, quirk)
+        noise: tuple[object, ...] = () if body.get("temperature") == 0 else (rng.random(), settings, quirk)
         if body.get("presence_penalty") or body.get("rounds_prefills"):  # It matters where the prompt ends.
             noise += (len(tokens),)
         token = 1000 + crc32(repr((sum(context), len(context), noise)).encode()) % 5000
@@ -207,7 +207,7 @@ class FakeVllm:
             await asyncio.sleep(0.01)
 
     def weights_now(self, body: dict[str, Any]) -> float:
-        return self.weights + self.adapter_weights * (body["model"] == "adapter")
+        return self.weights + (self.adapter_weights if body["model"] == "adapter" else 0)
 
     def _next_quirk(self) -> int:
         return self.quirk if self.repeats_itself else next(_QUIRKS)
@@ -297,14 +297,14 @@ class FakeVllm:
         if body["messages"][0]["role"] == "tool":
             return web.json_response(_error("The template wants a question first."), status=400)
         limit = {"max_tokens": body.get("max_tokens", self.default_max_tokens)}
-        parser = {"reasoning_parser_kwargs": {} if self.parses_reasoning else None}
+        parser: Any = {"reasoning_parser_kwargs": {} if self.parses_reasoning else None}
         return web.json_response({"token_ids": prompt_for(body), "sampling_params": limit} | parser)
 
     def _answer_greeting(self, body: dict[str, Any]) -> web.Response:
         if body.get("min_tokens"):
             complaint = f"min_tokens must be less than or equal to max_tokens={self.default_max_tokens}"
             return web.json_response(_error(complaint), status=400)
-        usage = {"completion_tokens_details": {} if self.parses_reasoning else None}
+        usage: Any = {"completion_tokens_details": {} if self.parses_reasoning else None}
         return web.json_response({"prompt_token_ids": prompt_for(body), "usage": usage})
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
@@ -395,7 +395,7 @@ class FakeVllm:
         if body.get("return_token_ids"):
             return await self._whole(body, usage)
         hands_off = self.has_connector and body.get("kv_transfer_params", {}).get("do_remote_decode")
-        params = {"prompt_tokens": len(prompt)} if hands_off else None
+        params: dict[str, float] | None = {"prompt_tokens": len(prompt)} if hands_off else None
         if params and self.lease_s < 30:
             params["until_s"] = time.monotonic() + self.lease_s
             self._unfetched_until_s += [params["until_s"]] * is_probe

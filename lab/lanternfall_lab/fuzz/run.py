@@ -34,7 +34,7 @@ _READY_S = 1.5
 _STALLS_EVERY = 3  # Seeds.
 _DRAINS_WITHIN_S = 60.0  # Longer than any hold's expiry.
 _SERVES_WITHIN_S = 30.0
-_HUNG_CPU_S = 60.0
+HUNG_CPU_S = 60.0
 
 
 @dataclass(frozen=True)
@@ -67,7 +67,7 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
     stage = (HostileStage if hostile else Stage)(fleet, cores_for(policy), seed, scope.host)
     report = SeedReport(seed)
     try:
-        with _cpu_limit(_HUNG_CPU_S):
+        with cpu_limit(HUNG_CPU_S):
             stage.run_for(_READY_S)
             for ask in scope.traffic(Random(f"traffic {seed}"), fleet, scope.seconds):
                 stage.clock.call_at(_READY_S + ask.at_s, stage.clients.send, ask)
@@ -179,7 +179,7 @@ def _kept(stage: Stage) -> dict[tuple[str, str], float]:
 
 
 @contextmanager
-def _cpu_limit(seconds: float) -> Iterator[None]:
+def cpu_limit(seconds: float) -> Iterator[None]:
     """Turns a loop that never ends into an exception with a traceback."""
 
     def interrupt(*_: object) -> None:

@@ -153,7 +153,9 @@ class Client:
         if finals and any(final != finals[0] for final in finals):
             wrongs.append("a final answer changed")
         replies = [
-            r for r in self.world.replies[self.body["prompt"][0]] if r[: len(self.tokens)] == self.tokens
+            r[1:]
+            for r in self.world.texts[self.body["prompt"][0]]
+            if r[1 : len(self.tokens) + 1] == self.tokens
         ]
         if self.tokens and not (self.tokens in replies if self.ending == "completed" else replies):
             wrongs.append("the tokens are no one attempt's")

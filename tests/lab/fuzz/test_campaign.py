@@ -127,7 +127,7 @@ def test_a_hang_is_caught(monkeypatch):
             pass
 
     monkeypatch.setattr(decode.DecodeStreams, "expire", spin)
-    monkeypatch.setattr(run, "_HUNG_CPU_S", 0.3)
+    monkeypatch.setattr(run, "HUNG_CPU_S", 0.3)
     assert "hung" in run_seed(0).breaches[0]
 
 

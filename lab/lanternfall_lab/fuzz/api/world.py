@@ -73,6 +73,8 @@ class World:
     def __init__(self, seed: int, fleet: Fleet, *, repeats: bool = False) -> None:
         """`repeats` says whether fake vLLMs give one request the same reply twice. Simulated engines always do."""
         self.fleet = fleet
+        self.repeats = repeats
+        self.token_s = 0.0
         self.rng = random.Random(seed)
         self.alphabet = load_tokenizer(None).alphabet
         self.cluster = VirtualCluster(ClusterConfig(fleet, b"secret", self.alphabet), seed, LoopHost)
@@ -83,8 +85,8 @@ class World:
         self.store_trip_s = 0.002
         self.servers: dict[str, ApiServer] = {}
         self.engines = [FakeVllm() for _ in engine_urls(fleet)]
-        # Each whole reply that an engine set out to make, by the first token of its prompt.
-        self.replies: dict[int, list[list[int]]] = defaultdict(list)
+        # Each prompt with the whole reply that an engine set out to make, by its first token.
+        self.texts: dict[int, list[list[int]]] = defaultdict(list)
         self.errors: list[str] = []  # Exceptions that a node survived.
         self.stored: dict[str, list[tuple[int, bytes]]] = defaultdict(list)
         self.sequence = count(1)
@@ -98,7 +100,7 @@ class World:
         self.cluster.kill = self.kill  # type: ignore[method-assign]
         for engine in self.engines:
             engine.repeats_itself = repeats
-            engine.reply_to = partial(self._reply, repeats)
+            engine.reply_to = self._reply
 
     @property
     def nodes(self) -> dict[str, Any]:
@@ -152,7 +154,7 @@ class World:
         host.wall_error_s = self.wall_errors_s.get(host.me.name, 0.0)
         self._hosts.append(host)
         url = engine_urls(self.fleet).get(host.me.name)
-        build: Build = partial(vllm_pod, url=url) if url else Cores().for_role(role)
+        build = cast(Build, partial(vllm_pod, url=url) if url else Cores().for_role(role))
         node: Node = host.enter(build, io, config)
         jobs: list[Callable[[], Any]] = []
         if isinstance(node, Scheduler):
@@ -186,13 +188,13 @@ class World:
         await server.start("", 0)
         self.servers[host.me.name] = server
 
-    def _reply(self, repeats: bool, body: dict[str, Any], quirk: int = 0) -> list[int]:
-        if repeats:
+    def _reply(self, body: dict[str, Any], quirk: int = 0) -> list[int]:
+        if self.repeats:
             reply = fake_vllm.reply_to({"seed": random.random()} | body, quirk)
         else:  # It has other tokens each time, and mostly another length.
             tokens = [random.randrange(1000, 6000) for _ in range(random.randrange(5, 90))]
             reply = [*tokens, fake_vllm.EOS][: body["max_tokens"]]
-        self.replies[body["prompt"][0]].append(body["prompt"][1:] + reply)
+        self.texts[body["prompt"][0]].append(body["prompt"] + reply)
         return reply
 
     def _dial_engine(self, port: int, protocol: Any) -> None:
@@ -225,6 +227,11 @@ class World:
         for name in self.servers:
             for pod in [pod for pod in self.pods if not self.can_reach(name, pod)] * 2:
                 self.host(name).run(self.host(name).node.on_peer_down, (pod,))
+
+    def set_token_s(self, token_s: float) -> None:
+        self.token_s = token_s
+        for engine in self.engines:
+            engine.token_s = token_s * self.rng.uniform(0.5, 1.0)
 
     def set_wall_clock(self, name: str, error_s: float) -> None:
         self.wall_errors_s[name] = error_s

@@ -1,0 +1,229 @@
+"""Clients that break their connections in every way that the API allows, and note all that they send and get.
+
+A client may leave a connection without its scheduler noticing, as behind a proxy. That connection then goes on,
+perhaps with another reply, while the client resumes on the other side of a partition. They use nothing of the
+shipped client, and judge nothing but the order of the tokens: `checks` does the rest.
+"""
+
+import asyncio
+import json
+import time
+from array import array
+from base64 import b64encode
+from contextlib import suppress
+from dataclasses import dataclass, field
+from enum import Enum
+from functools import partial
+from random import Random
+from typing import Any, NamedTuple
+
+from lanternfall_lab.fuzz.api.pipes import Exchange
+from lanternfall_lab.fuzz.api.world import World
+
+SILENCE_S = 2.5  # A stream is promised a keep-alive every second.
+_LOOK_UP_S = 20.0
+_LEAVES = 0.05  # The chance that a client gives up, after each broken connection.
+
+
+class Habit(Enum):
+    OURS = "has a call key, counts its tries, and says that its event is its latest"
+    LATEST = "says that its event is its latest"
+    SILENT = "resumes from its latest event, and does not say so"
+    REWINDS = "resumes from any event"
+    MIXES = "mixes those, truthfully"
+    LIES = "calls any event its latest, in the hope of tokens that are not billed"
+    STOCK = "streams, and cannot resume"
+    WHOLE = "does not stream"
+
+    @property
+    def resumes(self) -> bool:
+        return self not in (Habit.STOCK, Habit.WHOLE)
+
+
+class LookUp(NamedTuple):
+    asked_s: float
+    status: int
+    answer: dict[str, Any]
+
+
+@dataclass
+class Client:
+    world: World
+    rng: Random
+    habit: Habit
+    body: dict[str, Any]
+    tenant: str = "ada"
+    allowed_s: float = 50.0
+    id: str = ""
+    tokens: list[int] = field(default_factory=list)  # All that it has ever received, by position.
+    events: list[tuple[str, int]] = field(default_factory=list)  # Each id, and its position.
+    ending: str = ""  # `completed`, an error's code, `left`, `refused`, or `lost` if it waited in vain.
+    usage: dict[str, Any] | None = None
+    look_ups: list[LookUp] = field(default_factory=list)
+    wrongs: list[str] = field(default_factory=list)
+    story: list[str] = field(default_factory=list)
+    deadline_s: float = 0.0
+    tried_s: float = 0.0  # When its last try began.
+    ended_s: float = 0.0
+    tries: int = 0
+    _reading: tuple[str, asyncio.Timeout] | None = None
+
+    @property
+    def name(self) -> str:
+        """Its name in a partition."""
+        return str(self.body["prompt"][0])
+
+    @property
+    def answers(self) -> list[dict[str, Any]]:
+        return [each.answer for each in self.look_ups if each.status == 200]
+
+    def lose_path(self, *, only_if_cut_off: bool) -> None:
+        if self._reading and not self._reading[1].expired():
+            scheduler, timeout = self._reading
+            if not (only_if_cut_off and self.world.can_reach(self.name, scheduler)):
+                timeout.reschedule(time.monotonic() + self.rng.uniform(0, 1.5))
+
+    async def run(self, after_s: float) -> None:
+        await asyncio.sleep(after_s)
+        breaks = self.rng.randrange(5) if self.habit.resumes else self.rng.random() < 0.3
+        while not self.ending:
+            await self.try_once(may_break=self.tries < breaks)
+            may_go_on = self.habit.resumes if self.id else self.habit is Habit.OURS and self.tries < 4
+            if not may_go_on or time.monotonic() > self.deadline_s or self.rng.random() < _LEAVES:
+                self.ending = self.ending or "left"
+            self.ended_s = time.monotonic()
+            await asyncio.sleep(
+                self.rng.choice([0.01, 0.3, 0.3, 2, 5] + [11] * 3 * (self.habit is Habit.LIES))
+            )
+
+    def headers(self, event: tuple[str, int] | None, *, is_latest: bool, tries: int) -> dict[str, Any]:
+        headers: dict[str, Any] = {"X-Deadline-Ms": round(1000 * self.allowed_s)}
+        if self.habit.resumes:
+            headers |= {"X-Resumable": 1, "X-Sent-Before": tries}
+        if self.habit is Habit.OURS:
+            headers["X-Call-Key"] = self.name
+        if event:
+            text = b64encode(array("I", self.tokens[: event[1]]).tobytes()).decode()
+            headers |= {"Last-Event-ID": event[0], "X-Delivered-Text": text, "X-Is-Latest": int(is_latest)}
+        return headers
+
+    async def try_once(self, *, may_break: bool) -> None:
+        rng, habit = self.rng, self.habit
+        rewinds = habit in (Habit.REWINDS, Habit.LIES) or (habit is Habit.MIXES and rng.random() < 0.4)
+        event = (rng.choice(self.events) if rewinds else self.events[-1]) if self.events else None
+        position = event[1] if event else 0
+        is_latest = habit is Habit.LIES or (
+            habit is not Habit.SILENT and not rewinds and position == len(self.tokens)
+        )
+        headers = self.headers(event, is_latest=is_latest, tries=self.tries * (habit is Habit.OURS))
+        self.tries += 1
+        self.tried_s = time.monotonic()
+        if not self.id:
+            self.deadline_s = self.tried_s + self.allowed_s
+        in_reach = [each for each in self.world.schedulers if self.world.can_reach(self.name, each)]
+        scheduler = rng.choice(in_reach or self.world.schedulers)
+        send = partial(self.world.call, scheduler, "POST /v1/completions", headers, self.body, self.tenant)
+        self._note(f"asks {scheduler} from {position}, {is_latest=}")
+        may_go_unread = bool(event) or habit is Habit.OURS
+        if may_break and may_go_unread and rng.random() < 0.08:
+            asyncio.get_running_loop().call_later(delay_s := rng.uniform(1, 6), send)
+            self._note(f"gives that up, and it takes {delay_s:.2f} s to arrive")
+            return
+        call = send()
+        how = rng.choice(["soon"] * 4 + ["at the end", "unheard"]) if may_break else "never"
+        if how == "unheard" and may_go_unread:
+            await asyncio.sleep(0.6)
+        else:
+            patience_s = max(self.deadline_s - time.monotonic(), 0) + 1
+            with suppress(TimeoutError):
+                async with asyncio.timeout(rng.uniform(0.2, 5) if how == "soon" else patience_s) as timeout:
+                    self._reading = scheduler, timeout
+                    await self.read(call, position, loses_the_end=how == "at the end")
+            self._reading = None
+            if how != "soon" and not self.ending and time.monotonic() >= self.tried_s + patience_s:
+                self.ending = "lost"
+        is_noticed = rng.random() < 0.6 and self.world.can_reach(self.name, scheduler)
+        self._note(f"has {len(self.tokens)}, {self.ending or how}, {'closes' if is_noticed else 'goes'}")
+        if is_noticed:
+            call.close()
+
+    async def read(self, call: Exchange, position: int, *, loses_the_end: bool = False) -> None:
+        """Reads until the response ends, or a stream falls silent."""
+        event_id = ""
+        while (line := await self._next_line(call)) is not None:
+            name, _, value = line.decode().partition(": ")
+            if line.startswith(b"{"):
+                self._read_whole(call, json.loads(line))
+            elif name == "id":
+                event_id = value
+            elif value == "[DONE]" and not self.ending:
+                self._complete(position, is_heard=not loses_the_end)
+            elif name == "data" and value != "[DONE]":
+                event = json.loads(value)
+                is_last = any(choice["finish_reason"] for choice in event.get("choices", ()))
+                if is_last and loses_the_end and self.rng.random() < 0.7:
+                    return
+                position = self._take(event, position)
+                self.events += [(event_id, position)] * bool(event_id)
+                event_id = ""
+
+    async def _next_line(self, call: Exchange) -> bytes | None:
+        if not call.lines.empty():
+            return call.lines.get_nowait()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(SILENCE_S if call.status == 200 or self.events else None):
+                return await call.lines.get()
+        return None
+
+    def _read_whole(self, call: Exchange, response: dict[str, Any]) -> None:
+        if call.status == 200:
+            self._complete(self._take(response, 0), is_heard=True)
+        elif call.status not in (429, 503):
+            self._take(response, 0)
+        elif not self.id:
+            self.ending = "refused"
+        elif call.status == 429:
+            self.wrongs.append("a resume got 429")
+
+    def _take(self, event: dict[str, Any], position: int) -> int:
+        if "error" in event:
+            self.ending = event["error"]["code"]
+            return position
+        if self.id not in ("", event["id"]):
+            self.wrongs.append("a resume came under another id")
+        self.id = event["id"]
+        self.usage = event.get("usage") or self.usage
+        tokens = [token for choice in event["choices"] for token in choice.get("token_ids") or ()]
+        if self.tokens[position : position + len(tokens)] != tokens[: len(self.tokens) - position]:
+            self.wrongs.append("a token was changed")
+        self.tokens += tokens[len(self.tokens) - position :]
+        return position + len(tokens)
+
+    def _complete(self, position: int, *, is_heard: bool) -> None:
+        self.ending = "completed" if is_heard else ""
+        if position != len(self.tokens):
+            self.wrongs.append("a reply ended before tokens that were received")
+
+    def _note(self, what: str) -> None:
+        self.story.append(f"{self.world.clock.now_s:7.3f} s  {what}")
+
+    async def look_up(self) -> None:
+        if self.id and (found := await look_up(self.world, self.rng, self.id, self.tenant)):
+            self.look_ups.append(found)
+
+    async def keep_looking_up(self) -> None:
+        while True:
+            is_final = any(answer["final"] for answer in self.answers)
+            await asyncio.sleep(self.rng.uniform(0, 30 if is_final else 4))
+            await self.look_up()
+
+
+async def look_up(world: World, rng: Random, request_id: str, tenant: str) -> LookUp | None:
+    """Asks any scheduler, and returns `None` if it does not answer."""
+    asked_s = time.monotonic()
+    call = world.call(rng.choice(world.schedulers), f"GET /v1/requests/{request_id}", {}, key=tenant)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_LOOK_UP_S):
+            if answer := await call.json():
+                return LookUp(asked_s, call.status, answer)
+    return None

@@ -1,0 +1,147 @@
+"""Draws one seed's faults, and sets them loose in clumps, so that each strikes during the last one's recovery."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from random import Random
+
+from lanternfall_lab.emulation.events import Kill, Partition, Pause
+from lanternfall_lab.fuzz.api.checks import Trouble
+from lanternfall_lab.fuzz.api.clients import Client
+from lanternfall_lab.fuzz.api.world import STORE, World
+from lanternfall_lab.sim.network import Mischief
+
+_MAX_LATE_S = 3.0
+_RESTART_S = 3.0  # From the end of a fault to its node serving again.
+
+Fault = Callable[[float], Awaitable[None]]  # Given how long it lasts.
+
+
+class Faults:
+    def __init__(self, world: World, clients: Sequence[Client], rng: Random) -> None:
+        self.log: list[str] = []
+        self.trouble = Trouble()
+        self._world = world
+        self._clients = clients
+        self._rng = rng
+        self._has_wrong_clock = False
+
+    def kinds(self) -> list[Fault]:
+        kinds: list[Fault] = [self._split, self._split, self._crash, self._crash, self._pause, self._cut]
+        kinds += [self._garble, self._stop_store, self._set_clock, self._lose_pod, self._lose_disk]
+        return kinds + [self._partition] * 2 * bool(self._world.fleet.links)
+
+    async def run(self, seconds: float) -> None:
+        """Returns when every fault has ended."""
+        rng = self._rng
+        kinds = self.kinds()
+        kinds = rng.sample(kinds, rng.randint(1, len(kinds)))  # With fewer kinds, each gets to run deep.
+        self.trouble = Trouble(time.monotonic() + seconds + _RESTART_S)
+        async with asyncio.TaskGroup() as group:
+            for _ in range(rng.choice((2, 4, 8))):
+                at_s = rng.uniform(0, seconds - 1)
+                for _ in range(rng.choice((1, 2, 3))):
+                    for_s = min(rng.choice((0.05, 0.5, 1.5, 4.0, 8.0, 15.0)), seconds - at_s)
+                    if for_s > 0:
+                        group.create_task(self._later(at_s, rng.choice(kinds), for_s))
+                    at_s += rng.choice((0.001, 0.05, 0.3, 1.1)) * rng.uniform(0.5, 1.5)
+
+    async def _later(self, after_s: float, fault: Fault, for_s: float) -> None:
+        await asyncio.sleep(after_s)
+        await fault(for_s)
+
+    def _note(self, what: str, for_s: float) -> None:
+        self.log.append(f"{self._world.clock.now_s:7.3f} s  {what}, for {for_s:.2f} s")
+
+    def _pick(self, *roles: str) -> list[str]:
+        alive = [name for name in self._world.named(*roles) if self._world.host(name).alive]
+        return self._rng.sample(alive, min(self._rng.choice((1, 1, 1, 2, 3)), len(alive)))
+
+    async def _split(self, for_s: float) -> None:
+        """Cuts a few nodes off from the rest, with some of the clients and perhaps the store."""
+        world, rng = self._world, self._rng
+        if world.far_side:
+            return
+        nodes = {*self._pick("scheduler", "link"), *rng.sample(world.pods, rng.choice((0, 1, 2)))}
+        nodes |= {STORE} if rng.random() < 0.4 else set()
+        self._note(f"cuts off {sorted(nodes)}", for_s)
+        world.far_side = nodes | {client.name for client in self._clients if rng.random() < 0.5}
+        for client in self._clients:
+            client.lose_path(only_if_cut_off=rng.random() < 0.9)
+        await asyncio.sleep(noticed_s := min(rng.uniform(0.2, 2), for_s))
+        if rng.random() < 0.6:
+            world.break_cut_links()
+        await asyncio.sleep(for_s - noticed_s)
+        world.far_side = set()
+        for client in rng.sample(self._clients, len(self._clients) // 2):
+            client.lose_path(only_if_cut_off=False)
+
+    async def _partition(self, for_s: float) -> None:
+        region = self._rng.choice(self._world.fleet.regions).name
+        event = Partition(regions=(region,), for_s=for_s, one_way=self._rng.random() < 0.4)
+        self._note(f"partitions {region}, one_way={event.one_way}", for_s)
+        self._world.faults.apply(event)
+
+    async def _cut(self, for_s: float) -> None:
+        one, other = self._rng.sample(self._world.named("scheduler", "link", "controller", "decode"), 2)
+        self._note(f"loses all from {one} to {other}", for_s)
+        self._world.faults.cut(one, other, for_s)
+
+    async def _garble(self, for_s: float) -> None:
+        rng, network = self._rng, self._world.cluster.network
+        lost, late, repeated = (rng.choice((0, 0.02, 0.2)) for _ in range(3))
+        max_late_s = min(rng.choice((0.01, 0.3, _MAX_LATE_S)), for_s)
+        self._note(f"messages are {lost=} {late=} {repeated=} {max_late_s=}", for_s)
+        network.mischief = Mischief(Random(rng.random()), lost, late, repeated, max_late_s)
+        await asyncio.sleep(for_s)
+        network.mischief = None
+
+    async def _crash(self, for_s: float) -> None:
+        for name in self._pick("scheduler", "link", "controller"):
+            self._kill(name, for_s)
+
+    def _kill(self, name: str, for_s: float) -> None:
+        self._note(f"kills {name}", for_s)
+        if name in self._world.schedulers:
+            self.trouble = self.trouble._replace(has_lost_facts=True)
+        self._world.faults.strike(name, Kill(for_s=for_s))
+
+    async def _lose_disk(self, for_s: float) -> None:
+        for name in self._pick("scheduler")[:1]:
+            self._kill(name, for_s)
+            self._world.wipe(name)
+
+    async def _pause(self, for_s: float) -> None:
+        names = self._pick("scheduler", "link", "controller", "decode")
+        self._note(f"pauses {names}", for_s)
+        self._world.faults.pause(names, for_s)
+
+    async def _stop_store(self, for_s: float) -> None:
+        self._note("stops the store", for_s)
+        for name in self._world.cluster.store.regions:
+            self._world.faults.strike(name, Pause(for_s=for_s))
+
+    async def _set_clock(self, for_s: float) -> None:
+        """Only one clock is wrong at a time. Where there are fewer than three, no majority can outvote it."""
+        if self._has_wrong_clock or len(self._world.schedulers) < 3:
+            return
+        name = self._rng.choice(self._world.named("scheduler", "link", "controller"))
+        error_s = self._rng.choice((0.5, 5, 100, 30_000)) * self._rng.choice((-1, 1))
+        self._note(f"sets the clock of {name} wrong by {error_s} s", for_s)
+        self._has_wrong_clock = True
+        self._world.set_wall_clock(name, error_s)
+        await asyncio.sleep(for_s)
+        self._world.set_wall_clock(name, 0.0)
+        self._has_wrong_clock = False
+
+    async def _lose_pod(self, for_s: float) -> None:
+        world, rng = self._world, self._rng
+        if world.engines and rng.random() < 0.6:
+            self._note("an engine will hang up on a stream", 0)
+            engine = rng.choice(world.engines)
+            engine.breaks_after = rng.randrange(1, 30)
+            await asyncio.sleep(for_s)
+            engine.breaks_after = None
+        else:
+            for name in self._pick("decode")[:1]:
+                self._kill(name, for_s)

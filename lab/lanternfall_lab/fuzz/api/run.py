@@ -1,0 +1,129 @@
+"""Runs one seed through the API: draws a fleet, clients and faults, lets the records settle, and judges it all."""
+
+import asyncio
+import time
+import traceback
+from functools import partial
+from itertools import permutations
+from random import Random
+
+from msgspec.structs import replace
+
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Link, Region
+from lanternfall.config.objectives import Objectives
+from lanternfall_lab.fuzz.api import checks
+from lanternfall_lab.fuzz.api.clients import Client, Habit
+from lanternfall_lab.fuzz.api.faults import Faults
+from lanternfall_lab.fuzz.api.world import TENANTS, World, engine_url
+from lanternfall_lab.fuzz.run import HUNG_CPU_S, SeedReport, cpu_limit
+
+# Each seed has the next of these in turn.
+ENGINES = ("simulated", "vLLM that repeats itself", "vLLM that does not", "vLLM that does not")
+_CLIENTS = 16
+_FAULTS_S = 16.0
+_ALLOWED_S = 40.0
+_TOKEN_S = 0.25
+_MAX_TOKENS = 40
+_CALM_SHARE = 0.1  # Of seeds have no fault, so that nothing excuses an error or a doubt.
+_SETTLES_WITHIN_S = 10.0
+
+
+def draw_fleet(rng: Random, *, has_real_engines: bool) -> Fleet:
+    schedulers = rng.choice(((1,), (2,), (3,), (3,), (3,), (2, 2), (2, 2), (2, 1)))
+    pods = 3 if len(schedulers) == 1 else 2
+    regions = [
+        Region(name=f"r{number}", cloud="any", prefill_pods=0, decode_pods=pods, schedulers=count)
+        for number, count in enumerate(schedulers)
+    ]
+    if has_real_engines:
+        regions = [
+            replace(region, engines=tuple(engine_url(number * pods + pod) for pod in range(pods)))
+            for number, region in enumerate(regions)
+        ]
+    rtt_ms = rng.choice((2, 80, 250))
+    links = [
+        Link(source=a.name, target=b.name, reserved_gbps=1, rtt_ms=rtt_ms)
+        for a, b in permutations(regions, 2)
+    ]
+    return Fleet(
+        name="campaign",
+        regions=tuple(regions),
+        links=tuple(links),
+        profiles={DEFAULT_PROFILE: Profile(decode_d_ms=1000 * _TOKEN_S)},
+        objectives=Objectives(tpot_ms=2000 * _TOKEN_S, ttft_base_ms=3000),
+        tenants=TENANTS,
+        stores=rng.choice((1, 3)),
+        controllers=0,
+    )
+
+
+def draw_client(world: World, rng: Random, number: int, *, is_calm: bool) -> Client:
+    """Its prompt's first token and its prompt's length are its own, so each names it."""
+    body = {"prompt": [int(world.alphabet[number])] * (number + 1), "max_tokens": _MAX_TOKENS}
+    habit = rng.choice([*Habit, Habit.OURS, Habit.OURS, Habit.OURS])
+    if habit is Habit.LIES and not is_calm:  # A tenant cannot cause a fault, so it cannot count on one.
+        habit = Habit.OURS
+    options: dict[str, object] = {"stream": habit is not Habit.WHOLE, "return_token_ids": True}
+    if habit is not Habit.WHOLE:
+        options["stream_options"] = {"include_usage": True}
+    if world.engines:
+        options |= rng.choice([{}, {}, {}, {}, {"seed": 7}, {"temperature": 0}, {"logprobs": 1}])
+    else:
+        options["sim_output_tokens"] = rng.randrange(3, _MAX_TOKENS + 10)
+    return Client(world, Random(rng.random()), habit, body | options, rng.choice(TENANTS).name, _ALLOWED_S)
+
+
+def run_api_seed(seed: int) -> SeedReport:
+    engines = ENGINES[seed % len(ENGINES)]
+    fleet = draw_fleet(Random(f"fleet {seed}"), has_real_engines=engines != ENGINES[0])
+    report = SeedReport(seed)
+    report.faults.append(f"{engines}; schedulers: {[region.schedulers for region in fleet.regions]}")
+    report.seen[engines] += 1
+    world = World(seed, fleet, repeats=engines in ENGINES[:2])
+    try:
+        with cpu_limit(HUNG_CPU_S):
+            world.run(partial(_story, report))
+    except Exception:
+        report.breaches.append(f"crashed: at {world.clock.now_s:.3f} s\n{traceback.format_exc(-4)}")
+    return report
+
+
+async def _story(report: SeedReport, world: World) -> None:
+    rng = Random(f"clients {report.seed}")
+    world.set_token_s(_TOKEN_S)
+    is_calm = rng.random() < _CALM_SHARE
+    clients = [draw_client(world, rng, number, is_calm=is_calm) for number in range(_CLIENTS)]
+    faults = Faults(world, clients, Random(f"faults {report.seed}"))
+    faults.log = report.faults
+    loop = asyncio.get_running_loop()
+    looking = [loop.create_task(client.keep_looking_up()) for client in clients if rng.random() < 0.6]
+    async with asyncio.TaskGroup() as group:
+        if not is_calm:
+            group.create_task(faults.run(_FAULTS_S))
+        for client in clients:
+            group.create_task(client.run(rng.uniform(0, _FAULTS_S / 2)))
+    await asyncio.sleep(max(client.deadline_s for client in clients) + _SETTLES_WITHIN_S - time.monotonic())
+    for task in looking:
+        task.cancel()
+    await asyncio.gather(*(client.look_up() for client in clients))
+    for client in clients:
+        _note(report, client, checks.judge(client, faults.trouble))
+    if over := world.emulation.limit_violations:
+        report.breaches.append(f"over: a memory or link limit, {over} times")
+
+
+def _note(report: SeedReport, client: Client, breaches: list[str]) -> None:
+    report.seen.update(
+        {"requests": 1, "tries": client.tries, "look-ups": len(client.look_ups), client.ending: 1}
+    )
+    last = client.answers[-1] if client.answers else {}
+    if last.get("final"):
+        report.seen[f"final {last['status']}" + " in doubt" * bool(last.get("usage_in_doubt"))] += 1
+    if breaches:
+        shown = {
+            name: last.get(name)
+            for name in ("status", "final", "error", "usage_in_doubt", "usage", "timeline")
+        }
+        about = [f"{client.id} {client.habit.name} {client.body}", *client.story, f"last answer: {shown}"]
+        report.breaches += [f"{breaches[0]}\n" + "\n".join(f"    {line}" for line in about), *breaches[1:]]
