@@ -170,12 +170,11 @@ class World:
                 host.loop.create_task(job())
 
         # The simulator calls these directly.
-        for name, method in {
-            "start": start,
-            "on_message": node.on_message,
-            "on_members": node.on_members,
-        }.items():
-            setattr(node, name, partial(host.enter, method))
+        vars(node).update(
+            start=partial(host.enter, start),
+            on_message=partial(host.enter, node.on_message),
+            on_members=partial(host.enter, node.on_members),
+        )
         return node
 
     def _api_server(self, host: LoopHost, scheduler: Scheduler) -> ApiServer:
