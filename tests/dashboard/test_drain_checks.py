@@ -13,6 +13,7 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.settings import SettingsStatus
 from lanternfall.dashboard.poller import Poller, check_drain
 from lanternfall.protocol.node import starting_nodes
+from lanternfall.records.live import RecordsStatus
 from tests.cluster.live import small_fleet
 from tests.dashboard.rig import answers_of
 
@@ -31,11 +32,13 @@ def poller_of(pods: int, silent: set[str], is_of_0_2_0: bool = False) -> aclosin
 
     async def call(url, name, body, reply_type):
         await asyncio.sleep(0)
-        if url in silent or (name == "leaving" and is_of_0_2_0):
+        if url in silent or (name in ("leaving", "records") and is_of_0_2_0):
             raise Unreachable(may_have_acted=False)
         if name == "leaving":
             leaving[url] = leaving.get(url, False) if body is None else body > 0
             return leaving[url]
+        if name == "records":
+            return RecordsStatus([], False)
         if name == "settings":
             return SettingsStatus(0)
         return replace(stats, regions={region: stats.regions[region] for region in body.regions})
@@ -79,6 +82,8 @@ def poller_hearing(heard: dict[str, set[str]]) -> aclosing[Poller]:
         return manifest
 
     async def call(url, name, body=None, reply_type=None):
+        if name == "records":
+            return RecordsStatus([], False)
         if name != "glance":
             return False if name == "leaving" else SettingsStatus(0)
         regions = set(body.regions) & heard.get(url, set(views))

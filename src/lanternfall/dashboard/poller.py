@@ -184,8 +184,6 @@ class Poller:
 
     async def _ask(self, node: NodeEntry, regions: list[str], answers: Answers) -> None:
         call, url = self.admin.call, node.url
-        if node.role in SETTLING_ROLES and not node.is_link_emulator:
-            answers.records[node.name] = await call(url, "records", None, RecordsStatus)
         if node.role == "scheduler":
             answers.snapshots[node.name] = await call(url, "glance", StatsQuery(regions), StatsSnapshot)
             answers.settings[node.name] = await call(url, "settings", None, SettingsStatus)
@@ -194,6 +192,8 @@ class Poller:
             answers.controller = snapshot or answers.controller
             if snapshot and not answers.is_emulated:
                 answers.listing = await call(url, "listing", None, Listing | None)
+        elif node.role == "link":
+            await call(url, "settings")  # Nothing else would show that a standby has gone.
         elif node.role == "store" and not self.manifest.is_supervised:
             if not await store_greets(url, _CONNECT_S):
                 if (
@@ -211,6 +211,9 @@ class Poller:
             answers.pods_usd = sum((await call(url, "bill", None, dict[str, float])).values())
             answers.at_s = time.time()  # The bill's rate needs the bill's own time.
             answers.listing = await call(url, "listing", None, Listing)
+        if node.role in SETTLING_ROLES:
+            with suppress(Unreachable):  # A node that is drained for its upgrade may lack this operation.
+                answers.records[node.name] = await call(url, "records", None, RecordsStatus)
 
 
 async def _first_manifest(discovery: Discovery, access: StoreAccess) -> ClusterManifest:
