@@ -89,7 +89,7 @@ class Rig:
     async def usage(self, **query):
         return (await export_usage(self.table, Query(**query))).data
 
-    async def look_up(self, ref, *views, running=(), log=None):
+    async def look_up(self, ref, *views, running=(), log=None, await_verdict_s=0):
         """Each view that the look-up takes is the next of `views`, or else the last again."""
         left = list(views or [View([])])
 
@@ -99,4 +99,6 @@ class Rig:
         async def ask_running(legs):
             return [each for each in running if each.leg in {leg.leg for leg in legs}]
 
-        return await Lookups(PageCache(log or self.log), view, self).describe(ref, ask_running)
+        return await Lookups(PageCache(log or self.log), view, self, 0, await_verdict_s).describe(
+            ref, ask_running
+        )

@@ -1,5 +1,7 @@
 """What `GET /v1/requests/{id}` says, before a request's verdict and after it."""
 
+import asyncio
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -122,6 +124,20 @@ async def test_unknown_shows_what_was_found_and_who_is_missing(rig):
 
 async def test_a_leg_that_ends_during_the_look_up_is_not_unknown(rig):
     assert (await rig.look_up(REF, View([opened(REF)]), View([ended(REF)])))["status"] == "completed"
+
+
+async def test_nor_is_a_request_whose_open_is_still_on_its_way(rig):
+    answer = await rig.look_up(REF, View([]), View([opened(REF)]), running=[opened(REF, position=4)])
+    assert (answer["status"], answer["usage"]["completion_tokens"]) == ("running", 4)
+
+
+async def test_a_look_up_right_after_a_reply_waits_for_its_verdict(rig):
+    looking = asyncio.create_task(rig.look_up(REF, View([ended(REF)]), await_verdict_s=60))
+    for _ in range(10):
+        await asyncio.sleep(0)
+    await rig.ship(ended(REF))
+    await rig.settle()
+    assert (await looking)["final"]
 
 
 async def test_a_completion_that_may_have_a_rival_is_in_doubt(rig):

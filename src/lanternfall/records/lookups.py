@@ -7,7 +7,6 @@ that is missing from the view may have completed the reply.
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from typing import Protocol
 
 from lanternfall.records.answers import Answer, answer_of, blank_answer
 from lanternfall.records.facts import Fact, RequestRef, Resumes
@@ -15,26 +14,14 @@ from lanternfall.records.interfaces import Clock
 from lanternfall.records.log import Entry, Kind
 from lanternfall.records.outcome import Outcome, outcome, standing
 from lanternfall.records.reading import PageCache
-from lanternfall.records.verdicts import Verdict, decode_verdicts, verdict_of
+from lanternfall.records.verdicts import Verdict, decode_verdicts, due_of, verdict_of
+from lanternfall.records.views import View
 from lanternfall.runtime.store import StoreAway
 
-_STORE_S = 5.0
+_STORE_S = 3.0
+_RUNNING = {"status": "running", "error": None}
 # A request that is older, and of which nothing is found, is taken to be from before the log began.
 _UNRECORDED_FOR_MS = 47 * 3600 * 1000
-
-
-class View(Protocol):
-    @property
-    def facts(self) -> Sequence[Fact]: ...
-
-    @property
-    def is_complete(self) -> bool: ...
-
-    @property
-    def has_store(self) -> bool: ...
-
-    @property
-    def lagging(self) -> Sequence[str]: ...
 
 
 # Asks the schedulers of those open legs. It returns the present state of each that is still running, with no error.
@@ -46,50 +33,91 @@ class Expired(Exception):
 
 
 class Lookups:
-    def __init__(self, pages: PageCache, view: Callable[[RequestRef], Awaitable[View]], clock: Clock) -> None:
+    def __init__(
+        self,
+        pages: PageCache,
+        view: Callable[[RequestRef], Awaitable[View]],
+        clock: Clock,
+        retry_s: float = 0.2,
+        await_verdict_s: float = 3.0,
+    ) -> None:
+        """`await_verdict_s` counts from a reply's end. A verdict takes about a third of it."""
+        self._retry_s = retry_s
+        self._await_verdict_s = await_verdict_s
         self._pages = pages
         self._view = view
         self._clock = clock
 
     async def describe(self, request: RequestRef, ask_running: AskRunning) -> Answer:
         """Raises `Expired`, or `StoreAway` if nothing can be said without the store."""
-        if verdict := _first_verdict(self._pages.known(Kind.VERDICTS, request.page), request.id):
+        verdict, whole_since_ms = await self._read_verdict(request, _STORE_S)
+        if verdict:
             return answer_of(request, verdict, is_final=True)
-        has_store = False
-        with suppress(StoreAway, TimeoutError):
-            async with asyncio.timeout(_STORE_S):
-                history = await self._pages.read(Kind.VERDICTS, request.page)
-            if verdict := _first_verdict(history.entries, request.id):
-                return answer_of(request, verdict, is_final=True)
-            has_store = True
-        view = await self._view(request)
-        if has_store and request.arrived_ms < history.whole_since_ms and not _has_first_open(view.facts):
+        view, running = await self._view_with_running(request, ask_running)
+        has_store = whole_since_ms is not None and view.has_store
+        if request.arrived_ms < (whole_since_ms or 0) and not _has_first_open(view.facts):
             raise Expired  # The facts that are left might add up to another answer than its verdict gave.
-        if open_legs := _open_legs(view.facts):
-            running = await ask_running(open_legs)
-            if running and (view.is_complete or running[0].resumes is Resumes.NEVER):
-                return _unsettled(request, outcome([*running, *_others(view.facts, running)])) | _RUNNING
-            if not running:  # A leg may have ended since the view was taken.
-                view = await self._view(request)
-        found = outcome(view.facts) if view.facts else None
-        if found and found.status == "completed":
-            is_sure = found.deciding.resumes is not Resumes.ANY_REPLY or view.is_complete
-            answer = answer_of(request, verdict_of(found, is_sure=is_sure), is_final=False)
-            return answer | ({"unaccounted_for": _missing(view, found)} if "usage_in_doubt" in answer else {})
-        if (
-            found
-            and found.status != "unknown"
-            and (view.is_complete or found.deciding.resumes is Resumes.NEVER)
-        ):
-            return _unsettled(request, found)
-        if not (has_store and view.has_store):
+        if view.facts:
+            found = outcome([*running, *_others(view.facts, running)])
+            if has_store and (verdict := await self._await_verdict(request, found)):
+                return answer_of(request, verdict, is_final=True)
+            if answer := _before_verdict(request, found, view, is_running=bool(running)):
+                return answer
+        if not has_store:
             raise StoreAway
-        if not found and request.arrived_ms < 1000 * self._clock.now_s() - _UNRECORDED_FOR_MS:
+        if view.facts:
+            return _unknown(request, found) | {"unaccounted_for": _missing(view, found, running)}
+        if request.arrived_ms < 1000 * self._clock.now_s() - _UNRECORDED_FOR_MS:
             raise Expired
-        return _unknown(request, found) | {"unaccounted_for": _missing(view, found)}
+        return blank_answer(request) | {"last_known": None, "unaccounted_for": sorted(view.lagging)}
+
+    async def _read_verdict(self, request: RequestRef, within_s: float) -> tuple[Verdict | None, int | None]:
+        """Also returns the time since which the log is whole, or `None` if the store did not answer."""
+        if verdict := _first_verdict(self._pages.known(Kind.VERDICTS, request.page), request.id):
+            return verdict, 0
+        with suppress(StoreAway, TimeoutError):
+            async with asyncio.timeout(within_s):
+                history = await self._pages.read(Kind.VERDICTS, request.page)
+            return _first_verdict(history.entries, request.id), history.whole_since_ms
+        return None, None
+
+    async def _view_with_running(
+        self, request: RequestRef, ask_running: AskRunning
+    ) -> tuple[View, list[Fact]]:
+        """Looks twice before it gives up, since a fact that nothing waits for may still be on its way."""
+        for is_last in (False, True):
+            view = await self._view(request)
+            open_legs = _open_legs(view.facts)
+            running = await ask_running(open_legs) if open_legs else []
+            if is_last or running or (view.facts and not open_legs):
+                break
+            await asyncio.sleep(self._retry_s)
+        return view, running
+
+    async def _await_verdict(self, request: RequestRef, found: Outcome) -> Verdict | None:
+        """Waits briefly for a verdict that is due at once, so that a look-up right after a reply is final."""
+        age_s = self._clock.now_s() - found.deciding.at_ms / 1000
+        now_s = asyncio.get_running_loop().time
+        until_s = now_s() + self._await_verdict_s - max(age_s, 0)
+        while due_of(found).covered_ms == 0 and now_s() + self._retry_s < until_s:
+            await asyncio.sleep(self._retry_s)
+            if verdict := (await self._read_verdict(request, until_s - now_s()))[0]:
+                return verdict
+        return None
 
 
-_RUNNING = {"status": "running", "error": None}
+def _before_verdict(request: RequestRef, found: Outcome, view: View, *, is_running: bool) -> Answer | None:
+    """Returns `None` if the status is not known."""
+    resumes = found.deciding.resumes
+    if found.status == "completed":
+        is_sure = view.is_complete or resumes is not Resumes.ANY_REPLY
+        answer = answer_of(request, verdict_of(found, is_sure=is_sure), is_final=False)
+        return answer | ({"unaccounted_for": _missing(view, found)} if "usage_in_doubt" in answer else {})
+    if not view.is_complete and resumes is not Resumes.NEVER:
+        return None
+    if is_running:
+        return _unsettled(request, found) | _RUNNING
+    return None if found.status == "unknown" else _unsettled(request, found)
 
 
 def _first_verdict(entries: list[Entry], request_id: str) -> Verdict | None:
@@ -110,14 +138,14 @@ def _open_legs(facts: Sequence[Fact]) -> list[Fact]:
     return [leg for leg in standing(list(found.legs)) if not leg.ending]
 
 
-def _others(facts: Sequence[Fact], running: list[Fact]) -> list[Fact]:
+def _others(facts: Sequence[Fact], running: Sequence[Fact]) -> list[Fact]:
     legs = {each.leg for each in running}
     return [fact for fact in facts if fact.leg not in legs]
 
 
-def _missing(view: View, found: Outcome | None) -> list[str]:
+def _missing(view: View, found: Outcome, running: Sequence[Fact] = ()) -> list[str]:
     """Names the schedulers whose legs have no end, and the recorders whose word the view lacks."""
-    schedulers = {leg.scheduler for leg in found.legs if not leg.ending} if found else set()
+    schedulers = {leg.scheduler for leg in _others(found.legs, running) if not leg.ending}
     return sorted(schedulers | {*view.lagging})
 
 
@@ -127,10 +155,8 @@ def _unsettled(request: RequestRef, found: Outcome) -> Answer:
     return {name: value for name, value in answer.items() if name not in caveats}
 
 
-def _unknown(request: RequestRef, found: Outcome | None) -> Answer:
+def _unknown(request: RequestRef, found: Outcome) -> Answer:
     """The facts that were found are only a lower bound, so they are shown apart."""
-    if not found:
-        return blank_answer(request) | {"last_known": None}
     answer = _unsettled(request, found) | (_RUNNING if found.status == "unknown" else {})
     last_known = {name: answer[name] for name in ("status", "error", "usage")}
     return answer | {"status": "unknown", "error": None, "usage": None, "last_known": last_known}
