@@ -109,6 +109,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Operating
 
+- [one-source-of-settings](one-source-of-settings.md): why `up` publishes its fleet file, and what nodes do when the order of two publications is in doubt.
 - [the-dashboard](the-dashboard.md): watching 480 pods at no cost to requests.
 - [observing-cheaply](observing-cheaply.md): metrics, traces and logs for under 3% of a scheduler's CPU.
 - [long-runs](long-runs.md): whether memory is flat, and CPU outside the schedulers.

@@ -4,6 +4,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from urllib.error import URLError
+from urllib.request import urlopen
 
 import msgspec
 import pytest
@@ -92,12 +93,12 @@ def test_a_machine_with_another_chat_template_does_not_join(start_cluster, tmp_p
     options = [
         f"--secret-file={tmp_path / 'secret'}",
         "--machines=127.0.0.1,localhost",
-        f"--base-port={free_base_port()}",
+        f"--base-port={(base_port := free_base_port())}",
     ]
     command = [sys.executable, "-m", "lanternfall", "up", f"--fleet={tmp_path / 'fleet.json'}", *options]
     with subprocess.Popen([*command, f"--state={tmp_path / '0'}"]) as first:
         try:
-            eventually((tmp_path / "0/logs/us-east-scheduler-0.log").exists, within_s=90)
+            eventually(lambda: urlopen(f"http://127.0.0.1:{base_port}/live").status == 200, within_s=90)
             template.write_text("Another. {{ messages[-1].content }}")
             second = [*command, f"--state={tmp_path / '1'}", "--machine=1"]
             done = subprocess.run(second, capture_output=True, text=True, timeout=90)

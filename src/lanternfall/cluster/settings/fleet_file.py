@@ -1,8 +1,8 @@
 """How `up` publishes its fleet file, before it starts any node that follows the settings.
 
 The file replaces the last publication if `up` had another fleet then, or if the file was written later. It revives
-no key that `publish` removed. Of several machines, only the first one's file replaces a publication, unless the
-model has changed.
+no key that `publish` removed. Of several machines, only the first publishes. The others start on the last
+publication, and wait for the first if that is of another model.
 """
 
 import asyncio
@@ -88,6 +88,8 @@ class FleetFile:
         last = self._last_publication(entry.value)
         if self._stays(last):
             return last
+        if self._setup.machine > 0:
+            raise StoreAway
         serial = max(last.serial + 1, self._replaces_up_to + 1, await table.connection.ask_time_ms())
         if last.serial < highest_serial_in(self._setup.state / "settings", self._setup):
             serial = last.serial + 1  # A node has had a later publication, and must go on waiting for that.
