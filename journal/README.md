@@ -142,6 +142,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [changed-tests-checked](changed-tests-checked.md): whether each changed test is as strict as before, a write that the store lost, and a small tenant that was refused more.
 - [checkers-tightened](checkers-tightened.md): what the audit used to let pass, and what it still cannot see.
 - [unstreamed-replies](unstreamed-replies.md): vLLM's two kinds of parser disagree, and a last token that left without its ending.
+- [a-declared-identity](a-declared-identity.md): a record in the store in place of an election, and digests of the files in place of watching for loads.
 - [an-attempt-that-is-only-slow](an-attempt-that-is-only-slow.md): failover on engines that do not repeat themselves.
 
 ## The code
@@ -506,8 +507,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The shipped client began a deadline only after it had parsed the body](bugs/bug-new-the-clients-deadline-began-late.md)
 - [A full engine was taken for hung, and its finished replies were held](bugs/bug-new-a-full-engine-was-taken-for-hung.md) (**partly fixed**)
 - [Loading an adapter failed a base reply that was right](bugs/bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
-- [An adapter's stream stands still while its engine has no free slot](bugs/bug-new-an-adapters-stream-waits-for-a-free-slot.md) (**open**)
-- [A load of somebody else's adapter threw away unstreamed replies](bugs/bug-new-an-unrelated-load-threw-away-replies.md) (**partly fixed**)
+- [An adapter's stream stands still while its engine has no free slot](bugs/bug-new-an-adapters-stream-waits-for-a-free-slot.md)
+- [A load of somebody else's adapter threw away unstreamed replies](bugs/bug-new-an-unrelated-load-threw-away-replies.md)
 - [With no generation prompt, a reply's role was not vLLM's](bugs/bug-new-a-replys-role-was-not-vllms.md)
 - [A test on vLLM failed on a slower machine, since a request waits for only a minute](bugs/bug-new-a-test-needed-a-quick-engine.md)
 - [A pod kept a prefill's memory after all requests had ended](bugs/bug-new-a-prefill-was-never-released.md)

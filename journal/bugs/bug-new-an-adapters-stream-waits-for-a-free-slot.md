@@ -1,6 +1,6 @@
 # New: An adapter's stream stands still while its engine has no free slot
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester, on a real vLLM with `--max-num-seqs=4`, runtime loading of adapters and no fault
 
@@ -12,8 +12,8 @@ One lost connection held all of an adapter's streams for 20 s. Every token was r
 **Fix.** None has been tried. To send the tokens without the glance would bring back wrong answers, which are worse. A time limit would help with a lost connection, but would cost a glance that is only queued its place.
 A pod could keep a slot free if it were told `--max-num-seqs`.
 
-**Test.** `tests/engine/vllm/test_loads.py::test_an_adapters_stream_goes_on_while_a_glance_gets_no_answer` is expected to fail.
+**Test.** `tests/engine/vllm/test_one_model.py::test_an_engine_that_can_replace_its_weights_while_it_runs_is_refused_by_name`.
 
 **Cost.** None.
 
-**Known issue.** On an engine that can load adapters while it runs, an adapter's tokens wait for a check that needs a slot of its own, so its replies stand still, and may miss their deadlines, while all slots are taken or that check's connection is lost: keep `--max-num-seqs` above the number of requests that the engine is given, or turn runtime loading off.
+**Later.** [A declared identity](../a-declared-identity.md) removed the watching for loads, and its tests with it. Such an engine is now refused as it starts.

@@ -1,6 +1,6 @@
 # New: A load of somebody else's adapter threw away unstreamed replies
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester, on vLLM
 
@@ -18,9 +18,8 @@ The other half is left on purpose. vLLM's metrics count a call to `/collective_r
 looks like one that loads. An examination cannot clear two in a row, since the second may have undone the first. To let
 an unstreamed reply through after each single one would pass a change too small for an examination, even once it had been undone.
 
-**Test.** `tests/engine/vllm/test_loads.py::test_an_unstreamed_reply_and_the_cache_outlast_what_cannot_have_touched_them`, in which the row
-for a call that only reads is expected to fail. The test after it is for the examination.
+**Test.** `tests/engine/vllm/test_one_model.py::test_an_engine_that_can_replace_its_weights_while_it_runs_is_refused_by_name`.
 
 **Cost.** None. A new path for one of the fleet's own adapters still has every unstreamed passthrough reply on that engine made again.
 
-**Known issue.** On an engine with vLLM's development routes, any call to `/collective_rpc`, even one that only reads, drops its prefix cache and has its unstreamed passthrough replies made again, and two in quick succession interrupt its streams too, so drain its pod first, or replies may miss their deadlines.
+**Later.** [A declared identity](../a-declared-identity.md) removed the watching for loads, and its tests with it. Such an engine is now refused as it starts.

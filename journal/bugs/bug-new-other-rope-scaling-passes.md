@@ -34,4 +34,6 @@ A tester of this fix found that loading any adapter brought the long prompts too
 **Cost.** At each start of an engine or its pod, a prefill of 4,000 tokens, or 8,000 in half precision, and three times that with no prefix cache: 0.2 to 1.8 s
 on the tests' model. The pod takes no work meanwhile. An engine that shows no start time pays it after each failed health check too. Each status and offer has about 130 more bytes.
 
-**Known issue.** Change RoPE scaling as you would the model, by stopping all nodes together: it can pass unnoticed in half precision, in a window of 1,032 tokens or fewer, or when a proxy swaps in an engine that shows no start time, and so can a sliding window of over 1,024 tokens that the engine's metrics do not show.
+**Later.** [A declared identity](../a-declared-identity.md) added a digest of the configuration files, which shows any such change that is made there.
+
+**Known issue.** RoPE scaling that is set by a flag, or in files that the pod cannot read, can pass unnoticed in half precision, in a window of 1,032 tokens or fewer, or when a proxy swaps in an engine that shows no start time, and so can such a sliding window of over 1,024 tokens that the engine's metrics do not show, so set both in `config.json` and declare `config_sha256`.

@@ -65,7 +65,7 @@ three quarters of the 32 do, is found only by the next examination. A load of we
 only once vLLM has answered it, so a look relies on the API server's doing that before it has passed on a later token and answered the look. With several API servers that is not certain.
 
 **Test.** `tests/engine/vllm/test_one_model.py`, in which
-`test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed` is expected to fail, and `tests/engine/vllm/test_loads.py`, in which `test_nor_does_an_adapter_that_is_loaded_from_the_same_path_and_put_back_at_once` is. The review's
+`test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed_from_afar` is expected to fail. The review's
 `engine_with_another_model_is_spliced_in` now exits with 0.
 
 **Cost.** Engines must be started with the same `--model` and precision, and the model changes only when all pods and schedulers stop
@@ -76,5 +76,6 @@ examination takes 0.4 s on a CPU. With no start time, each first token waits for
 (`tests/cluster/test_without_the_lab.py::test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_it`).
 The last check of each answer made a burst of 24 short adapter replies take about 14 s on a CPU, against 9 to 10.
 
-**Known issue.** Give each version of a model its own path, and restart an engine to change its weights: new weights at the same path
-are taken for the original if they move its logprobs by little more than its own rounding does, and a stream may keep tokens of an adapter that is loaded from the same path as its own and put back before two of the pod's checks in a row have seen it, which usually takes under a second, as may an unstreamed passthrough reply if that happens at any time while it is made.
+**Later.** [A declared identity](../a-declared-identity.md) replaced the election and the watching for loads. Files are digested, and an engine that can load weights is refused.
+
+**Known issue.** Where a pod cannot read its engine's files, new weights at the same path are taken for the original if they move its logprobs by little more than its own rounding does, so run each pod beside its engine and declare `weights_sha256`, which refuses an engine that cannot be checked.

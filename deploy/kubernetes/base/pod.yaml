@@ -40,7 +40,8 @@ template:
         ports:
           - { name: http, containerPort: 8000 }
           - { name: peers, containerPort: 7000 }
-        startupProbe: { httpGet: { path: /health, port: http }, periodSeconds: 2, failureThreshold: 150 }
+        # Only readiness depends on the engine, which a restart of the agent would not mend.
+        startupProbe: { httpGet: { path: /live, port: http }, periodSeconds: 2, failureThreshold: 150 }
         readinessProbe: { httpGet: { path: /health, port: http }, periodSeconds: 2, timeoutSeconds: 2 }
         livenessProbe: { httpGet: { path: /live, port: http }, timeoutSeconds: 5, failureThreshold: 6 }
         resources:

@@ -31,10 +31,10 @@ from numpy.typing import NDArray
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.errors import InputError
 from lanternfall.config.objectives import Objectives
-from lanternfall.engine.vllm.client import Generation, VllmClient
-from lanternfall.engine.vllm.errors import EngineError
-from lanternfall.engine.vllm.health import cache_metrics
-from lanternfall.engine.vllm.leases import LEASE_S, Handoff
+from lanternfall.engine.remote.client import Generation
+from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.remote.leases import LEASE_S, Handoff
+from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.protocol.sampling import Sampling
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 
@@ -132,7 +132,7 @@ async def describe(
 ) -> list[ProfileSetting]:
     """The settings that timings cannot give. Empty if the engine's metrics lack the size of its KV cache."""
     async with aclosing(_client(url, key)) as engine:
-        metrics = cache_metrics(await engine.metrics())
+        metrics = (await engine.metrics()).stats()
         if not (tokens := metrics.capacity_tokens):
             if peer_url or kv_bytes_per_token or usd_per_hour:
                 raise InputError(f"--engine {url} does not report the size of its KV cache, as vLLM does")

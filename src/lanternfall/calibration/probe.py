@@ -25,11 +25,11 @@ from msgspec import Struct
 
 from lanternfall.api.prompt.tokenizer import Tokenizer, load_tokenizer
 from lanternfall.calibration.fit import DecodePoint, Fit, Points, PrefillPoint, as_toml, describe, fit_phases
-from lanternfall.config.engines import endpoints_in
+from lanternfall.config.engines import endpoints_in, weights_are_fixed
 from lanternfall.config.errors import InputError
 from lanternfall.config.objectives import Objectives
+from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.vllm.client import KEY_VARIABLE, VllmClient
-from lanternfall.engine.vllm.errors import EngineError
 
 _TOKEN_IDS = range(100, 1000)  # Ordinary tokens, in any vocabulary.
 # New tokens, and the cached prefix before them, in 32nds of the longest context.
@@ -302,6 +302,10 @@ async def _examine(url: str, tokenizer: Path | None) -> _Engine:
     async with aclosing(VllmClient(url)) as client:
         try:
             await client.check()
+            if not weights_are_fixed(url) and (
+                why := await client.why_mutable(with_adapters=bool(client.adapters))
+            ):
+                raise EngineError(why)
             # The path is not resolved: in Hugging Face's cache it is a symlink, away from the files that belong
             # with it.
             tokenizer = (tokenizer or _find_tokenizer(client.model_source)).absolute()

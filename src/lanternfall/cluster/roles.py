@@ -10,7 +10,7 @@ import logging
 import signal
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
-from functools import cache, partial
+from functools import cache
 from time import monotonic
 from typing import Any, Protocol, cast
 
@@ -23,6 +23,7 @@ from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.local.supervisor import HURRY, Supervisor, SupervisorPipe
 from lanternfall.cluster.manifest import BootstrapConfig, keep_published
+from lanternfall.cluster.pods import pod_health, vllm_pod
 from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
 from lanternfall.cluster.store.rejoin import become_store
 from lanternfall.cluster.store.server import store_site
@@ -30,10 +31,10 @@ from lanternfall.config import plugins
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
-from lanternfall.engine.vllm.engine import VllmEngine
+from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls, starting_nodes
+from lanternfall.protocol.node import POD_ROLES, Node, NodeIO, engine_urls, starting_nodes
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall.records.live import live_records, recording
 from lanternfall.runtime.node import NodeRuntime
@@ -102,10 +103,6 @@ def check_up_can_run(fleet: Fleet) -> None:
         require_emulation("unless the fleet has `controllers = 0`, `up` emulates a cloud, which")
 
 
-def vllm_pod(io: NodeIO, config: ClusterConfig, url: str) -> Pod:
-    return Pod(io, config, partial(VllmEngine, url))
-
-
 def build_pod(
     setup: Setup, io: NodeIO, admin: AdminServer, pipe: SupervisorPipe
 ) -> tuple[Node, list[BackgroundJob], Reconfigure | None]:
@@ -114,7 +111,7 @@ def build_pod(
     node: Node
     reconfigure_frontend = None
     if url := engine_urls(config.fleet).get(io.me.name):
-        node = vllm_pod(io, config, url)
+        node = vllm_pod(io, config, url, setup.directory("disks", io.me.name), setup.launched_ms)
     elif config.fleet.pod_doors:
         node, reconfigure_frontend = require_emulation("a fleet with `pod_doors`").build_pod(setup, io, admin)
     else:
@@ -123,7 +120,7 @@ def build_pod(
     admin.offer("notice", lambda notice: pod.on_message(CLOUD_NODE, notice), Drain)
     admin.offer("jobs", lambda: pod.jobs_now)
     admin.offer("streams", lambda: len(pod.streams.by_attempt))
-    if isinstance(pod.engine, VllmEngine):
+    if isinstance(pod.engine, RemoteEngine):
         return pod, [pod.engine.watch(pod.reporter.send_status)], None
     emulation = find_emulation()
     return pod, [emulation.audit_pod(setup, pod, admin, pipe)] if emulation else [], reconfigure_frontend
@@ -261,9 +258,7 @@ async def _run_behind_admin_server(
         if isinstance(node, Gate):
             facts["capacity_bytes_per_s"] = {s.to_region: s.capacity_bytes_per_s for s in node.states()}
         if isinstance(node, Pod):
-            fault = node.engine.fault
-            facts["open"] = node.open and not fault
-            facts |= {"status": "unavailable", "fault": fault} if fault else {}
+            facts |= pod_health(node)
         if isinstance(node, Controller) and node.fault:
             facts |= {"status": "unavailable", "fault": node.fault}
         return facts | {"store": runtime.membership.in_touch}

@@ -1,9 +1,12 @@
 """The settings that a real engine's URL carries, since the engine does not report them."""
 
+from ipaddress import ip_address
 from typing import NamedTuple
 from urllib.parse import parse_qs, urlsplit
 
 from lanternfall.config.errors import InputError
+
+_OTHER_SETTINGS = ("device", "step_tokens", "model_dir", "weights")
 
 
 class EngineEndpoints(NamedTuple):
@@ -37,17 +40,40 @@ def step_tokens_in(url: str) -> int:
     return int(given)
 
 
+def weights_are_fixed(url: str) -> bool:
+    """From `http://host:8000?weights=fixed`: the operator's word that nothing replaces its weights or adapters."""
+    # Gain: an engine that has routes for loading weights can serve, as the studies need for `/reset_prefix_cache`.
+    # Why off: a load under a running reply would not be noticed. Turn on: only where nobody calls those routes.
+    # See journal/a-declared-identity.md.
+    if (given := _settings_in(url).get("weights")) not in ("fixed", None):
+        raise InputError(f"`weights` of engine {url} can only be `fixed`")
+    return given is not None
+
+
+def model_dir_in(url: str) -> str | None:
+    """From `http://host:8000?model_dir=/mnt/model`: where its pod can read its model's files. Empty for nowhere."""
+    return _settings_in(url).get("model_dir")
+
+
+def is_local(url: str) -> bool:
+    """Whether the engine is on its pod's machine."""
+    host = urlsplit(url).hostname or ""
+    try:
+        return ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
 def endpoints_in(url: str) -> EngineEndpoints:
     """From `http://host:8000?kv_events=5557&kv_replay=5558`. Each is a port on that host, or a ZeroMQ address."""
     parts = urlsplit(url)
-    given = {
-        name: value for name, value in _settings_in(url).items() if name not in ("device", "step_tokens")
-    }
+    given = {name: value for name, value in _settings_in(url).items() if name not in _OTHER_SETTINGS}
     host = f"[{parts.hostname}]" if ":" in (parts.hostname or "") else parts.hostname
     for name, value in given.items():
         if name not in ("kv_events", "kv_replay") or "kv_events" not in given:
             raise InputError(
-                f"engine {url} may have only `kv_events`, `kv_replay` with that, `device` and `step_tokens`"
+                f"engine {url} may have only `kv_events`, `kv_replay` with that, "
+                "`device`, `step_tokens`, `model_dir` and `weights`"
             )
         if value.isdecimal():
             given[name] = f"tcp://{host}:{value}"

@@ -23,6 +23,7 @@ BYTES_PER_S_PER_GBPS = 125_000_000
 DEFAULT_PROFILE = "default"
 STORE_COUNTS = (1, 3, 5)  # Odd, for a majority. Each node has everything, and NATS keeps at most five copies.
 _REAL_ENGINES_ADMISSION_WAIT_S = 60.0
+_Sha256 = Annotated[str, Meta(pattern="^([0-9a-f]{64})?$")]
 
 
 class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -121,6 +122,9 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     profiles: dict[str, Profile] = field(default_factory=lambda: {DEFAULT_PROFILE: Profile()})
     tenants: tuple[Tenant, ...] = (Tenant(name="default"),)
     model: str = "lanternfall"
+    revision: str = ""  # Any name for this version of the model. Other weights need another.
+    config_sha256: _Sha256 = ""  # Of its configuration files, as in docs/engines.md.
+    weights_sha256: _Sha256 = ""
     tokenizer: str | None = None  # The path of a tokenizer.json.
     chat_template: str | None = None  # The path of a Jinja template.
     # Gain: clients can use them; not measured. Why off: the engines must have them. Turn on: for each that they
@@ -158,6 +162,9 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
             chat_template=self.chat_template,
             adapters=self.adapters,
             parses_reasoning=self.engines_parse_reasoning,
+            revision=self.revision,
+            config_sha256=self.config_sha256,
+            weights_sha256=self.weights_sha256,
         )
         return {model.name: model}
 

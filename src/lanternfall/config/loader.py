@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.config.engines import device_in, endpoints_in, step_tokens_in
+from lanternfall.config.engines import device_in, endpoints_in, step_tokens_in, weights_are_fixed
 from lanternfall.config.errors import InputError
 from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, STORE_COUNTS, Fleet
@@ -174,6 +174,7 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
                 endpoints_in(url)
                 device_in(url)
                 step_tokens_in(url)
+                weights_are_fixed(url)
             except InputError as error:
                 yield f"`regions[{index}].engines`: {error}"
     if {"", fleet.model} & set(fleet.adapters):

@@ -27,3 +27,13 @@ class ModelSpec(Struct, frozen=True, kw_only=True):
     chat_template: str | None  # The path of a Jinja template.
     adapters: tuple[str, ...]  # The LoRA adapters that clients may name.
     parses_reasoning: bool  # Whether its engines are said to run with a reasoning parser.
+    # Its identity, as far as that is declared. Engines must match the digests, and each other.
+    revision: str = ""
+    config_sha256: str = ""
+    weights_sha256: str = ""
+
+    @property
+    def declaration(self) -> tuple[str, ...]:
+        """Returns what is declared of its identity, which is empty if nothing is."""
+        declared = self.revision, self.config_sha256, self.weights_sha256
+        return declared if any(declared) else ()

@@ -14,6 +14,9 @@ from lanternfall.config.tenants import Tenant
 LIVE_KEYS = ("tenants", "objectives")
 _FIXED_KEYS = (
     "model",
+    "revision",
+    "config_sha256",
+    "weights_sha256",
     "tokenizer",
     "chat_template",
     "stores",
@@ -77,9 +80,12 @@ def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:
     """
     profile = fleet.default_profile
     model = fleet.model, fleet.adapters, fleet.engines_parse_reasoning, fleet.has_real_engines
+    declared = [each for spec in fleet.model_named.values() for each in spec.declaration]
     cache = fleet.cache_shrink, profile.kv_bytes_per_token, profile.layers
     return (
-        blake2s(msgspec.json.encode([model, cache, fleet.stores]) + alphabet, digest_size=8).hexdigest()
+        blake2s(
+            msgspec.json.encode([model, cache, fleet.stores, *declared]) + alphabet, digest_size=8
+        ).hexdigest()
         + text_digest
     )
 

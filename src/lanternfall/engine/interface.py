@@ -20,7 +20,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.native.decoding import Frames
-from lanternfall.protocol.identity import EngineModel
+from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.reply import Delta, EngineFailure
 from lanternfall.protocol.serving import (
     CacheHit,
@@ -45,8 +45,10 @@ class Capabilities:
     # cached prefix or a running context must first have a one-token request run on it.
     exports_at_once: bool
     crosses_links: bool = True  # Its exports pass through the agent, which can meter them onto a link.
-    # It is a real server: its role is fixed, and its cache hit is only an estimate until a reply ends.
-    is_external: bool = False
+    knows_hits: bool = True  # Otherwise a cache hit is only an estimate until its reply ends.
+    queues_prefills: bool = False  # A prefill may wait inside it for a free slot, for any length of time.
+    stores_blocks: bool = True  # It can be given KV cache outside any request, with `store`.
+    changes_role: bool = True  # Otherwise its role is set where it is started.
 
 
 @dataclass(slots=True, eq=False)
@@ -123,7 +125,7 @@ class Engine(ABC, Generic[S]):
         """Whether it is still being examined for the first time, with no sign of a fault."""
         return False
 
-    def model(self) -> EngineModel | None:
+    def model(self) -> ServedModel | None:
         """What a real engine serves, once it has shown that."""
         return None
 

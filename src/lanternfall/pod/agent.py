@@ -299,6 +299,14 @@ class Pod(PodNode):
     def jobs_now(self) -> int:
         return len(self.jobs.by_attempt) + len(self.streams.by_attempt)
 
+    def why_unavailable(self) -> str:
+        """Says why it can take no new work. Empty if it can, as far as it knows."""
+        if self.engine.fault:
+            return self.engine.fault
+        if self.open:
+            return ""
+        return "it is draining" if self._leaving else "it is changing its role"
+
     def usage(self) -> Usage:
         """A cache handover counts as a job, since the controller ends a leaving pod that has none."""
         return self.reporter.usage(self.jobs_now + self._cache_handover.is_running, self._term)
@@ -361,7 +369,7 @@ class Pod(PodNode):
         self.migrations_from_s = min(self.migrations_from_s, self.io.now_s() + keeps_for_s)
 
     def _could_serve_as(self, role: PodRole) -> bool:
-        if self.engine.capabilities.is_external:  # A real engine's role is set where it is started.
+        if not self.engine.capabilities.changes_role:
             return False
         return self.config.fleet.profile_of(self.io.me.region, role).engine == self.profile.engine
 

@@ -85,9 +85,9 @@ class Jobs:
         self._unanswered.pop(sender, None)
 
     def _is_only_slow(self, job: Job, now_s: float) -> bool:
-        """A real engine may queue a prompt for any time, and would put another attempt at the back of its queue."""
+        """An engine may queue a prompt for any time, and would put another attempt at the back of its queue."""
         reply = job.offer.reply
-        is_in_engine = self._engine.capabilities.is_external and job.phase is Phase.PREFILLING
+        is_in_engine = self._engine.capabilities.queues_prefills and job.phase is Phase.PREFILLING
         return is_in_engine and reply is not None and now_s < job.offered_s + reply.deadline_in_s
 
     def on_peer_down(self, name: str) -> None:
@@ -151,7 +151,7 @@ class Jobs:
         reused_tokens = sequence.cached_blocks * BLOCK_TOKENS
         answer = Granted(offer.attempt, 0.0, blocks_for(offer.context_tokens), 0, reused_tokens)
         answer.host_tokens = sequence.host_blocks * BLOCK_TOKENS
-        answer.estimated = self._engine.capabilities.is_external
+        answer.estimated = not self._engine.capabilities.knows_hits
         expires_s = now_s + offer.timeout_s + EXPIRY_GRACE_S  # Until it is granted, however late it is due.
         subscribers = self._pod.kv_publisher.subscribers_for(self._pod.region_of(offer.scheduler))
         job = Job(offer, downstream, sequence, now_s, answer, expires_s, subscribers, offer.have_blocks)

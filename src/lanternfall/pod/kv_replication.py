@@ -63,7 +63,7 @@ class CacheHandover:
         return self._exports > 0 or (self._left_blocks > 0 and not self._pod.kept.is_empty)
 
     def start(self) -> None:
-        if not self._has_started and not self._engine.capabilities.is_external:
+        if not self._has_started and self._engine.capabilities.stores_blocks:
             self._has_started = True
             self._left_blocks = _SHARE_OF_MEMORY * self._pod.kept.capacity_blocks
             self._tick(0)

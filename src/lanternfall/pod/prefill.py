@@ -290,9 +290,9 @@ class PrefillScheduler:
             self._observe(1.0)
 
     def _worst_slowdown_beside(self, batch: PrefillBatch) -> float:
-        """A real engine keeps a batch waiting while its slots are full. Its streams show that it still runs."""
+        """An engine may keep a batch waiting while its slots are full. Its streams show that it still runs."""
         steps = self._steps - batch.started_steps
-        if not (self.engine.capabilities.is_external and self._streams and steps > 0):
+        if not (self.engine.capabilities.queues_prefills and self._streams and steps > 0):
             return math.inf
         step_s = max(
             (self._steps_at_s - batch.started_s) / steps, _FULL_ENGINE_TPOTS * self.objectives.tpot_s

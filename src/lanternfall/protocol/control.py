@@ -9,7 +9,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, field
 
-from lanternfall.protocol.identity import EngineModel
+from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.message import Amount, Id, Message, Quantity
 
@@ -52,7 +52,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     lent_s: Quantity = 0.0  # What its streams' slack adds to the spare time of each decode step.
     # Set by a scheduler of its region: how long its stalls last, while it stands still for more time than it runs.
     stall_s: Quantity = 0.0
-    model: EngineModel | None = None  # A real engine's, once it has shown it.
+    model: ServedModel | None = None  # A real engine's, once it has shown it.
     # Set by a scheduler of its region: it has only just woken from a long stall, and may be about to stall again.
     is_waking: bool = False
     # One of its replies needs quicker steps than it would keep beside other tenants' work.

@@ -108,6 +108,8 @@ class Request:
     may_defer: bool = False  # Its call had a long enough deadline for that, before earlier tries used some.
     model: str = ""  # A key of `Fleet.model_named`.
     recovery: Recovery = Recovery.CONTINUE  # That model's.
+    # Of the weights that make its reply, once it has been offered: see `ServedModel.id_with`. A resume brings it.
+    identity: int = 0
 
     @property
     def is_passthrough(self) -> bool:

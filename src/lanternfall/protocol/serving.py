@@ -16,7 +16,6 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from lanternfall.config.models import Recovery
-from lanternfall.protocol.identity import EngineModel
 from lanternfall.protocol.message import Amount, Bulk, Id, Message, Quantity, Seconds, TokenCount
 from lanternfall.protocol.reply import Delta, EngineFailure
 from lanternfall.protocol.request import RenderedPrompt
@@ -112,7 +111,7 @@ class Offer(Message, tag="Offer"):
     adapter: str = ""  # The LoRA adapter that computes its KV cache, if any.
     # If its deadline is near: it must be decoding within this long to be sure of finishing.
     needed_in_s: Seconds | None = None
-    model: EngineModel | None = None  # The fleet's, if its engines are real. A pod with another declines.
+    identity: Id = 0  # As in `Request`. A pod with another declines.
     # For a recovery: how soon another pod would have prefilled it, which declined only because of its queue.
     rival_in_s: Seconds | None = None
     may_claim_room: bool = True  # For a recovery: a pod that declines it keeps new work out of its way.

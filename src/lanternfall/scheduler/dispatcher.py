@@ -70,7 +70,7 @@ class Dispatcher:
 
     def _recover(self, stream: Stream, urgency: Urgency, due_s: float, now_s: float) -> None:
         request = stream.request
-        may_start = not may_contradict(stream, now_s)
+        may_start = not may_contradict(stream)
         if not (may_start or stream.hedge):
             self._lifecycle.fail(stream, UNKNOWN_EXTENT)
             return

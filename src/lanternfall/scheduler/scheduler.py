@@ -212,7 +212,7 @@ class Scheduler(Node):
         self.pool.reachability.probe_other_regions()
 
     def engines_repeat_themselves(self) -> bool:
-        model = self.cluster_state.fleet_model.model
+        model = self.cluster_state.models.named.get(self.config.fleet.model)
         return model is not None and model.repeats_itself
 
     def reply_so_far(self, request: Request) -> bytes:

@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.engine.vllm.health import HUNG_S, QUIET_S
+from lanternfall.engine.remote.health import HUNG_S, QUIET_S
 from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
 from lanternfall_lab.fuzz.api.world import World, run_in_virtual_time
 from tests.api.rig import completion

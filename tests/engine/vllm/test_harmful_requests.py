@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from lanternfall.engine.vllm import health
+from lanternfall.engine.remote import health
 from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
 from lanternfall_lab.fuzz.api.world import run_in_virtual_time
 from tests.api.rig import completion, eventually

@@ -17,8 +17,9 @@ import zmq.asyncio
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.engines import endpoints_in
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.vllm import kv_cache
-from lanternfall.engine.vllm.kv_cache import BlockIndex, CacheIndex
+from lanternfall.engine.remote.cache_index import CacheIndex
+from lanternfall.engine.vllm import kv_events
+from lanternfall.engine.vllm.kv_events import BlockIndex
 from lanternfall.protocol.tokens import BLOCK_BYTES, PrefixHasher
 from tests.api.rig import eventually
 from tests.engine.vllm.rig import wrapping
@@ -44,6 +45,12 @@ def stored(prompt: int, first: int = 0, end: int = 32, root: bytes = ROOT) -> di
     }
 
 
+def in_group(event: dict[str, Any], group: int, kind: str, kept_blocks: int = 32) -> dict[str, Any]:
+    """A group that keeps only its last blocks still sends all the tokens."""
+    kept = {name: event[name][-kept_blocks:] for name in ("block_hashes", "extra_keys")}
+    return event | kept | {"group_idx": group, "kv_cache_spec_kind": kind}
+
+
 def removed(prompt: int, first: int, medium: str = "GPU") -> list[Any]:
     """In the older form."""
     return ["BlockRemoved", [100 * prompt + block for block in range(31, first - 1, -1)], medium]
@@ -60,7 +67,7 @@ class Rig:
         self.socket.bind(self.endpoints.events)
 
     async def subscribe(self) -> None:
-        subscriber = kv_cache.EventSubscriber(self.endpoints, self.index.apply)
+        subscriber = kv_events.EventSubscriber(self.endpoints, self.index.apply)
         self.tasks.append(asyncio.create_task(subscriber.keep_receiving()))
         await self.socket.recv()
 
@@ -91,7 +98,7 @@ class Rig:
 
 @pytest.fixture
 async def rig(monkeypatch) -> AsyncIterator[Rig]:
-    monkeypatch.setattr(kv_cache, "SILENCE_S", 600)
+    monkeypatch.setattr(kv_events, "SILENCE_S", 600)
     with TemporaryDirectory() as folder:  # A socket's path must be short.
         rig = Rig(folder)
         yield rig
@@ -125,7 +132,7 @@ async def test_what_came_before_the_pod_and_what_was_dropped_are_replayed(rig):
 
 
 async def test_a_last_batch_that_was_dropped_is_found_after_a_silence(rig, monkeypatch):
-    monkeypatch.setattr(kv_cache, "SILENCE_S", 0.05)
+    monkeypatch.setattr(kv_events, "SILENCE_S", 0.05)
     await rig.subscribe()
     await rig.publish(stored(0))
     await rig.shows(4)
@@ -145,7 +152,7 @@ async def test_after_a_loss_for_good_nothing_older_is_believed(rig, skipped):
 
 async def test_a_socket_that_dies_without_a_word_is_replaced(rig, monkeypatch):
     """As when a machine on the way has forgotten the connection."""
-    monkeypatch.setattr(kv_cache, "SILENCE_S", 0.05)
+    monkeypatch.setattr(kv_events, "SILENCE_S", 0.05)
     path, relays = rig.endpoints.events.removeprefix("ipc://"), list[asyncio.Task[Any]]()
     writers = list[asyncio.StreamWriter]()
 
@@ -215,3 +222,17 @@ async def test_where_engines_hand_off_only_blocks_of_the_present_era_are_followe
     rig.index.start_era(b"new")
     await rig.publish(stored(1, root=ROOT + b"old"), stored(2, root=ROOT + b"new"))
     await rig.shows(0, 0, 4)
+
+
+@pytest.mark.parametrize("kept_blocks", [2, 32])
+@pytest.mark.parametrize("kind", ["sliding_window", "mamba"])
+async def test_of_several_kinds_of_layer_those_that_keep_every_block_are_followed(rig, kind, kept_blocks):
+    await rig.subscribe()
+    for prompt in (0, 1):
+        sparse = in_group(stored(prompt), 0, kind, kept_blocks)
+        await rig.publish(sparse, *[in_group(stored(prompt), group, "full_attention") for group in (1, 2)])
+    await rig.shows(4, 4)
+    await rig.publish([*removed(0, 0), 0], [*removed(1, 16), 1])
+    await rig.shows(4, 2)
+    await rig.publish([*removed(0, 0), 1])
+    await rig.shows(0, 2)

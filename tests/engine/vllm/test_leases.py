@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from lanternfall.engine.vllm import client, lease_meter, leases
-from lanternfall.engine.vllm.lease_meter import LeaseMeter
+from lanternfall.engine.remote import client, lease_meter, leases
+from lanternfall.engine.remote.lease_meter import LeaseMeter
 from lanternfall.protocol.serving import Blocks
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from tests.api.rig import Site, completion, eventually

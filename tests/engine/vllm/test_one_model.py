@@ -4,19 +4,20 @@ import asyncio
 from contextlib import closing, suppress
 from functools import partial
 from random import Random
+from unittest import mock
 from urllib.parse import urlsplit
 
 import pytest
-from msgspec.structs import replace
 
+from lanternfall.cluster.pods import pod_health
 from lanternfall.config.objectives import Objectives
-from lanternfall.engine.vllm import health
-from lanternfall.engine.vllm.client import Generation, VllmClient
-from lanternfall.engine.vllm.errors import EngineAway
-from lanternfall.protocol.identity import EngineModel
+from lanternfall.engine.remote import health
+from lanternfall.engine.remote.client import Generation
+from lanternfall.engine.remote.errors import EngineAway
+from lanternfall.engine.vllm import fingerprint
+from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.protocol.sampling import Sampling
-from lanternfall.scheduler.fleet_model import FleetModel
-from lanternfall_lab.emulation.fake_vllm import LOADED_TOKEN, reply_to
+from lanternfall_lab.emulation.fake_vllm import reply_to
 from tests.api.rig import completion, eventually
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
@@ -53,8 +54,9 @@ async def test_an_engine_that_comes_back_with_another_model_serves_nothing(rig, 
 
 
 async def test_a_pod_that_starts_on_another_model_gets_no_work_from_any_scheduler(rig):
-    rig.engines[1].model_source, rig.engines[1].weights = "maker/other", 1
+    vars(rig.engines[1]).update(model_source="maker/other", weights=1, first_scoring_s=0.3)
     await rig.start()
+    assert [pod_health(pod)["open"] for pod in rig.pods] == [True, False]
     for site in rig.sites:
         seen = site.core.cluster_state.pods
         await eventually(lambda seen=seen: seen["us-east-pod-0"].usable and not seen["us-east-pod-1"].usable)
@@ -173,34 +175,62 @@ async def test_what_was_learned_of_an_engine_is_forgotten_when_a_proxy_swaps_ano
 
 ADAPTED = GREEDY | {"model": "adapter"}
 OTHER_ADAPTERS = {"at another path": {"adapter_source": "maker/other"}, "at the same path": {}}
+MUTABLE = {
+    "VLLM_SERVER_DEV_MODE": {"weight_loads": 0},
+    "VLLM_ALLOW_RUNTIME_LORA_UPDATING": {"reloads_adapters": True},
+}
+
+
+def shown_by(pod, name=""):
+    return pod.engine._identity._shown[name]
 
 
 @pytest.mark.parametrize("other", OTHER_ADAPTERS.values(), ids=OTHER_ADAPTERS)
-async def test_an_adapter_that_is_loaded_over_another_serves_nothing_and_the_base_model_goes_on(rig, other):
+async def test_an_engine_that_comes_back_with_another_adapter_serves_only_its_base_model(rig, other):
     del rig.engines[1]
-    rig.set_all(reloads_adapters=True)
     site = await rig.start(adapters=("adapter",))
     assert outcome(await site.run(ADAPTED)) == reply_to(ADAPTED)
     salt = rig.calls[0]["cache_salt"]
-    rig.set_all(adapter_weights=1, **other)
+    rig.set_all(adapter_weights=1, started_s=2e9, **other)
     response = (await site.open(ADAPTED | {"stream": False})).response
     assert "another adapter" in (await response.aread()).decode()
     assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
-    rig.set_all(adapter_weights=0, adapter_source="maker/adapter")
+    rig.set_all(adapter_weights=0, adapter_source="maker/adapter", started_s=3e9)
+    await eventually(lambda: rig.pods[0].engine.model().adapters)
     assert outcome(await site.run(ADAPTED)) == reply_to(ADAPTED)
-    assert rig.calls[-1]["cache_salt"] != salt  # The other one has left KV cache under that.
+    assert rig.calls[-1]["cache_salt"] != salt  # The other one may have left KV cache under that.
 
 
-@pytest.mark.parametrize(
-    "route", [{"reloads_adapters": True}, {"weight_loads": 0}], ids=["adapters", "weights"]
-)
-async def test_a_new_pod_uses_no_cache_that_was_left_in_an_engine_which_can_load_other_weights(rig, route):
-    """Each engine has a pod that has just started, and neither can know the salts of one before it."""
-    rig.set_all(**route)
-    await rig.start(adapters=("adapter",))
-    for pod in rig.pods:
-        await pod.engine._client.prefill(bytes(8), b"salt")
-    assert len({b"salt".hex(), *[call["cache_salt"] for call in rig.calls]}) == 3
+@pytest.mark.parametrize(("variable", "route"), MUTABLE.items(), ids=MUTABLE)
+async def test_an_engine_that_can_replace_its_weights_while_it_runs_is_refused_by_name(rig, variable, route):
+    vars(rig.engines[1]).update(route)
+    site = await rig.start(adapters=("adapter",))
+    assert f"without {variable}" in rig.pods[1].why_unavailable()
+    replies = await asyncio.gather(*[site.run(body) for body in [GREEDY, ADAPTED] * 4])
+    assert list(map(outcome, replies)) == [reply_to(GREEDY), reply_to(ADAPTED)] * 4
+    assert not rig.engines[1].calls
+
+
+@pytest.mark.parametrize(("variable", "route"), MUTABLE.items(), ids=MUTABLE)
+async def test_so_is_one_that_is_restarted_that_way(rig, variable, route):
+    del rig.engines[1]
+    site = await rig.start(adapters=("adapter",))
+    rig.set_all(started_s=2e9, **route)
+    heard = asyncio.create_task(site.run(ADAPTED))
+    await eventually(lambda: variable in rig.pods[0].engine.fault)
+    assert not heard.done() or not heard.result().tokens
+    heard.cancel()
+
+
+async def test_routes_that_load_adapters_do_not_matter_to_a_fleet_that_has_none(rig):
+    rig.set_all(reloads_adapters=True)
+    assert outcome(await (await rig.start()).run(GREEDY)) == reply_to(GREEDY)
+
+
+async def test_an_operator_may_promise_that_nobody_calls_those_routes(rig):
+    rig.set_all(reloads_adapters=True, weight_loads=0)
+    rig.url_query = "?weights=fixed"
+    assert outcome(await (await rig.start(adapters=("adapter",))).run(ADAPTED)) == reply_to(ADAPTED)
 
 
 async def test_an_examination_would_show_a_setting_that_acts_only_on_long_contexts(rig):
@@ -263,7 +293,7 @@ async def test_engines_are_not_told_apart_because_rounding_builds_up_over_every_
         engine.repeats_itself = False
         engine.rounding = lambda ids, number=number: Random(f"{number}{ids}").gauss() * (len(ids) > 1000)
     await rig.start()
-    one, other = [pod.engine.model() for pod in rig.pods]
+    one, other = map(shown_by, rig.pods)
     assert one.long_logprobs and not other.difference_from(one)
 
 
@@ -392,65 +422,12 @@ async def test_engines_with_different_adapters_under_one_name_give_one_reply(rig
     assert len({tuple(each.tokens) for each in replies}) == 1 and replies[0].ending == "length"
 
 
-async def test_a_reply_does_not_complete_if_its_adapter_was_replaced_while_it_ran(rig):
-    del rig.engines[1]
-    rig.set_all(reloads_adapters=True)
-    site, body = await rig.start(adapters=("adapter",)), ADAPTED | {"max_tokens": 200}
-    rig.set_all(token_s=0.01)
-    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
-    rig.set_all(adapter_weights=1, token_s=0.0)
-    assert (await heard.until()).ending == "engine_error"
-
-
-@pytest.mark.parametrize("what", ["weights", "adapter_weights"])
-async def test_plain_sampling_does_not_complete_with_tokens_that_were_made_after_a_load(
-    rig, monkeypatch, what
-):
-    """The pod's verdict is waited for. If that is slow, another engine may rightly complete the reply."""
-    monkeypatch.setattr("lanternfall.scheduler.streams.lifecycle._TIMEOUT_S", 60)
-    rig.set_all(repeats_itself=False, reloads_adapters=True, weight_loads=0, loads_reach_streams=True)
-    site = await rig.start(adapters=("adapter",))
-    rig.set_all(token_s=0.01)
-    body = completion(2000) | ({} if what == "weights" else {"model": "adapter"})
-    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
-    engine = next(engine for engine in rig.engines if engine.calls)
-    vars(engine).update({what: 1, "weight_loads": int(what == "weights")})
-    rig.set_all(token_s=0.0)
-    assert ((await heard.until()).ending, LOADED_TOKEN in heard.tokens) == ("engine_error", False)
-
-
-@pytest.mark.parametrize("what", ["weights", "adapter_weights"])
-async def test_nor_does_it_if_its_pod_gives_no_verdict_and_another_engine_goes_on(rig, monkeypatch, what):
-    async def never(*_):
-        await asyncio.Future()
-
-    rig.set_all(repeats_itself=False, reloads_adapters=True, weight_loads=0, loads_reach_streams=True)
-    site = await rig.start(adapters=("adapter",))
-    rig.set_all(token_s=0.01)
-    body = completion(2000) | ({} if what == "weights" else {"model": "adapter"})
-    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
-    number = int(bool(rig.engines[1].calls))
-    monkeypatch.setattr(rig.pods[number].engine._health, "_examine", never)
-    monkeypatch.setattr(rig.pods[number].engine._health, "_glance", never)
-    vars(rig.engines[number]).update({what: 1, "weight_loads": int(what == "weights")})
-    rig.set_all(token_s=0.0)
-    assert ((await heard.until()).ending, LOADED_TOKEN in heard.tokens) == ("length", False)
-
-
-async def test_a_reply_goes_on_if_the_same_weights_are_loaded_again(rig):
-    rig.set_all(weight_loads=0, token_s=0.01)
-    site, body = await rig.start(), completion(200, temperature=0)
-    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
-    rig.set_all(weight_loads=1, token_s=0.0)
-    assert (outcome(await heard.until()), len(rig.calls)) == (reply_to(body), 1)
-
-
 @pytest.mark.parametrize("repeats_itself", [True, False], ids=["float32", "bfloat16"])
 async def test_only_an_engine_in_half_precision_has_its_rounding_allowed_for(rig, repeats_itself):
     rig.engines[0].repeats_itself = repeats_itself
     rig.engines[1].repeats_itself, rig.engines[1].weights = False, 2**-5
     await rig.start()
-    one, other = [pod.engine.model() for pod in rig.pods]
+    one, other = map(shown_by, rig.pods)
     assert bool(other.difference_from(one)) == one.repeats_itself == repeats_itself
 
 
@@ -460,14 +437,11 @@ async def test_engines_are_not_told_apart_because_rounding_sends_some_prompts_to
     rig.engines[1].rounding = lambda prompt: 0.8 if sum(prompt[:2]) % 3 == unlucky else 0.02
     await rig.start(adapters=("adapter",))
     await eventually(lambda: all(pod.engine.model().adapters for pod in rig.pods))
-    one, other = [pod.engine.model() for pod in rig.pods]
-    assert not (
-        other.difference_from(one) or other.adapters["adapter"].difference_from(one.adapters["adapter"])
-    )
+    assert not any(pod.engine.fault for pod in rig.pods)
 
 
 async def test_an_examination_spoils_no_top_logprobs_of_the_replies_beside_it(rig):
-    rig.set_all(reloads_adapters=True, has_render_route=False)
+    rig.set_all(has_render_route=False)
     site = await rig.start(adapters=("adapter",))
     assert outcome(await site.run(ADAPTED)) == reply_to(ADAPTED)
     assert not any(engine.spoils_top_logprobs for engine in rig.engines)
@@ -478,24 +452,12 @@ async def test_nor_can_a_tenant_spoil_them(rig):
     assert (response.status_code, b"logprob_token_ids" in await response.aread()) == (400, True)
 
 
-async def test_one_odd_measurement_of_an_adapter_ends_no_reply(rig):
-    del rig.engines[1]
-    rig.set_all(reloads_adapters=True, token_s=0.01)
-    site, body = await rig.start(adapters=("adapter",)), ADAPTED | {"max_tokens": 100}
-    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
-    seen = []
-    rig.set_all(rounding=lambda prompt: 0.0 if prompt in seen else seen.append(prompt) or 0.8, token_s=0.0)
-    assert (outcome(await heard.until()), len(rig.calls)) == (reply_to(body), 1)
-
-
-@pytest.mark.xfail(
-    strict=True, reason="No route shows an engine's weights, and rounding hides so small a change."
-)
-async def test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed(rig):
+@pytest.mark.xfail(strict=True, reason="Its pod cannot read its files, and rounding hides so small a change.")
+async def test_a_change_of_weights_that_is_as_small_as_the_engines_rounding_is_noticed_from_afar(rig):
     rig.set_all(repeats_itself=False)
     rig.engines[1].weights = 0.01
     await rig.start()
-    one, other = [pod.engine.model() for pod in rig.pods]
+    one, other = map(shown_by, rig.pods)
     assert other.difference_from(one)
 
 
@@ -512,14 +474,13 @@ async def test_a_light_fine_tune_at_the_same_path_serves_nothing(rig, repeats_it
     assert pod.engine.fault
 
 
-async def test_a_scheduler_that_restarts_takes_the_oldest_model_and_remembers_it(rig):
-    await rig.start()
-    load, memory = rig.pods[0].reporter.load(), FleetModel()
-    old = replace(load, model=EngineModel("old", (), None, age_s=100))
-    new = replace(load, model=EngineModel("new", (), None, age_s=10))
-    memory.judge(new, 0.0)
-    assert not memory.is_settled(0.1)
-    assert (memory.judge(old, 0.1).open, memory.judge(new, 0.2).open) == (True, False)
-    # The old model's pods are long gone.
-    assert not memory.judge(replace(new, model=replace(new.model, age_s=1010)), 1000.0).open
-    assert memory.for_offer(1000.0).age_s == pytest.approx(1099.9)
+async def test_an_adapter_that_the_fleet_does_not_serve_costs_no_examination_and_no_cache(rig, monkeypatch):
+    del rig.engines[1]
+    rig.set_all(adapter_slots=4)
+    site, (engine,) = await rig.start(adapters=("adapter",)), rig.engines
+    await site.run(GREEDY)
+    monkeypatch.setattr(fingerprint, "identify", examine := mock.AsyncMock(wraps=fingerprint.identify))
+    engine.other_adapters = ["theirs"]
+    await eventually(lambda: "theirs" in rig.pods[0].engine._client.adapters)
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+    assert (examine.called, len({call["cache_salt"] for call in engine.calls})) == (False, 1)

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.loader import problems
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.vllm.kv_cache import CacheIndex
+from lanternfall.engine.remote.cache_index import CacheIndex
 from lanternfall.protocol.tokens import PrefixHasher
 from tests.engine.vllm.rig import wrapping
 

@@ -10,8 +10,7 @@ from msgspec.structs import replace
 
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.reply.transcript import Transcript
-from lanternfall.engine.vllm import client
-from lanternfall.engine.vllm.errors import NoSpareSlot
+from lanternfall.engine.vllm import client, wire
 from lanternfall.protocol.serving import Attach, Offer, PassthroughDeltas, TokenFrame
 from lanternfall_lab.emulation import fake_vllm
 from lanternfall_lab.emulation.fake_vllm import choice_for, reply_to, whole_choice_for
@@ -70,7 +69,7 @@ async def test_with_no_generation_prompt_a_reply_has_the_last_messages_role(rig,
 async def test_a_reply_that_is_not_streamed_is_the_engines_own_whole_answer(
     rig, monkeypatch, caches_prefixes
 ):
-    monkeypatch.setattr(client, "_PIECE_BYTES", 3)  # So that it takes several messages.
+    monkeypatch.setattr(wire, "_PIECE_BYTES", 3)  # So that it takes several messages.
     rig.set_all(whole_tool="find_user", caches_prefixes=caches_prefixes)
     site = await rig.start()
     body = AGENT | {"stream": False, "n": 2, "seed": 3, "return_token_ids": False}
@@ -342,6 +341,7 @@ async def test_a_streamed_chat_outlives_a_fetch_that_fails_after_its_opening(rig
 
 async def test_an_adapter_that_was_unloaded_still_has_its_slot(rig):
     rig.set_all(reloads_adapters=True)
+    rig.url_query = "?weights=fixed"
     site = await rig.start(adapters=("adapter",))
     assert (await site.run(completion(model="adapter"))).ending == "length"
     calls = rig.calls
@@ -349,81 +349,6 @@ async def test_an_adapter_that_was_unloaded_still_has_its_slot(rig):
     response = (await site.open(completion(model="adapter", stream=False))).response
     assert (response.status_code, "--max-loras" in response.text, rig.calls) == (502, True, calls)
     assert (await site.run(completion())).ending == "length"
-
-
-@pytest.mark.parametrize("ends_at_once", [False, True])
-async def test_no_reply_completes_that_ran_beside_an_adapter_while_the_last_slot_was_filled(
-    rig, ends_at_once
-):
-    del rig.engines[1]
-    rig.set_all(reloads_adapters=True, token_s=0.03)
-    site = await rig.start(adapters=("adapter",))
-    streams = [await site.open(completion(300, **fields)) for fields in ({}, {"model": "adapter"})]
-    for each in streams:
-        await each.until(lambda heard: heard.tokens)
-    rig.set_all(other_adapters=["next"], token_s=0.0 if ends_at_once else 0.03)
-    assert [(await each.until()).ending for each in streams] == ["engine_error"] * 2
-    assert (await site.run(completion())).ending == "length"
-    assert rig.calls[-1]["cache_salt"] != rig.calls[0]["cache_salt"]
-
-
-@pytest.mark.parametrize("is_noticed_first", [True, False])
-async def test_what_was_cached_beside_an_adapter_is_given_up_once_that_has_ended_too(rig, is_noticed_first):
-    """No examination looks meanwhile, and nor does the request that left the cache, whose client has gone."""
-    del rig.engines[1]
-    rig.set_all(reloads_adapters=True)
-    site = await rig.start(adapters=("adapter",))
-    engine = rig.pods[0].engine
-    engine._health._examine_adapter = lambda _: asyncio.sleep(0)
-    async with engine._client._complete(bytes(8), b"salt", {"model": "adapter", "max_tokens": 1}):
-        rig.set_all(unloads=1)
-        if is_noticed_first:
-            with pytest.raises(NoSpareSlot):
-                await engine._client.check_adapters_are_safe()
-        spoiled = engine._client.leases.era().hex()
-    for must_complete in (is_noticed_first, True):  # The first to notice has been sent tokens by then.
-        if (await site.run(completion())).ending == "length":
-            assert not rig.calls[-1]["cache_salt"].endswith(spoiled)
-        else:
-            assert not must_complete
-
-
-async def test_a_load_long_after_the_last_adapters_call_fails_no_reply_of_the_base_model(rig):
-    del rig.engines[1]
-    rig.set_all(reloads_adapters=True)
-    site = await rig.start(adapters=("adapter",))
-    assert (await site.run(completion(model="adapter"))).ending == "length"
-    client = rig.pods[0].engine._client
-    await eventually(lambda: not client.may_be_touched_by_adapter(float("inf")))
-    rig.set_all(unloads=1)
-    assert (await site.run(completion())).ending == "length"
-
-
-async def test_nor_one_that_was_open_during_that_call(rig):
-    del rig.engines[1]
-    rig.set_all(reloads_adapters=True, token_s=0.05)
-    site = await rig.start(adapters=("adapter",))
-    base = await (await site.open(completion(max_tokens=300))).until(lambda heard: heard.tokens)
-    await site.run(completion(model="adapter", max_tokens=2))
-    client = rig.pods[0].engine._client
-    await eventually(lambda: not client.may_be_touched_by_adapter(float("inf")))
-    rig.set_all(unloads=1)
-    assert (await base.until()).ending == "length"
-
-
-async def test_the_pods_own_examination_of_an_adapter_spoils_replies_as_any_call_does(rig):
-    def load_while_it_is_examined(_):
-        rig.set_all(unloads=1)
-        return 0.0
-
-    del rig.engines[1]
-    rig.set_all(reloads_adapters=True, token_s=0.05)
-    site = await rig.start(adapters=("adapter",))
-    base = await (await site.open(completion(max_tokens=300))).until(lambda heard: heard.tokens)
-    rig.set_all(rounding=load_while_it_is_examined)
-    await rig.pods[0].engine._health._examine_adapter("adapter")
-    rig.set_all(token_s=0.0)
-    assert (await base.until()).ending == "engine_error"
 
 
 async def test_what_cannot_be_relayed_is_an_error(rig, monkeypatch):

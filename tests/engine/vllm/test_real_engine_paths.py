@@ -10,13 +10,13 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.server import ApiServer
-from lanternfall.cluster.roles import vllm_pod
+from lanternfall.cluster.pods import vllm_pod
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.objectives import Objectives
-from lanternfall.engine.vllm import health, leases
-from lanternfall.engine.vllm.engine import VllmEngine
-from lanternfall.engine.vllm.errors import PrefillGuard
-from lanternfall.engine.vllm.lease_meter import LeaseMeter
+from lanternfall.engine.remote import health, leases
+from lanternfall.engine.remote.engine import RemoteEngine
+from lanternfall.engine.remote.lease_meter import LeaseMeter
+from lanternfall.engine.vllm.cpu import PrefillGuard
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, Member, Node, engine_urls, starting_nodes
 from lanternfall.protocol.sizing import NOTICE_MIGRATIONS_S, Drain
@@ -31,6 +31,7 @@ from lanternfall_lab.emulation.fake_vllm import (
     FakeVllm,
     reply_to,
 )
+from lanternfall_lab.emulation.memory_store import MemoryStore
 from tests.api.rig import TENANTS, TOKENIZER, Heard, Site, completion, eventually, ignore_saturation
 from tests.engine.vllm.rig import wrapping
 
@@ -40,7 +41,8 @@ SAMPLED = {"temperature": 0.8, "top_p": 0.9, "top_k": 50, "min_p": 0.01, "seed":
 
 
 class LoopIO:
-    def __init__(self, me: Member, nodes: dict[str, Node]) -> None:
+    def __init__(self, me: Member, nodes: dict[str, Node], store: Any = None) -> None:
+        self.store = store
         self.me, self.rng, self._nodes, self._loop = me, Random(me.name), nodes, asyncio.get_running_loop()
 
     def now_s(self) -> float:
@@ -64,33 +66,42 @@ class Rig:
         self.engines, self.nodes = [FakeVllm(), FakeVllm()], dict[str, Any]()
         self.sites, self.pods, self._tasks = list[Site](), list[Pod](), list[asyncio.Task]()
         self.url_query = ""
+        self.store, self.launched_ms = MemoryStore(), 0
         self._folder, self._http = folder, httpx2.AsyncClient(timeout=30, trust_env=False)
 
     async def start(
-        self, prefill_pods: int = 0, profile: Profile = RACK, hands_off: bool = False, **settings: Any
+        self,
+        prefill_pods: int = 0,
+        profile: Profile = RACK,
+        hands_off: bool = False,
+        serves: bool = True,
+        **settings: Any,
     ) -> Site:
         urls = [await engine.start() + self.url_query for engine in self.engines]
         fleet = replace(wrapping(urls, profile, prefill_pods, hands_off), tenants=TENANTS[:1], **settings)
         config = ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
         members = {name: Member(name, role, region, 1) for name, role, region in starting_nodes(fleet)}
         for name, me in members.items():
-            io = LoopIO(me, self.nodes)
+            io = LoopIO(me, self.nodes, self.store)
             if me.role == "scheduler":
                 node = Scheduler(io, config)
                 api_server = ApiServer(node, StoreConnection([], b"", 1), self._folder / name)
                 ignore_saturation(api_server)
                 self.sites.append(Site(node, api_server, await api_server.start("127.0.0.1", 0), self._http))
             else:
-                self.pods.append(node := vllm_pod(io, config, engine_urls(fleet)[name]))
+                (disk := self._folder / name).mkdir(exist_ok=True)
+                self.pods.append(
+                    node := vllm_pod(io, config, engine_urls(fleet)[name], disk, self.launched_ms)
+                )
             self.nodes[name] = node
         for node in self.nodes.values():
             node.on_members(members)
             node.start()
         self._tasks = [asyncio.create_task(pod.engine.watch(pod.reporter.send_status)) for pod in self.pods]
         await eventually(lambda: all("not answered yet" not in pod.engine.fault for pod in self.pods))
-        await eventually(lambda: all(site.core.pool.availability.has_pods() for site in self.sites))
-        for model in [site.core.cluster_state.fleet_model for site in self.sites]:
-            await eventually(lambda model=model: model.model and model.is_settled(io.now_s()))
+        if serves:
+            await eventually(lambda: all(site.core.pool.availability.has_pods() for site in self.sites))
+            await eventually(lambda: all(site.core.cluster_state.models.named for site in self.sites))
         return self.sites[0]
 
     async def close(self) -> None:
@@ -305,13 +316,13 @@ async def test_a_sampled_reply_is_made_again_through_a_hand_off_of_its_prompt_al
 async def test_advice_not_to_offload_goes_with_each_request_if_there_is_host_memory(
     rig, monkeypatch, host_memory_bytes, more
 ):
-    open_plainly = VllmEngine.open
+    open_plainly = RemoteEngine.open
 
-    def open_with_advice(engine: VllmEngine, *args: Any, **options: Any) -> Any:
+    def open_with_advice(engine: RemoteEngine, *args: Any, **options: Any) -> Any:
         engine.skip_offload(sequence := open_plainly(engine, *args, **options))
         return sequence
 
-    monkeypatch.setattr(VllmEngine, "open", open_with_advice)
+    monkeypatch.setattr(RemoteEngine, "open", open_with_advice)
     rig.set_all(has_connector=True)
     site = await rig.start(prefill_pods=1, profile=replace(RACK, host_memory_bytes=host_memory_bytes))
     await hand_everything_off(site, monkeypatch)

@@ -36,7 +36,7 @@ async def test_a_reasoning_parser_is_noticed_without_being_named(rig, has_render
 async def test_a_failed_health_check_during_a_rendering_hides_no_reasoning_parser_or_limit(rig, calls_before):
     async def post_and_forget(*arguments, **options):
         if next(calls) == calls_before:
-            pod.engine._on_restart()
+            pod.engine.on_restart()
         return await post(*arguments, **options)
 
     del rig.engines[1]
@@ -94,7 +94,7 @@ async def test_the_first_request_builds_no_part_of_the_tokenizer(rig, monkeypatc
 
 async def warm_up(rig) -> None:
     """An engine's first text waits for its word caches to be filled, which can outlast a short deadline."""
-    for renderer in [pod.engine._renderer for pod in rig.pods]:
+    for renderer in [pod.engine._backend._renderer for pod in rig.pods]:
         await renderer._fill_word_caches(renderer._known)
 
 

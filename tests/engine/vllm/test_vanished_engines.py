@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from lanternfall.engine.vllm import client
+from lanternfall.engine.remote import client
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from lanternfall_lab.fuzz.api.world import run_in_virtual_time
 from tests.api.rig import completion, eventually
@@ -97,7 +97,7 @@ async def test_the_wait_for_a_lost_stream_does_not_make_its_pod_look_slow(rig):
 def test_an_engine_counts_as_away_only_while_new_calls_are_not_answered_either(tmp_path, silent_s, away_s):
     async def story(world):
         engine, absences_s = world.engines[0], []
-        world.nodes[world.pods[0]].engine._health._on_return = absences_s.append
+        world.nodes[world.pods[0]].engine.on_return = absences_s.append
         engine.cut_at = "/health"
         while not engine.boots:
             await asyncio.sleep(0.01)
@@ -162,7 +162,7 @@ async def test_so_is_one_whose_engine_then_takes_a_slow_step(rig):
 
     del rig.engines[1]
     site, (engine,), (pod,) = await rig.start(profile=SERVER), rig.engines, rig.pods
-    on_return, pod.engine._health._on_return = pod.engine._health._on_return, return_into_a_slow_step
+    on_return, pod.engine.on_return = pod.engine.on_return, return_into_a_slow_step
     rig.set_all(token_s=0.03, repeats_itself=False)
     heard = await (await site.open(BODY, x_deadline_ms="25000")).until(lambda heard: heard.tokens)
     await go_away_for_a_moment(rig)
@@ -171,7 +171,7 @@ async def test_so_is_one_whose_engine_then_takes_a_slow_step(rig):
 
 @pytest.mark.parametrize(("running", "made"), [(1, 1), (0, 2)], ids=["counted", "not counted"])
 async def test_a_whole_reply_that_a_busy_engine_does_not_count_is_made_again(rig, monkeypatch, running, made):
-    monkeypatch.setattr("lanternfall.engine.vllm.health.SCRAPE_INTERVAL_S", 0.0)
+    monkeypatch.setattr("lanternfall.engine.remote.health.SCRAPE_INTERVAL_S", 0.0)
     del rig.engines[1]
     site, (engine,) = await rig.start(profile=SERVER), rig.engines
     engine.token_s, engine.used, engine.running = 0.06, 0.01, running
@@ -188,7 +188,7 @@ async def test_a_stream_that_its_engine_does_not_count_is_made_again_if_it_is_si
     rig, monkeypatch, is_lost
 ):
     """No health check sees its connection go."""
-    monkeypatch.setattr("lanternfall.engine.vllm.health.SCRAPE_INTERVAL_S", 0.0)
+    monkeypatch.setattr("lanternfall.engine.remote.health.SCRAPE_INTERVAL_S", 0.0)
     del rig.engines[1]
     site, (engine,) = await rig.start(profile=SERVER), rig.engines
     engine.token_s, engine.running = 0.08, 1
@@ -201,7 +201,7 @@ async def test_a_stream_that_its_engine_does_not_count_is_made_again_if_it_is_si
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is silent when all is well, too.")
 async def test_so_is_a_whole_reply_whose_connection_no_health_check_sees_go(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.engine.vllm.health.SCRAPE_INTERVAL_S", 0.0)
+    monkeypatch.setattr("lanternfall.engine.remote.health.SCRAPE_INTERVAL_S", 0.0)
     del rig.engines[1]
     site, (engine,) = await rig.start(profile=SERVER), rig.engines
     engine.token_s, engine.running = 0.05, 1
@@ -213,7 +213,7 @@ async def test_so_is_a_whole_reply_whose_connection_no_health_check_sees_go(rig,
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may only be slow on its way there.")
 async def test_a_call_that_is_lost_before_its_first_token_keeps_no_other_off_its_pod(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.engine.vllm.health.SCRAPE_INTERVAL_S", 0.0)
+    monkeypatch.setattr("lanternfall.engine.remote.health.SCRAPE_INTERVAL_S", 0.0)
     del rig.engines[1]
     site, (engine,) = await rig.start(profile=SERVER), rig.engines
     engine.prefill_s, engine.running = 0.5, 0

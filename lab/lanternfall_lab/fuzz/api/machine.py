@@ -25,8 +25,8 @@ from lanternfall.api.intake import Preprocessor
 from lanternfall.api.prompt import tokenizer
 from lanternfall.api.reply import delivery
 from lanternfall.api.request_log import wal, writer
-from lanternfall.engine.vllm import leases
-from lanternfall.engine.vllm.lease_meter import LeaseMeter
+from lanternfall.engine.remote import leases
+from lanternfall.engine.remote.lease_meter import LeaseMeter
 from lanternfall.runtime.process import DiskThread
 from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
 

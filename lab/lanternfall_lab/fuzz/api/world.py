@@ -21,7 +21,7 @@ from typing import Any, TypeVar, cast
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.server import ApiServer
-from lanternfall.cluster.roles import vllm_pod
+from lanternfall.cluster.pods import vllm_pod
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Region
 from lanternfall.config.tenants import Tenant

@@ -158,8 +158,11 @@ def _engines(tools: Path, folder: Path, cores: list[int], kv_cache_tokens: int) 
                 "--enable-prompt-tokens-details",
             ]
         )
-        queries.append(f"?kv_events={events}&kv_replay={replay}")
-    with vllm_servers(tools, write_model(folder / "model"), folder / "log", *flags, cores=cores) as pids:
+        queries.append(f"?kv_events={events}&kv_replay={replay}&weights=fixed")
+    settings = {"VLLM_SERVER_DEV_MODE": "1"}  # For `/reset_prefix_cache`.
+    with vllm_servers(
+        tools, write_model(folder / "model"), folder / "log", *flags, cores=cores, **settings
+    ) as pids:
         yield {url + query: pids[url] for url, query in zip(pids, queries, strict=True)}
 
 

@@ -19,7 +19,6 @@ SETTINGS = {
     "VLLM_HOST_IP": HOST,
     "GLOO_SOCKET_IFNAME": "lo",
     "UCX_NET_DEVICES": "lo",
-    "VLLM_SERVER_DEV_MODE": "1",  # For `/reset_prefix_cache`.
     "VLLM_NO_USAGE_STATS": "1",
 }
 # On a CPU, NixlConnector moves its engine to the machine's last core, so all engines would share that one.

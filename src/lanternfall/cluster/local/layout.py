@@ -281,6 +281,7 @@ class Setup:
     text_digest: str = ""
     is_founding: bool = False  # As in `ClusterConfig`.
     min_incarnation: int = 0  # As in `Site`.
+    launched_ms: int = 0  # When `up` started, in Unix time, if it runs the whole fleet on this machine.
 
     @cached_property
     def config(self) -> ClusterConfig:

@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
-from time import monotonic
+from time import monotonic, time_ns
 
 import msgspec
 import numpy as np
@@ -56,7 +56,8 @@ from lanternfall.cluster.manifest import (
     fetch,
     next_incarnation,
 )
-from lanternfall.cluster.roles import check_up_can_run, find_emulation, run_core, run_node, vllm_pod
+from lanternfall.cluster.pods import vllm_pod
+from lanternfall.cluster.roles import check_up_can_run, find_emulation, run_core, run_node
 from lanternfall.cluster.settings.fleet_file import FleetFile, publish_when_possible
 from lanternfall.cluster.store.disk import require_capacity, vouch_if_all_new
 from lanternfall.cluster.store.placement import note_count
@@ -456,7 +457,8 @@ def up(
     unfinished_run = _begin_run(state, layout)
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
-    setup = dataclasses.replace(setup, text_digest=text_digest(fleet))
+    launched_ms = time_ns() // 10**6 if len(hosts) == 1 else 0
+    setup = dataclasses.replace(setup, text_digest=text_digest(fleet), launched_ms=launched_ms)
     # Only the first machine's file has a date, or a machine that is replaced would drop what was published.
     fleet_file = FleetFile(setup, FileVersion() if machine else file)
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")
@@ -531,7 +533,7 @@ def node(
             "a fleet with `rents_engines` needs --commands; --kubernetes cannot start real engines yet"
         )
     if engine:
-        cores = dataclasses.replace(cores, pod=partial(vllm_pod, url=engine))
+        cores = dataclasses.replace(cores, pod=partial(vllm_pod, url=engine, disk=state / "disks" / name))
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
     port = port or free.take(last_port(state / "disks" / name, name))
     spec = Spec(name, role, region, machine, port, http_port or free.take())

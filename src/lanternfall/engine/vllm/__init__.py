@@ -1,6 +1,6 @@
-"""A real vLLM server behind the `Engine` interface. It holds sockets, so unlike the cores it runs only live.
+"""Translates between `engine.remote` and a stock vLLM server.
 
-`engine` turns what the agent asks into requests, which `client` makes, and `sequence` is one request's state.
-`kv_cache` tracks the server's prefix cache and memory, `health` decides whether it can serve, `renderer` has it
-make prompts from text, and `errors` says what each failure means.
+`backend` is the entry point. `client` makes the calls that serve requests, in the formats of `wire`, and `renderer`
+has the server make prompts from text. `metrics`, `kv_events` and `fingerprint` read what the server shows of
+itself, and `cpu` works around two faults of its CPU build.
 """

@@ -22,18 +22,17 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.config.cost_model import MAX_TOKENIZED_TOKENS
-from lanternfall.engine.vllm.client import CHAT_COMPLETIONS, VllmClient
-from lanternfall.engine.vllm.errors import EngineError
-from lanternfall.protocol.node import NodeIO
+from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.wire import CHAT_COMPLETIONS
 from lanternfall.protocol.reply import EngineFailure
 from lanternfall.protocol.request import RenderedPrompt
-from lanternfall.protocol.serving import Render, Rendered
+from lanternfall.protocol.serving import Render
 
 log = logging.getLogger(__name__)
 
 Body = dict[str, Any]
 
-_TIMEOUT_S = 30.0  # By then the scheduler has asked another pod.
 _TOKENIZED_FIELDS = ("add_special_tokens", "add_generation_prompt", "continue_final_message", "tools")
 _UNTOKENIZED_FIELDS = ("tool_choice", "response_format", "reasoning_effort", "documents")
 _GREETING = [{"role": "user", "content": "Hello."}]
@@ -79,9 +78,8 @@ class _Known:
 
 
 class Renderer:
-    def __init__(self, client: VllmClient, io: NodeIO) -> None:
-        self._client, self._io = client, io
-        self._tasks: set[asyncio.Task[None]] = set()
+    def __init__(self, client: VllmClient) -> None:
+        self._client = client
         self._probing, self._filling = asyncio.Lock(), asyncio.Lock()
         self.forget()
 
@@ -89,32 +87,16 @@ class Renderer:
         """Forgets what was learned about the engine, which may restart with other flags."""
         self._known = _Known()
 
-    def on_render(self, sender: str, ask: Render) -> None:
-        task = asyncio.create_task(self._answer(sender, ask))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
-
-    async def _answer(self, sender: str, ask: Render) -> None:
-        try:
-            async with asyncio.timeout(_TIMEOUT_S):
-                answer = Rendered(ask.id, await self._render_by_one_engine(ask), None)
-        except TimeoutError:
-            return
-        except EngineError as error:
-            failure = error.failure
-            if not failure.is_permanent:
-                log.warning("the engine did not render a prompt: %s", error)
-            elif "maximum context length" in failure.message:
-                failure = msgspec.structs.replace(failure, code=_TOO_LONG.code)
-            answer = Rendered(ask.id, None, failure)
-        self._io.send(sender, answer)
-
-    async def _render_by_one_engine(self, ask: Render) -> RenderedPrompt:
+    async def render(self, ask: Render) -> RenderedPrompt:
         """Starts again if the engine may have restarted between what was learned and its answer."""
         while True:
-            prompt = await self._render(ask, known := self._known)
-            if self._client.on_answer:
-                await self._client.on_answer("")
+            try:
+                prompt = await self._render(ask, known := self._known)
+            except EngineError as error:
+                if "maximum context length" in error.failure.message:
+                    error.failure = msgspec.structs.replace(error.failure, code=_TOO_LONG.code)
+                raise
+            await self._client.on_answer("")
             if known is self._known:
                 return prompt
 

@@ -37,8 +37,6 @@ class Offers:
         self, stream: Stream, urgency: Urgency, due_s: float, now_s: float, plans: Plans | None = None
     ) -> bool:
         """Returns False if there is no plan. `plans` stands in for the pool's planner."""
-        if not stream.pool.cluster_state.fleet_model.is_settled(now_s):
-            return False
         context = self._context(stream)
         if (hedge := stream.hedge) and stream.rules.attempts_may_differ:
             # The same engine would be no quicker with a second attempt, unless the first waits for another pod.
@@ -122,7 +120,7 @@ class Offers:
             alternates=plan.alternates,
             adapter=request.adapter,
             needed_in_s=_needed_in_s(request, objectives.tpot_s, now_s),
-            model=cluster_state.fleet_model.for_offer(now_s, request.adapter),
+            identity=cluster_state.models.bind(request, has_begun=stream.accepted),
         )
 
     def _reply(self, stream: Stream, plan: Plan, so_far: bytes, rtt_s: float, now_s: float) -> Reply:

@@ -28,9 +28,7 @@ class Availability:
         return self.has_pods() and not any(pod.usable for region in regions for pod in region.decoders)
 
     def awaits_news(self) -> bool:
-        now_s = self._io.now_s()
-        has_lost_all = not self.has_pods() and now_s < self.had_pods_s + _AWAIT_NEWS_S
-        return has_lost_all or not self._cluster_state.fleet_model.is_settled(now_s)
+        return not self.has_pods() and self._io.now_s() < self.had_pods_s + _AWAIT_NEWS_S
 
     def awaits_waking_pods(self, request: Request) -> bool:
         """Whether most pods have just woken from one freeze. A region that keeps freezing is not waited for."""

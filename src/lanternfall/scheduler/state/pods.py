@@ -26,9 +26,9 @@ from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.serving import DeclineReason, Urgency
 from lanternfall.protocol.sizing import Prices
 from lanternfall.protocol.tokens import BLOCK_TOKENS
-from lanternfall.scheduler.fleet_model import FleetModel
 from lanternfall.scheduler.routing.backpressure import RegionBackpressure
 from lanternfall.scheduler.state.decode_pool import FULL_MEMORY, CurrentRole, current_roles
+from lanternfall.scheduler.state.models import ServedModels
 from lanternfall.scheduler.state.prefix_index import PodNumbers, PrefixIndex
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
@@ -223,12 +223,12 @@ class ClusterState:
         )
         pods = max(region.pods for region in fleet.regions)
         self.prefix_index = PrefixIndex(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
-        self.fleet_model = FleetModel()
+        self.models = ServedModels()
         self._numbers = PodNumbers()
         self._pods_by_window: Counter[int] = Counter()  # So that no request has to look at every pod.
 
     def report(self, region: RegionState, load: Load, now_s: float) -> PodState:
-        pod, load = self.pods.get(load.pod), self.fleet_model.judge(load, now_s)
+        pod, load = self.pods.get(load.pod), self.models.judge(load)
         if pod is None or pod.load.incarnation != load.incarnation:
             pod = self._add(region, load, now_s)
         elif pod.load.decodes != load.decodes or pod.load.transfers != load.transfers:

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from lanternfall.config.models import Recovery
 from lanternfall.protocol.request import Request
-from lanternfall.protocol.sampling import SamplingDefaults
 from lanternfall.protocol.serving import (
     Reply,
 )
@@ -71,14 +70,14 @@ class RegenerateRules(RecoveryRules):
 RECOVERY_RULES = {Recovery.CONTINUE: RecoveryRules(), Recovery.REGENERATE: RegenerateRules()}
 
 
-def may_contradict(stream: Stream, now_s: float) -> bool:
+def may_contradict(stream: Stream) -> bool:
     """Whether a new attempt might differ from tokens that a resume's client had, unknown to anybody here."""
     resume = stream.request.resume
-    fleet_model = stream.pool.cluster_state.fleet_model
-    if not (resume and fleet_model.model and fleet_model.is_settled(now_s)):
+    model = stream.pool.cluster_state.models.named.get(stream.request.model)
+    if not (resume and model):
         return False
     has_all = stream.running.was_replayed and not stream.silent_until
-    return not (resume.is_sure or has_all or fleet_model.model.repeats_itself)
+    return not (resume.is_sure or has_all or model.repeats_itself)
 
 
 def may_continue(stream: Stream) -> bool:
@@ -88,11 +87,11 @@ def may_continue(stream: Stream) -> bool:
     if it is sure or has taken a running attempt over, and it needs the tokens, from a pod or its client.
     """
     request = stream.request
-    model = stream.pool.cluster_state.fleet_model.model
+    model = stream.pool.cluster_state.models.named.get(request.model)
     has_furthest = not (resume := request.resume) or (
         (stream.running.took_over or (resume.is_sure and not resume.has_ended))
         and (not stream.silent_until or bool(resume.tokens and not resume.sent))
     )
     if request.names_a_sample or not (has_furthest and request.sampling and model):
         return False
-    return request.sampling.is_plain(SamplingDefaults() if model.samples_plainly else model.defaults)
+    return request.sampling.is_plain(model.defaults)

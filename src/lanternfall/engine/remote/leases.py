@@ -8,6 +8,8 @@ fetch is good only if the pod has seen it finish within the lease, as far as `le
 Any other spoils the engine's whole cache. So every cache salt ends with an *era*, and such a fetch starts a new
 one. Nothing of the old era is ever hit again, and a request of it that has had no token yet is failed. A pod
 cannot know what its predecessor left unfinished, so it starts with an era of its own.
+
+An era begins with the model's identity, so that a cache which outlives its engine cannot pass to another model.
 """
 
 import logging
@@ -16,7 +18,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-from lanternfall.engine.vllm.errors import EngineError
+from lanternfall.engine.remote.errors import EngineError
 
 log = logging.getLogger(__name__)
 
@@ -38,9 +40,10 @@ class Handoff(NamedTuple):
 
 
 class Leases:
-    def __init__(self) -> None:
-        self.on_new_era: Callable[[bytes], None] = lambda _: None
-        self._era = b""  # An engine that never fetches needs none.
+    def __init__(self, on_new_era: Callable[[bytes], None] = lambda _: None) -> None:
+        self._on_new_era = on_new_era
+        self._identity = b""
+        self._nonce = b""  # An engine that never fetches needs none.
         self._unfinished: dict[object, float] = {}  # When each fetch's lease ends.
 
     def era(self) -> bytes:
@@ -48,12 +51,17 @@ class Leases:
         if self._unfinished and min(self._unfinished.values()) < time.monotonic():
             log.warning("a fetch of KV cache may have outlasted its lease, so the engine's cache is given up")
             self.start_era()
-        return self._era
+        return self._identity + self._nonce
 
     def start_era(self) -> None:
-        self._era = os.urandom(_ERA_BYTES)
+        self._nonce = os.urandom(_ERA_BYTES)
         self._unfinished.clear()
-        self.on_new_era(self._era)
+        self._on_new_era(self.era())
+
+    def set_identity(self, identity: int) -> None:
+        if (packed := identity.to_bytes(_ERA_BYTES)) != self._identity:
+            self._identity = packed
+            self._on_new_era(self.era())
 
     def begin(self, fetch: object, handoff: Handoff) -> None:
         if (ends_s := handoff.leased_s + handoff.lease_s) < time.monotonic():

@@ -14,10 +14,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.engine.interface import Sequence
-from lanternfall.engine.vllm.client import Generation, Output
-from lanternfall.engine.vllm.errors import EngineError
-from lanternfall.engine.vllm.kv_cache import Reservation
-from lanternfall.engine.vllm.leases import Handoff
+from lanternfall.engine.remote.client import Generation, Output
+from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.remote.leases import Handoff
+from lanternfall.engine.remote.memory import Reservation
 from lanternfall.native.events import digest_of
 from lanternfall.protocol.reply import DIVERGED, Delta, EngineFailure
 from lanternfall.protocol.sampling import Sampling
@@ -39,7 +39,7 @@ class Export(Struct, frozen=True, array_like=True):
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
-class VllmSequence(Sequence):
+class RemoteSequence(Sequence):
     """One sequence's state in a real engine."""
 
     offer: Offer
@@ -142,13 +142,13 @@ class VllmSequence(Sequence):
             on_output()
 
     def abort(self) -> None:
-        """Disconnects, which is what makes vLLM abort a request."""
+        """Disconnects, which is what makes an engine abort a request."""
         if self.task:
             self.task.cancel()
         self.task = self.on_accepted = None
 
 
-# Older schedulers send no sampling settings, and mean greedy decoding.
+# An offer with no sampling settings means greedy decoding.
 _GREEDY = Sampling(seed=0, temperature=0.0)
 _TOO_LONG = EngineFailure(
     400, "context_length_exceeded", "The prompt and all the choices together are too long.", "n"

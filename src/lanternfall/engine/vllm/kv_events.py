@@ -1,16 +1,11 @@
-"""What a pod knows of its vLLM server's KV cache: which blocks it holds, and how much memory is spoken for.
-
-The engine cannot be asked either question for each request. So the pod follows its KV events into a `CacheIndex`,
-and keeps its own account of memory. The index may be wrong, which costs only a recompute. The account errs on the
-safe side, because an engine that runs out of memory preempts streams that were accepted.
-"""
+"""Follows a vLLM server's KV events into the pod's `CacheIndex`."""
 
 import asyncio
 import logging
 from array import array
-from collections import Counter, OrderedDict, deque
+from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import msgspec
@@ -18,11 +13,9 @@ import zmq
 import zmq.asyncio
 from msgspec import Struct
 
-from lanternfall.config.cost_model import Profile
 from lanternfall.config.engines import EngineEndpoints
-from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.vllm.health import CacheMetrics
-from lanternfall.protocol.tokens import BLOCK_BYTES, BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
+from lanternfall.engine.remote.cache_index import CacheIndex
+from lanternfall.protocol.tokens import BLOCK_BYTES, HASH_BYTES, TOKEN_BYTES, PrefixHasher
 
 log = logging.getLogger(__name__)
 
@@ -43,6 +36,7 @@ class BlockStored(Struct, tag=True):
     lora_name: str | None = None
     extra_keys: list[list[Any] | None] | None = None  # A prompt's first block has the cache salt here.
     group_idx: int | None = None
+    kv_cache_spec_kind: str | None = None
 
 
 class BlockRemoved(Struct, tag=True):
@@ -163,75 +157,9 @@ def _numbered(frames: list[bytes]) -> tuple[int, bytes]:
     return int.from_bytes(b"".join(frames[-2:-1]), "big", signed=True), frames[-1]
 
 
-_MAX_BLOCKS = 500_000  # About 350 MB.
-
-
-class CacheIndex:
-    """What a real engine has cached, in our own blocks, and which regions have been told of each.
-
-    A block is *tracked* if the engine's KV events have shown it, and then it stays until they show it removed. Any
-    other is a guess, here because the engine was sent it. Guesses go least recently used first, as they would in
-    vLLM, once there is more than fits its memory. With no events all are guesses, and a wrong one costs only a
-    recompute.
-
-    The tokens are kept too, because offers leave out a prefix that a pod has announced and an engine wants the
-    whole prompt.
-    """
-
-    def __init__(self, kv_publisher: KvEventPublisher, capacity_blocks: int) -> None:
-        self._kv_publisher, self.capacity_blocks = kv_publisher, capacity_blocks
-        self._blocks: dict[bytes, tuple[bytes, int]] = {}  # By hash: the tokens, and their subscribers.
-        self._guesses: OrderedDict[bytes, None] = OrderedDict()  # Least recently used first.
-
-    def __len__(self) -> int:
-        return len(self._blocks)
-
-    def prefix(self, hashes: bytes) -> bytes:
-        """The tokens of as many leading blocks as are here."""
-        found = []
-        for key in _each(hashes):
-            if (block := self._blocks.get(key)) is None:
-                break
-            found.append(block[0])
-        return b"".join(found)
-
-    def add(self, hashes: bytes, tokens: bytes, subscribers: int, *, is_tracked: bool = False) -> None:
-        # Last block first, so that a prefix outlives what follows it, as in vLLM.
-        for index, key in reversed(list(enumerate(_each(hashes)))):
-            if is_tracked:
-                self._guesses.pop(key, None)
-            elif key in self._guesses or key not in self._blocks:
-                self._guesses[key] = None
-                self._guesses.move_to_end(key)
-            at = index * BLOCK_BYTES
-            block, told = self._blocks.get(key) or (tokens[at : at + BLOCK_BYTES], 0)
-            self._blocks[key] = block, told | subscribers
-            if subscribers & ~told:
-                self._kv_publisher.set_key(key, subscribers & ~told, is_here=True)
-        # A request can end just before its events come, so the latest guesses stay even if the cache is full.
-        awaited_blocks = (len(self._blocks) - len(self._guesses)) // 8
-        max_blocks = min(self.capacity_blocks, _MAX_BLOCKS)
-        while len(self._guesses) > awaited_blocks and len(self._blocks) > max_blocks:
-            self.remove(next(iter(self._guesses)))
-
-    def remove(self, hashes: bytes) -> None:
-        for key in _each(hashes):
-            self._guesses.pop(key, None)
-            if block := self._blocks.pop(key, None):
-                self._kv_publisher.set_key(key, block[1], is_here=False)
-
-    def clear(self) -> None:
-        self.remove(self.keys())
-
-    def keys(self) -> bytes:
-        return b"".join(self._blocks)
-
-
-def _each(hashes: bytes) -> list[bytes]:
-    return [hashes[start : start + HASH_BYTES] for start in range(0, len(hashes), HASH_BYTES)]
-
-
 _RECENT_PROMPTS = 64
+# The kinds of layer that keep every block of a prompt. Sliding windows and Mamba states keep only a few.
+_DENSE_KINDS = ("full_attention", "mla_attention", "sink_full_attention")
 
 
 class BlockPosition(NamedTuple):
@@ -258,12 +186,16 @@ class BlockIndex:
 
     A parent may be unknown, because it was stored before the events that we have. A popular system prompt is never
     stored again, so its descendants would stay unknown for ever. They are looked for in the latest prompts instead.
+
+    A model with several kinds of layer has a group of blocks for each, and events for every group. The first group
+    that keeps all its blocks is followed. Until one shows itself, group 0 is.
     """
 
     def __init__(self, cache_index: CacheIndex, hasher: PrefixHasher, subscribers: int) -> None:
         self._cache_index, self._hasher, self._subscribers = cache_index, hasher, subscribers
         self._blocks: dict[BlockHash, EngineBlock] = {}
         self._era = b""
+        self._dense_group: int | None = None
         self._recent: deque[tuple[bytes, bytes]] = deque(maxlen=_RECENT_PROMPTS)
 
     def start_era(self, era: bytes) -> None:
@@ -278,13 +210,24 @@ class BlockIndex:
         if not isinstance(event, BlockStored | BlockRemoved):
             self._blocks.clear()
             self._cache_index.clear()
-        elif event.medium not in (None, "GPU") or event.group_idx:
-            return  # An offloaded copy, or a second group of layers. The CPU build says "GPU" too.
+        elif not self._is_followed(event):
+            return
         elif isinstance(event, BlockStored):
             self._store(event)
         else:
             for block_hash in event.block_hashes:
                 self._remove(block_hash)
+
+    def _is_followed(self, event: BlockStored | BlockRemoved) -> bool:
+        if event.medium not in (None, "GPU"):  # An offloaded copy. The CPU build says "GPU" too.
+            return False
+        group = event.group_idx or 0
+        is_dense = isinstance(event, BlockStored) and event.kv_cache_spec_kind in _DENSE_KINDS
+        if is_dense and self._dense_group is None:
+            self._dense_group = group
+            while group and self._blocks:  # Those came from group 0, whose removals will now be ignored.
+                self._cache_index.remove(self._blocks.popitem()[1].hashes)
+        return group == (self._dense_group or 0)
 
     def _store(self, event: BlockStored) -> None:
         tokens, size_bytes = array("I", event.token_ids).tobytes(), event.block_size * TOKEN_BYTES
@@ -340,81 +283,3 @@ def _root_in(event: BlockStored, era: str) -> bytes | None:
             except ValueError:
                 return None
     return None
-
-
-@dataclass(slots=True, eq=False)
-class Reservation:
-    shared: list[int] = field(default_factory=list)  # Hashes of leading blocks, which the engine holds once.
-    private_blocks: int = 0
-
-    @property
-    def blocks(self) -> int:
-        return len(self.shared) + self.private_blocks
-
-
-class MemoryAccount:
-    """Keeps the contexts that run in a real engine within the memory that the fleet file declares.
-
-    vLLM admits whatever fits now, and preempts when replies outgrow that. It may also have been given more
-    memory than was declared. So the pod keeps its own account: each context has a `Reservation`, which must grow
-    ahead of its reply. If the engine reports less memory than was declared, the smaller figure counts. So does
-    memory that it reports in use and that no reservation explains, such as another client's requests or an export
-    that nobody fetched.
-    """
-
-    def __init__(self, profile: Profile) -> None:
-        self._declared_blocks = max(profile.memory_bytes // profile.kv_bytes_per_token // BLOCK_TOKENS, 1)
-        self.capacity_blocks = self.engine_blocks = self._declared_blocks
-        self.engine_keeps_limit = False  # It is known to have no more memory than was declared.
-        self._holders = Counter[int]()
-        self._private_blocks = self._unexplained_blocks = self._last_excess_blocks = self._peak_blocks = 0
-
-    @property
-    def reserved_blocks(self) -> int:
-        return len(self._holders) + self._private_blocks
-
-    @property
-    def held_fraction(self) -> float:
-        return (self.reserved_blocks + self._unexplained_blocks) / self.capacity_blocks
-
-    def reserve(self, shared_hashes: bytes, end_block: int, max_fraction: float) -> Reservation | None:
-        shared = memoryview(shared_hashes).cast("Q").tolist()[:end_block]
-        private_blocks = end_block - len(shared)
-        if not self._fits(sum([key not in self._holders for key in shared]) + private_blocks, max_fraction):
-            return None
-        self._holders.update(shared)
-        self._private_blocks += private_blocks
-        return Reservation(shared, private_blocks)
-
-    def grow(self, reservation: Reservation, end_block: int) -> bool:
-        if (more_blocks := end_block - reservation.blocks) <= 0:
-            return True
-        if not self._fits(more_blocks, 1.0):
-            return False
-        reservation.private_blocks += more_blocks
-        self._private_blocks += more_blocks
-        return True
-
-    def release(self, reservation: Reservation) -> None:
-        self._peak_blocks = max(self._peak_blocks, self.reserved_blocks)
-        for key in reservation.shared:
-            self._holders[key] -= 1
-            if not self._holders[key]:
-                del self._holders[key]
-        self._private_blocks -= reservation.private_blocks
-        reservation.shared, reservation.private_blocks = [], 0
-
-    def note_metrics(self, metrics: CacheMetrics) -> None:
-        """The engine's gauge lags, so an excess counts only if it is above the recent peak twice in a row."""
-        if metrics.capacity_tokens:
-            self.engine_blocks = max(metrics.capacity_tokens // BLOCK_TOKENS, 1)
-            self.capacity_blocks = min(self._declared_blocks, self.engine_blocks)
-            self.engine_keeps_limit = self.engine_blocks <= self._declared_blocks
-        used_blocks = round((metrics.used or 0.0) * self.engine_blocks) if metrics.capacity_tokens else 0
-        excess_blocks = max(used_blocks - max(self._peak_blocks, self.reserved_blocks), 0)
-        self._unexplained_blocks = min(excess_blocks, self._last_excess_blocks)
-        self._last_excess_blocks, self._peak_blocks = excess_blocks, 0
-
-    def _fits(self, more_blocks: int, max_fraction: float) -> bool:
-        held_blocks = self.reserved_blocks + self._unexplained_blocks
-        return held_blocks + more_blocks <= max_fraction * self.capacity_blocks

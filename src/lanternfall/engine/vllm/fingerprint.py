@@ -1,4 +1,4 @@
-"""Finds out which model an engine really serves.
+"""Takes the fingerprint of the model that a vLLM server serves.
 
 Its name says little: operators give each new model the old name, so that clients need not change. So a model is
 known by what the engine was started with, by its logprobs after fixed prompts, and by its defaults for sampling.
@@ -19,26 +19,22 @@ from typing import Any, NamedTuple, TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.engine.vllm.client import COMPLETIONS, PROBE_SALT, VllmClient
-from lanternfall.engine.vllm.errors import EngineError
-from lanternfall.protocol.identity import MOST_NOISE, EngineModel
+from lanternfall.engine.remote.client import PROBE_SALT
+from lanternfall.engine.remote.errors import EngineError, Refused
+from lanternfall.engine.remote.evidence import MOST_NOISE, Evidence
+from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.wire import COMPLETIONS
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.sampling import SamplingDefaults
 
 T = TypeVar("T")
 
 _PROMPT_TOKENS, _TOP_LOGPROBS, _SURE_BIAS = 32, 5, 100.0
-_GLANCED_PROMPTS = 4  # On a CPU, all 32 take as long as 15 decode steps.
-_TELLING_PROMPTS = 8  # Rounding hardly ever moves this many in a row.
 _HALF_PRECISION_GRID, _HALF_PRECISION_NOISE = 2**-12, 0.015
 _PREFIXES, _PREFIX_TOKENS, _ENDINGS, _ENDING_TOKENS = 4, 1024, 3, 8
 _NUDGED_TOKENS, _LEAST_LONG_NOISE = slice(100, None, 256), 1e-3
 _NO_PENALTIES, _LEAST_PENALTY = {"presence_penalty": 0, "frequency_penalty": 0}, 1e-4
 _WORD = re.compile("[a-z]{3,}")  # What each token of the alphabet spells, after a space.
-
-
-class OtherModel(EngineError):
-    """The engine is well, but it does not serve the fleet's model."""
 
 
 class _Detokenized(Struct):
@@ -67,60 +63,27 @@ class _Rendered(Struct):
     sampling_params: SamplingDefaults
 
 
-async def identify(client: VllmClient, alphabet: Tokens, noise: float | None = None) -> EngineModel:
+async def identify(client: VllmClient, alphabet: Tokens, noise: float | None = None) -> Evidence:
     prompt = _prompt_in(alphabet)
     if spelled := await _if_offered(client, "/detokenize", {"tokens": prompt}, _Detokenized):
         words = spelled.prompt.split()
         if len(words) != len(prompt) or not all(map(_WORD.fullmatch, words)):
-            raise OtherModel("its vocabulary is not that of the fleet's tokenizer")
+            raise Refused("its vocabulary is not that of the fleet's tokenizer")
     logprobs = await _fingerprint(client, prompt)
     body = {"prompt": prompt, "max_tokens": 1}
     rendered = await _if_offered(client, f"{COMPLETIONS}/render", body, list[_Rendered])
     defaults = rendered[0].sampling_params if rendered else None
     noise = await _noise_of(client, prompt) if noise is None else noise
-    return EngineModel(client.model_source, logprobs, defaults, noise=noise)
+    return Evidence(source=client.model_source, logprobs=logprobs, defaults=defaults, noise=noise)
 
 
-async def identify_adapter(client: VllmClient, alphabet: Tokens, name: str, noise: float) -> EngineModel:
+async def identify_adapter(client: VllmClient, alphabet: Tokens, name: str, noise: float) -> Evidence:
     source = client.adapters.get(name, "")
-    return EngineModel(
-        source, await _fingerprint(client, _prompt_in(alphabet), model=name), None, noise=noise
-    )
+    logprobs = await _fingerprint(client, _prompt_in(alphabet), model=name)
+    return Evidence(source=source, logprobs=logprobs, noise=noise)
 
 
-async def glance_at(client: VllmClient, alphabet: Tokens, name: str) -> tuple[float, ...]:
-    """The first few logprobs of an adapter's fingerprint."""
-    tokens = _prompt_in(alphabet)
-    return _last_logprobs(await _score(client, _pairs_of(tokens)[:_GLANCED_PROMPTS], tokens, model=name))
-
-
-def moved(logprobs: tuple[float, ...], known: EngineModel) -> list[bool]:
-    """For each, whether it is further from the known one than rounding usually takes it."""
-    return [
-        bool(replace(known, logprobs=(now,)).difference_from(replace(known, logprobs=(before,))))
-        for now, before in zip(logprobs, known.logprobs, strict=False)
-    ]
-
-
-def most_moved(logprobs: tuple[float, ...], known: EngineModel) -> bool:
-    return bool(replace(known, logprobs=logprobs).difference_from(known))
-
-
-def shows_a_load(glance: tuple[float, ...], fingerprint: tuple[float, ...], known: EngineModel) -> bool:
-    """Whether the next fingerprint bears out a glance in which most logprobs moved. Rounding can move so few.
-
-    Its prompts are run in order, and the adapter may be put back before, among or after them.
-    """
-    now = moved(fingerprint, known)
-    if not (now and most_moved(glance, known)):
-        return False
-    has_stayed = most_moved(fingerprint, known) and most_moved(fingerprint[: len(glance)], known)
-    # Rounding that moved a whole glance so far would not leave all those others where they were.
-    is_far = all(moved(glance, known)) and most_moved(glance, replace(known, noise=MOST_NOISE))
-    return has_stayed or all(now[:_TELLING_PROMPTS]) or (is_far and not any(now[_TELLING_PROMPTS:]))
-
-
-async def with_long_prompts(client: VllmClient, alphabet: Tokens, model: EngineModel) -> EngineModel:
+async def with_long_prompts(client: VllmClient, alphabet: Tokens, model: Evidence) -> Evidence:
     """Adds what only long prompts show, such as RoPE scaling.
 
     In half precision, rounding builds up over a long prompt, and in a mixture of experts it can move every logprob.

@@ -6,26 +6,26 @@ on the short side: another export's expiry, or a failure, ends one trial early, 
 """
 
 import asyncio
-import re
 import time
 from contextlib import suppress
 
-from lanternfall.engine.vllm import leases
-from lanternfall.engine.vllm.client import VllmClient
-from lanternfall.engine.vllm.errors import EngineError
+from lanternfall.engine.remote import leases
+from lanternfall.engine.remote.backend import Backend
+from lanternfall.engine.remote.errors import EngineError
 
 SHORTEST_S = 4.0  # A shorter lease is of no use. A pod waits this long before it serves.
 _GROWTH, _TRUSTED_SHARE = 1.3, 0.9
 _MAX_PAUSE_S = 120.0
-_EXPIRED = "vllm:nixl_num_kv_expired_reqs_total"
 
 
 class LeaseMeter:
     """For one start of one engine."""
 
-    def __init__(self, client: VllmClient) -> None:
+    def __init__(self, backend: Backend) -> None:
         self.seen_s = 0.0
-        self._client, self._has_tried = client, False
+        self._backend = backend
+        self._client = backend.client
+        self._has_tried = False
         self._task: asyncio.Task[None] | None = None
 
     @property
@@ -49,16 +49,13 @@ class LeaseMeter:
             await asyncio.sleep(pause_s := min(2 * pause_s, _MAX_PAUSE_S))
 
     async def _time_an_export(self) -> None:
-        before = await self._expired()
-        if not (before and await self._client.probe(ask_for_handoff=True)):
+        before = await self._backend.expired_exports()
+        if before is None or not (await self._client.probe(ask_for_handoff=True)):
             return
         leased_by_s, wanted_s = time.monotonic(), SHORTEST_S
         while self.seen_s < leases.LEASE_S:
             await asyncio.sleep(leased_by_s + wanted_s / _TRUSTED_SHARE - time.monotonic())
             await self._client.probe(ask_for_handoff=False)  # An engine looks for expiries only as it steps.
-            if await self._expired() != before:
+            if await self._backend.expired_exports() != before:
                 return
             self.seen_s, wanted_s = max(self.seen_s, wanted_s), min(_GROWTH * wanted_s, leases.LEASE_S)
-
-    async def _expired(self) -> list[str]:
-        return re.findall(rf"^{_EXPIRED}\b.*$", await self._client.some_metrics(_EXPIRED), re.M)

@@ -1,9 +1,9 @@
-"""Carries out what the agent decides, using nothing but requests to a stock vLLM server.
+"""Carries out what the agent decides, using nothing but requests to a stock server.
 
 - A chunk is a one-token request on the start of the prompt, which leaves its blocks in the prefix cache.
 - The last chunk of a prompt that decodes here is the request for its reply, and ends with the first token.
-- The last chunk of any other asks for `kv_transfer_params`. With those, the next pod's engine fetches the blocks.
-- NIXL fetches a whole prompt. So a prefix is fetched by a one-token request on just that prefix.
+- The last chunk of any other asks for a hand-off. With that, the next pod's engine fetches the blocks.
+- An engine fetches a whole prompt. So a prefix is fetched by a one-token request on just that prefix.
 
 A sequence has one request at a time, and `close` aborts it by disconnecting.
 """
@@ -12,7 +12,7 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
 from functools import partial
 
@@ -20,33 +20,35 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.engines import endpoints_in
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, PrefillChunk, Progress
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.vllm.client import Generation, Output, VllmClient, may_have_grammar
-from lanternfall.engine.vllm.errors import (
-    LOADED_MIDWAY,
-    OTHER_ADAPTER,
+from lanternfall.engine.remote.backend import Backend, BackendParts, Stats
+from lanternfall.engine.remote.cache_index import CacheIndex
+from lanternfall.engine.remote.client import Output
+from lanternfall.engine.remote.errors import (
+    OTHER_IDENTITY,
     EngineAway,
     EngineError,
     EngineFailed,
     EngineUnreached,
-    NoSpareSlot,
 )
-from lanternfall.engine.vllm.health import CacheMetrics, EngineHealth
-from lanternfall.engine.vllm.identity import OtherModel
-from lanternfall.engine.vllm.kv_cache import BlockIndex, CacheIndex, EventSubscriber, MemoryAccount
-from lanternfall.engine.vllm.renderer import Renderer
-from lanternfall.engine.vllm.sequence import (
+from lanternfall.engine.remote.health import EngineHealth
+from lanternfall.engine.remote.identity import IdentityCheck
+from lanternfall.engine.remote.identity_records import IdentityRecords
+from lanternfall.engine.remote.leases import Leases
+from lanternfall.engine.remote.memory import MemoryAccount
+from lanternfall.engine.remote.rendering import RenderRequests
+from lanternfall.engine.remote.sequence import (
     Continuation,
     Export,
+    RemoteSequence,
     StepCounter,
-    VllmSequence,
     given_in_context,
     sampling_of,
     window_failure,
 )
-from lanternfall.protocol.identity import EngineModel
+from lanternfall.engine.remote.silence import SilenceWatch
+from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.reply import ENGINE_DIED, Delta
 from lanternfall.protocol.sampling import Passthrough
@@ -59,6 +61,7 @@ from lanternfall.protocol.serving import (
     PassthroughDeltas,
     Recomputed,
     Reply,
+    Urgency,
     Working,
 )
 from lanternfall.protocol.tokens import (
@@ -76,8 +79,6 @@ log = logging.getLogger(__name__)
 
 _AWAIT_ACCEPTANCE_S = 0.25
 _QUICK_COMPILE_S = 0.1  # A grammar that takes longer gives its lane up.
-MIN_REVIVAL_S = 2.0
-_UNCOUNTED_SILENCE_S = 4.0  # Longer, since a busy engine's counts can be short by chance.
 _AHEAD_TOKENS = 64  # The engine may be this far ahead of the tokens that the pod has read.
 _MAX_CONTEXT_SHARE = 0.85  # Of memory. Admission would never let a longer context in.
 # An export stays pinned until it is fetched. If that takes longer, the engine's gauge shows it.
@@ -86,44 +87,67 @@ _FETCH_S = 0.5
 
 def _capabilities(*, has_connector: bool) -> Capabilities:
     return Capabilities(
-        transfers=has_connector, by_layer=False, exports_at_once=False, crosses_links=False, is_external=True
+        transfers=has_connector,
+        by_layer=False,
+        exports_at_once=False,
+        crosses_links=False,
+        knows_hits=False,
+        queues_prefills=True,
+        stores_blocks=False,
+        changes_role=False,
     )
 
 
-class VllmEngine(Engine[VllmSequence]):
+class RemoteEngine(Engine[RemoteSequence]):
     def __init__(
-        self, url: str, io: NodeIO, config: ClusterConfig, profile: Profile, kv_publisher: KvEventPublisher
+        self,
+        build_backend: Callable[[BackendParts], Backend],
+        url: str,
+        records: IdentityRecords,
+        io: NodeIO,
+        config: ClusterConfig,
+        profile: Profile,
+        kv_publisher: KvEventPublisher,
     ) -> None:
-        self.profile, self.capabilities = profile, _capabilities(has_connector=False)
-        self._io, self._local_bit, self._hasher = io, kv_publisher.local_bit, PrefixHasher(config.secret)
-        self._client = VllmClient(url, adapter_names=config.fleet.adapters)
+        self.profile = profile
+        self.capabilities = _capabilities(has_connector=False)
+        self._io = io
+        self._local_bit = kv_publisher.local_bit
+        self._hasher = PrefixHasher(config.secret)
+        self._sequences: dict[RemoteSequence, None] = {}  # Those that are open.
+        self._decoding: dict[RemoteSequence, None] = {}
+        self._batches_s: dict[object, float] = {}  # The modelled time of each batch that is in the engine.
         self._steps = StepCounter(io.now_s(), profile.step_s(1, 0))
         self._memory = MemoryAccount(profile)
         self._cache_index = CacheIndex(kv_publisher, self._memory.engine_blocks)
-        self._index = BlockIndex(self._cache_index, self._hasher, self._local_bit)
-        self._events = EventSubscriber(endpoints_in(url), self._index.apply)
-        self._renderer = Renderer(self._client, io)
-        self.on_render = self._renderer.on_render
-        self._client.leases.on_new_era = self._index.start_era
-        if expects_handoff := config.fleet.region_named[io.me.region].engines_hand_off:
-            self._client.leases.start_era()
+        leases = Leases(self._on_new_era)
+        self._backend = build_backend(
+            BackendParts(
+                url,
+                leases,
+                self._on_answer,
+                config.alphabet,
+                self._cache_index,
+                self._hasher,
+                self._local_bit,
+            )
+        )
+        self._client = self._backend.client
+        self._identity = IdentityCheck(url, self._backend, records)
+        expects_handoff = config.fleet.region_named[io.me.region].engines_hand_off
         self._health = EngineHealth(
-            self._client,
-            config.alphabet,
-            config.fleet.adapters,
+            self._backend,
+            self._identity,
+            self,
+            records.spec.adapters,
             expects_handoff=expects_handoff,
             only_prefills=io.me.role == "prefill",
-            queued_s=lambda: sum(self._batches_s.values()),
-            on_restart=self._on_restart,
-            on_return=self._on_return,
-            on_calls_missing=self._on_calls_missing,
-            on_metrics=self._on_metrics,
         )
-        self.fault, self._client.on_answer = self._health.fault, self._health.confirm_model
-        self._sequences: dict[VllmSequence, None] = {}  # Those that are open.
-        self._decoding: dict[VllmSequence, None] = {}
-        self._watching: set[asyncio.Task[None]] = set()  # See `_watch_for_silence`.
-        self._batches_s: dict[object, float] = {}  # The modelled time of each batch that is in the engine.
+        self._silence = SilenceWatch(io, self._client, self._health, self._steps)
+        self.on_render = RenderRequests(self._backend, io).on_render
+        self.fault = self._health.fault
+        if expects_handoff:
+            leases.start_era()
 
     async def watch(self, on_change: Callable[[], None]) -> None:
         """Runs for as long as the pod does, and says when the engine stops or starts being able to serve."""
@@ -139,92 +163,73 @@ class VllmEngine(Engine[VllmSequence]):
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._health.keep_watching(take_note))
-                tasks.create_task(self._events.keep_receiving())
+                tasks.create_task(self._identity.follow_records())
+                tasks.create_task(self._backend.follow_cache())
         finally:
             self._health.lease.stop()
-            for task in self._watching:
-                task.cancel()
+            self._silence.stop()
             for sequence in self._sequences:
                 sequence.abort()
             await self._client.aclose()
 
-    def _on_restart(self) -> None:
-        self._events.start_again()
-        self._renderer.forget()
-
-    def _on_return(self, away_s: float) -> None:
-        """Its requests may be waiting on connections that it has forgotten, and that a proxy keeps open.
-
-        Those that stay silent now are failed. TCP may take as long to deliver again as the engine was away.
-        """
-        self._watch_for_silence(list(self._sequences), max(away_s, MIN_REVIVAL_S))
-
-    def _on_calls_missing(self) -> None:
-        """It counts fewer requests than it was sent, so a connection may be lost though no check has failed.
-
-        Only a stream that has begun is sure to have a token at each step. Any other may be silent and well.
-        """
-        if streams := [each for each in self._sequences if each.outputs and not each.is_whole]:
-            self._watch_for_silence(streams, _UNCOUNTED_SILENCE_S)
-
-    def _watch_for_silence(self, sequences: list[VllmSequence], wait_s: float) -> None:
-        """The wait begins once the engine has taken a step, since one step may take longer than that."""
-
-        async def watch() -> None:
-            while any(task and not task.done() for _, task, _ in watched):
-                with suppress(EngineError):
-                    await self._client.probe(ask_for_handoff=False)
-                    break
-                await asyncio.sleep(MIN_REVIVAL_S)
-            for each in watched:
-                self._io.call_at(self._io.now_s() + wait_s, self._fail_if_silent, *each)
-
-        watched = [(sequence, sequence.task, sequence.outputs) for sequence in sequences]
-        self._watching.add(watching := asyncio.create_task(watch()))
-        watching.add_done_callback(self._watching.discard)
-
-    def _fail_if_silent(self, sequence: VllmSequence, task: asyncio.Task[None] | None, outputs: int) -> None:
-        is_silent = task and task is sequence.task and sequence.outputs == outputs and not task.done()
-        if is_silent and sequence.is_whole and self._health.may_be_working_on(sequence.opened_s):
-            # Such a reply is silent until its end, and the engine was only paused or cut off.
-            self._io.call_at(self._io.now_s() + MIN_REVIVAL_S, self._fail_if_silent, sequence, task, outputs)
-        elif is_silent and task and task.cancel():
-            log.warning("a request has been silent since before its engine was away")
-            self._steps.excuse_silence(self._io.now_s())
-            sequence.give_up(DeclineReason.BROKEN, EngineError("it is silent").failure)
-        elif not outputs and sequence.outputs:  # Those may be old, and have waited for its examination.
-            self._watch_for_silence([sequence], MIN_REVIVAL_S)
-
     def is_starting(self) -> bool:
         return self._health.is_starting
 
-    def model(self) -> EngineModel | None:
-        return self._health.model()
+    def model(self) -> ServedModel | None:
+        return self._identity.served
 
-    def _on_metrics(self, metrics: CacheMetrics) -> None:
-        self._memory.note_metrics(metrics)
-        self._client.caches_prefixes = metrics.caches_prefixes
-        self._cache_index.capacity_blocks = self._memory.engine_blocks if metrics.caches_prefixes else 0
+    async def _on_answer(self, adapter: str) -> None:
+        await self._health.confirm_model(adapter)
+
+    def _on_new_era(self, era: bytes) -> None:
+        self._cache_index.clear()
+        self._backend.start_era(era)
+
+    # As the health checks' `Listener`.
+
+    def queued_s(self) -> float:
+        return sum(self._batches_s.values())
+
+    def on_restart(self) -> None:
+        self._cache_index.clear()
+        self._backend.forget()
+
+    def on_return(self, away_s: float) -> None:
+        self._silence.on_return(list(self._sequences), away_s)
+
+    def on_calls_missing(self) -> None:
+        self._silence.on_calls_missing(list(self._sequences))
+
+    def on_stats(self, stats: Stats) -> None:
+        self._memory.note_stats(stats)
+        self._client.caches_prefixes = stats.caches_prefixes
+        self._cache_index.capacity_blocks = self._memory.engine_blocks if stats.caches_prefixes else 0
 
     # Memory.
 
-    def open(self, offer: Offer, *, prefix_is_used: bool) -> VllmSequence:
-        sequence = VllmSequence(offer.attempt, 0, offer=offer, prefix=b"", subscribers=self._local_bit)
+    def open(self, offer: Offer, *, prefix_is_used: bool) -> RemoteSequence:
+        sequence = RemoteSequence(offer.attempt, 0, offer=offer, prefix=b"", subscribers=self._local_bit)
         self._sequences[sequence] = None
         self.catch_up(sequence)
-        if offer.model and not self._health.pin(offer.model):
+        served, failure = self._identity.served, self._identity.adapter_failure(offer.adapter)
+        if error := window_failure(offer.context_tokens, self.window_tokens) or failure:
+            sequence.give_up(DeclineReason.BROKEN, error)
+        elif not (served and offer.identity):
             sequence.failure = DeclineReason.CLOSED
-        elif error := window_failure(offer.context_tokens, self.window_tokens):
-            sequence.failure, sequence.error = DeclineReason.BROKEN, error
-        elif not self._health.reloads_adapters and self._health.has_other_adapter(offer.model):
-            sequence.failure, sequence.error = DeclineReason.BROKEN, OTHER_ADAPTER
+        elif offer.identity != served.id_with(offer.adapter):
+            has_begun = offer.urgency <= Urgency.MIGRATE
+            sequence.give_up(
+                *(DeclineReason.BROKEN, OTHER_IDENTITY) if has_begun else (DeclineReason.CLOSED, None)
+            )
         return sequence
 
-    def skip_offload(self, sequence: VllmSequence) -> None:
+    def skip_offload(self, sequence: RemoteSequence) -> None:
         """An engine with no host memory may have no connector either, and would log a warning for each request."""
         sequence.offloads = not self.profile.host_memory_bytes
 
-    def reserve(self, sequence: VllmSequence, end_block: int, max_fraction: float, *, receives: bool) -> bool:
+    def reserve(
+        self, sequence: RemoteSequence, end_block: int, max_fraction: float, *, receives: bool
+    ) -> bool:
         offer = sequence.offer
         # The engine finds a block that another request is computing, but not one that another is fetching.
         shared_blocks = sequence.cached_blocks if receives else reusable_blocks(offer.context_tokens)
@@ -252,20 +257,20 @@ class VllmEngine(Engine[VllmSequence]):
             longest_tokens = min(longest_tokens, len(reply.so_far) // TOKEN_BYTES + _AHEAD_TOKENS)
         return longest_tokens - given_tokens
 
-    def catch_up(self, sequence: VllmSequence) -> None:
+    def catch_up(self, sequence: RemoteSequence) -> None:
         offer = sequence.offer
         found = self._cache_index.prefix(offer.hashes[: reusable_blocks(offer.context_tokens) * HASH_BYTES])
         sequence.prefix = max(sequence.prefix, found, key=len)
         sequence.cached_blocks = len(found) // BLOCK_BYTES
 
-    def publish(self, sequence: VllmSequence, subscribers: int) -> None:
+    def publish(self, sequence: RemoteSequence, subscribers: int) -> None:
         sequence.subscribers |= subscribers
         self._remember(sequence, self._computed_by(sequence))
 
-    def disown(self, sequence: VllmSequence) -> None:
+    def disown(self, sequence: RemoteSequence) -> None:
         """It cannot be told what to evict."""
 
-    def close(self, sequence: VllmSequence, subscribers: int) -> None:
+    def close(self, sequence: RemoteSequence, subscribers: int) -> None:
         sequence.abort()
         del self._sequences[sequence]
         if sequence.outbound:
@@ -275,21 +280,21 @@ class VllmEngine(Engine[VllmSequence]):
 
     @property
     def _engine_may_preempt(self) -> bool:
-        """Whether the engine can be left to enforce the memory limit. A CPU engine may die if it preempts."""
-        return self._memory.engine_keeps_limit and not self._client.is_cpu
+        """Whether the engine can be left to enforce the memory limit."""
+        return self._memory.engine_keeps_limit and self._client.survives_preemption
 
-    def _grow(self, sequence: VllmSequence, length: int) -> None:
+    def _grow(self, sequence: RemoteSequence, length: int) -> None:
         """Only a reply that the engine may preempt can outgrow its reservation. It goes on even with no room."""
         self._memory.grow(sequence.reservation, blocks_for(min(length + _AHEAD_TOKENS, self.window_tokens)))
 
-    def _computed_by(self, sequence: VllmSequence) -> bytes:
+    def _computed_by(self, sequence: RemoteSequence) -> bytes:
         """The tokens whose KV cache the sequence has left in the engine. A reply's last token has none."""
         reply = sequence.offer.reply
         if reply is None or not sequence.outputs or sampling_of(reply).choices > 1:
             return sequence.tokens[: sequence.cached_blocks * BLOCK_BYTES]
         return sequence.tokens + sequence.sent[len(given_in_context(reply)) : -TOKEN_BYTES]
 
-    def _remember(self, sequence: VllmSequence, tokens: bytes) -> None:
+    def _remember(self, sequence: RemoteSequence, tokens: bytes) -> None:
         hashes = sequence.offer.hashes[: len(tokens) // BLOCK_BYTES * HASH_BYTES]
         self._cache_index.add(
             self._hasher.extend(sequence.offer.root, hashes, tokens), tokens, sequence.subscribers
@@ -299,17 +304,17 @@ class VllmEngine(Engine[VllmSequence]):
     # Transfers.
 
     def export(
-        self, sequence: VllmSequence, first_block: int, end_block: int, layer_group: int
+        self, sequence: RemoteSequence, first_block: int, end_block: int, layer_group: int
     ) -> tuple[KvChunk, int]:
         assert sequence.outbound is not None
         size_bytes = (end_block - first_block) * BLOCK_TOKENS * self.profile.kv_bytes_per_token
         return KvChunk(first_block, layer_group, msgspec.msgpack.encode(sequence.outbound), 0), size_bytes
 
-    def send_on_fabric(self, sequence: VllmSequence, size_bytes: int) -> float:
+    def send_on_fabric(self, sequence: RemoteSequence, size_bytes: int) -> float:
         """Takes no time: the other engine fetches the blocks, and this one keeps them until then by itself."""
         return self._io.now_s()
 
-    def receive(self, sequence: VllmSequence, kv_chunk: KvChunk, fabric_s: float | None) -> bool:
+    def receive(self, sequence: RemoteSequence, kv_chunk: KvChunk, fabric_s: float | None) -> bool:
         try:
             export = msgspec.msgpack.decode(kv_chunk.data, type=Export)
         except ValueError:
@@ -324,7 +329,7 @@ class VllmEngine(Engine[VllmSequence]):
         sequence.inbound, sequence.prefix = export, export.omitted
         return True
 
-    def has_received(self, sequence: VllmSequence, end_block: int) -> bool:
+    def has_received(self, sequence: RemoteSequence, end_block: int) -> bool:
         if sequence.inbound and blocks_for(sequence.inbound.end_tokens) >= end_block:
             sequence.cached_blocks = sequence.inbound.end_tokens // BLOCK_TOKENS
             return True
@@ -334,7 +339,7 @@ class VllmEngine(Engine[VllmSequence]):
         """Never called: with real engines, a reply's KV cache stays where it was made and is published there."""
         return 0
 
-    async def _fetch(self, sequence: VllmSequence) -> None:
+    async def _fetch(self, sequence: RemoteSequence) -> None:
         export, sequence.inbound = sequence.inbound, None
         if export and (handoff := sequence.handoff_of(export)).is_worth_fetching:
             tokens = sequence.tokens[: export.end_tokens * TOKEN_BYTES]
@@ -363,12 +368,12 @@ class VllmEngine(Engine[VllmSequence]):
 
     # Prefill.
 
-    def when_accepted(self, sequence: VllmSequence, grant: Callable[[], None]) -> None:
+    def when_accepted(self, sequence: RemoteSequence, grant: Callable[[], None]) -> None:
         sequence.on_accepted = grant
         self._io.call_at(self._io.now_s() + _AWAIT_ACCEPTANCE_S, sequence.accept)
 
     def prefill(
-        self, chunks: list[PrefillChunk[VllmSequence]], on_done: Callable[[], None], *, mixed: bool
+        self, chunks: list[PrefillChunk[RemoteSequence]], on_done: Callable[[], None], *, mixed: bool
     ) -> None:
         profile, waiting = self.profile, {each.sequence for each in chunks}
         modelled_s = profile.prefill_a_ms / 1000
@@ -376,7 +381,7 @@ class VllmEngine(Engine[VllmSequence]):
             cached_tokens = min(chunk.sequence.cached_blocks * BLOCK_TOKENS, chunk.end_tokens - 1)
             modelled_s += profile.work_s(chunk.end_tokens - cached_tokens, cached_tokens)
 
-        def on_chunk_done(sequence: VllmSequence) -> None:
+        def on_chunk_done(sequence: RemoteSequence) -> None:
             waiting.remove(sequence)
             if not waiting:
                 del self._batches_s[on_done]
@@ -389,7 +394,7 @@ class VllmEngine(Engine[VllmSequence]):
             work = partial(self._generate, sequence) if decodes else partial(self._compute, chunk)
             self._submit(sequence, work, partial(on_chunk_done, sequence))
 
-    async def _compute(self, chunk: PrefillChunk[VllmSequence]) -> None:
+    async def _compute(self, chunk: PrefillChunk[RemoteSequence]) -> None:
         sequence, offer = chunk.sequence, chunk.sequence.offer
         if not (chunk.is_last or self._client.caches_prefixes):
             return  # The next chunk would compute it all again.
@@ -398,18 +403,14 @@ class VllmEngine(Engine[VllmSequence]):
             sequence.tokens[: chunk.end_tokens * TOKEN_BYTES],
             time.monotonic() - sequence.opened_s,
         )
-        adapter_loads = self._health.adapter_loads(offer.adapter)
         answer = await self._client.prefill(
             tokens, offer.root, export=chunk.is_last, adapter=offer.adapter, offloads=sequence.offloads
         )
-        self._check_adapter(offer)
-        self._check_same_adapter(offer.adapter, adapter_loads)
-        await self._check_slots(sequence, has_ended=True)
         sequence.note_request(chunk.end_tokens, answer.cached_tokens)
         self._remember(sequence, tokens)
         if chunk.is_last:
             if answer.transfer_params is None:
-                raise EngineError("it gave no `kv_transfer_params` for a prefill")
+                raise EngineError("it gave no hand-off for a prefill")
             omitted = tokens[: offer.first_block * BLOCK_BYTES]
             hit_tokens = sequence.hit_tokens(chunk.end_tokens)
             sequence.outbound = Export(
@@ -421,22 +422,14 @@ class VllmEngine(Engine[VllmSequence]):
                 self._health.lease.seen_s,
             )
 
-    def _check_adapter(self, offer: Offer) -> None:
-        if self._health.has_other_adapter(offer.model):
-            raise EngineError(f"its adapter {offer.adapter} is not the fleet's", OTHER_ADAPTER)
-
-    def _check_same_adapter(self, adapter: str, loads: int) -> None:
-        if self._health.adapter_loads(adapter) != loads:
-            raise EngineError(f"its adapter {adapter} was replaced during a request, and then put back")
-
     def _submit(
-        self, sequence: VllmSequence, work: Callable[[], Awaitable[None]], on_output: Callable[[], None]
+        self, sequence: RemoteSequence, work: Callable[[], Awaitable[None]], on_output: Callable[[], None]
     ) -> None:
-        self._index.note_prompt(sequence.offer.root, sequence.tokens)
+        self._backend.note_prompt(sequence.offer.root, sequence.tokens)
         sequence.task, sequence.on_output = asyncio.create_task(self._run(sequence, work)), on_output
         sequence.task.add_done_callback(partial(self._on_request_ended, sequence))
 
-    async def _run(self, sequence: VllmSequence, work: Callable[[], Awaitable[None]]) -> None:
+    async def _run(self, sequence: RemoteSequence, work: Callable[[], Awaitable[None]]) -> None:
         """Tells a failure that the engine survived from one that it did not, since the request may be the cause."""
         try:
             await work()
@@ -451,7 +444,7 @@ class VllmEngine(Engine[VllmSequence]):
                 raise death from None
             raise
 
-    def _on_request_ended(self, sequence: VllmSequence, task: asyncio.Task[None]) -> None:
+    def _on_request_ended(self, sequence: RemoteSequence, task: asyncio.Task[None]) -> None:
         raised = None if task.cancelled() else task.exception()
         if raised:
             is_bug = not isinstance(raised, EngineError)
@@ -464,11 +457,11 @@ class VllmEngine(Engine[VllmSequence]):
 
     def decode(
         self,
-        sequence: VllmSequence,
+        sequence: RemoteSequence,
         owner: int,
         ahead: bytes,
         ahead_kv: bytes,
-        on_first_token: Callable[[VllmSequence, bytes, int], None],
+        on_first_token: Callable[[RemoteSequence, bytes, int], None],
     ) -> DeclineReason | None:
         def send_first() -> None:
             if sequence in self._decoding:
@@ -486,7 +479,7 @@ class VllmEngine(Engine[VllmSequence]):
             self._submit(sequence, partial(self._generate, sequence), send_first)
         return None
 
-    async def _generate(self, sequence: VllmSequence) -> None:
+    async def _generate(self, sequence: RemoteSequence) -> None:
         try:
             await self._ask_for_reply(sequence)
         except EngineFailed as error:
@@ -496,12 +489,12 @@ class VllmEngine(Engine[VllmSequence]):
             sequence.inbound, sequence.went_without_hand_off = None, True
             await self._ask_for_reply(sequence)
 
-    async def _ask_for_reply(self, sequence: VllmSequence) -> None:
+    async def _ask_for_reply(self, sequence: RemoteSequence) -> None:
         offer, reply, export = sequence.offer, sequence.offer.reply, sequence.inbound
         assert reply is not None
         sequence.prompt, sequence.sent = sequence.tokens, reply.so_far
         prompt_tokens, passthrough = len(sequence.prompt) // TOKEN_BYTES, sampling_of(reply).passthrough
-        if passthrough and may_have_grammar(passthrough):
+        if passthrough and self._client.may_have_grammar(passthrough):
             await self._compile(sequence, passthrough)
         if not (export and export.end_tokens == offer.context_tokens):
             await self._fetch(sequence)
@@ -523,8 +516,9 @@ class VllmEngine(Engine[VllmSequence]):
         length = prompt_tokens
         self._grow(sequence, length)
         try:
-            async with aclosing(self._checked_outputs(sequence, generation)) as outputs:
+            async with aclosing(self._client.generate(generation)) as outputs:
                 async for output in outputs:
+                    sequence.accept()
                     if output.end != GOES_ON:
                         # A decode engine counts what it fetched as cached, though another has just computed it.
                         sequence.note_request(
@@ -539,66 +533,7 @@ class VllmEngine(Engine[VllmSequence]):
         finally:
             self._steps.add_streams(-(sequence.outputs > 0 and not sequence.is_whole), self._io.now_s())
 
-    async def _checked_outputs(
-        self, sequence: VllmSequence, generation: Generation
-    ) -> AsyncGenerator[Output, None]:
-        """Holds each token back until a look has shown no load before it. To check only the ending is too late:
-        a scheduler may end the reply at a stop string, or go on from its last token on another engine.
-        """
-        health, adapter, held = self._health, sequence.offer.adapter, list[Output]()
-        weight_loads, adapter_loads = health.weight_loads, health.adapter_loads(adapter)
-        async with aclosing(self._client.generate(generation)) as outputs:
-            async for output in outputs:
-                sequence.accept()
-                held.append(output)
-                has_ended = output.end != GOES_ON
-                waits = (output.tokens or len(held) > 1) and self._may_meet_a_load(sequence)
-                if waits and not (await health.look_for_loads(output.came_s) or has_ended):
-                    continue  # It reads on, since only the stream can show whether the engine has died.
-                if waits and not (has_ended or await health.look_at_adapter(adapter, output.came_s)):
-                    continue  # An ending has an examination of its own, below.
-                has_loaded = health.weight_loads != weight_loads
-                await self._check_for_loads(sequence, has_ended=has_ended, has_loaded=has_loaded)
-                if has_loaded or (has_ended and health.weight_loads != weight_loads):
-                    # The examination has passed. That clears one load, but a second may have undone the first.
-                    has_looked = await health.look_for_loads(time.monotonic())
-                    if not (has_looked and health.weight_loads == weight_loads + 1):
-                        raise EngineError("it may have loaded weights more than once during a reply")
-                    weight_loads += 1
-                self._check_same_adapter(adapter, adapter_loads)
-                for each in held:
-                    yield each
-                held.clear()
-
-    def _may_meet_a_load(self, sequence: VllmSequence) -> bool:
-        client = self._client
-        is_beside_adapter = client.is_cpu and client.may_be_touched_by_adapter(sequence.opened_s)
-        meets_adapter = bool(sequence.offer.adapter) or is_beside_adapter
-        return self._health.reloads_weights or (self._health.reloads_adapters and meets_adapter)
-
-    async def _check_for_loads(self, sequence: VllmSequence, *, has_ended: bool, has_loaded: bool) -> None:
-        """An adapter can be replaced under a running reply, and on some engines so can the model's weights."""
-        health, offer = self._health, sequence.offer
-        may_be_other = has_loaded or health.has_loaded_other_weights
-        try:
-            if may_be_other or (has_ended and (offer.adapter or health.reloads_weights)):
-                await health.confirm_model(offer.adapter)
-            self._check_adapter(offer)
-            await self._check_slots(sequence, has_ended=has_ended)
-        except EngineError as error:
-            is_other = isinstance(error, OtherModel | NoSpareSlot) or error.failure == OTHER_ADAPTER
-            if is_other and sequence.outputs and not sequence.is_whole:
-                raise EngineError(str(error), LOADED_MIDWAY) from None
-            raise
-
-    async def _check_slots(self, sequence: VllmSequence, *, has_ended: bool) -> None:
-        """A load that fills a CPU engine's last slot spoils whatever shares a step with any adapter."""
-        client = self._client
-        is_exposed = self._health.reloads_adapters and client.may_be_touched_by_adapter(sequence.opened_s)
-        if is_exposed and (has_ended or not client.has_spare_slot):
-            await client.check_adapters_are_safe()
-
-    async def _compile(self, sequence: VllmSequence, passthrough: Passthrough) -> None:
+    async def _compile(self, sequence: RemoteSequence, passthrough: Passthrough) -> None:
         """An engine serves others while it compiles a grammar, so a slow one must hold no lane and no turn."""
         compiling = asyncio.create_task(self._client.compile_grammar(passthrough))
         try:
@@ -613,7 +548,7 @@ class VllmEngine(Engine[VllmSequence]):
             sequence.is_compiling = False
             compiling.cancel()
 
-    def _take(self, sequence: VllmSequence, new_tokens: bytes, output: Output) -> None:
+    def _take(self, sequence: RemoteSequence, new_tokens: bytes, output: Output) -> None:
         sequence.unsent, sequence.end = sequence.unsent + new_tokens, output.end
         sequence.outputs += 1
         if output.delta:
@@ -625,10 +560,10 @@ class VllmEngine(Engine[VllmSequence]):
             self._steps.note_tokens(len(output.tokens))
         sequence.wake()
 
-    def poll(self, only: list[VllmSequence] | None = None) -> Progress[VllmSequence]:
+    def poll(self, only: list[RemoteSequence] | None = None) -> Progress[RemoteSequence]:
         rows = defaultdict[int, list[bytes]](list)
-        ended: list[tuple[VllmSequence, int]] = []
-        news: list[tuple[VllmSequence, CacheHit | Recomputed | Working | PassthroughDeltas]] = []
+        ended: list[tuple[RemoteSequence, int]] = []
+        news: list[tuple[RemoteSequence, CacheHit | Recomputed | Working | PassthroughDeltas]] = []
         for sequence in only or self._decoding:
             if sequence.went_without_hand_off and (not sequence.polled_outputs or sequence.end != GOES_ON):
                 news.append((sequence, Recomputed(sequence.attempt)))
@@ -643,11 +578,6 @@ class VllmEngine(Engine[VllmSequence]):
                 news += [] if self.fault or not sequence.outputs else [(sequence, Working(sequence.attempt))]
             elif sequence.outputs > sequence.polled_outputs and not sequence.unsent:
                 news.append((sequence, Working(sequence.attempt)))
-            elif (
-                sequence.outputs and not self.fault and self._health.is_judging_a_load(sequence.offer.adapter)
-            ):
-                # Its tokens are held. If it passed for stalled, a race with its failover would decide its end.
-                news.append((sequence, Working(sequence.attempt)))
             sequence.polled_outputs = sequence.outputs
             news += [(sequence, message) for message in sequence.take_passthrough()]
             # Schedulers judge a pod's health by its token rows, so a passthrough reply sends them too, except for
@@ -658,20 +588,20 @@ class VllmEngine(Engine[VllmSequence]):
                 rows[sequence.owner].append(packed)
         return Progress([(owner, b"".join(own)) for owner, own in rows.items()], [], ended, news)
 
-    def reply_of(self, sequence: VllmSequence) -> bytes:
+    def reply_of(self, sequence: RemoteSequence) -> bytes:
         return sequence.sent
 
-    def deltas_of(self, sequence: VllmSequence) -> list[Delta] | None:
+    def deltas_of(self, sequence: RemoteSequence) -> list[Delta] | None:
         return sequence.deltas[: sequence.sent_deltas] if sequence.deltas else None
 
-    def reassign(self, sequence: VllmSequence, attempt: int, owner: int) -> None:
+    def reassign(self, sequence: RemoteSequence, attempt: int, owner: int) -> None:
         sequence.attempt, sequence.owner = attempt, owner
 
-    def hand_over(self, running: VllmSequence, successor: VllmSequence) -> tuple[bytes, bytes] | None:
+    def hand_over(self, running: RemoteSequence, successor: RemoteSequence) -> tuple[bytes, bytes] | None:
         """Never: the next engine would take the reply for a prompt. See `Continuation`."""
         return None
 
-    def stop_decoding(self, sequence: VllmSequence, *, finished: bool, export: bool) -> Keep | None:
+    def stop_decoding(self, sequence: RemoteSequence, *, finished: bool, export: bool) -> Keep | None:
         sequence.abort()
         del self._decoding[sequence]
         if sequence.outputs:

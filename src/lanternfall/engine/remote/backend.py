@@ -1,0 +1,109 @@
+"""What a kind of engine must translate, beyond the calls of its `EngineClient`.
+
+A backend makes no decisions. It asks its server, and gives the answers in these terms. A method that is not
+abstract has the answer of a server that shows nothing.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+from lanternfall.engine.remote.cache_index import CacheIndex
+from lanternfall.engine.remote.client import EngineClient
+from lanternfall.engine.remote.evidence import Evidence
+from lanternfall.engine.remote.leases import Leases
+from lanternfall.protocol.reference import Tokens
+from lanternfall.protocol.request import RenderedPrompt
+from lanternfall.protocol.serving import Render
+from lanternfall.protocol.tokens import PrefixHasher
+
+
+class Stats(NamedTuple):
+    """What an engine reports of its KV cache and its requests. Whatever it leaves out is `None`."""
+
+    capacity_tokens: int | None = None
+    capacity_bytes: int | None = None  # Reported only if it was configured.
+    used: float | None = None  # The share that requests hold, which leaves out what is only cached.
+    caches_prefixes: bool = True
+    sliding_window: str = ""
+    running: float | None = None
+    waiting: float | None = None
+    made_tokens: float | None = None  # Since it started.
+
+
+class BackendParts(NamedTuple):
+    """What a backend is built from."""
+
+    url: str
+    leases: Leases  # For its client, as is `on_answer`.
+    on_answer: Callable[[str], Awaitable[None]]
+    alphabet: Tokens  # The tokens of the fleet's tokenizer that are whole words.
+    cache_index: CacheIndex
+    hasher: PrefixHasher
+    subscribers: int  # To whom blocks that the engine announces are published.
+
+
+class Backend(ABC):
+    client: EngineClient
+
+    @abstractmethod
+    async def render(self, ask: Render) -> RenderedPrompt:
+        """Returns the prompt that the engine makes of a request's text, once `client.on_answer` has passed."""
+
+    # Its process.
+
+    async def started_s(self) -> float | None:
+        """Returns when its process started, in Unix time. This is asked after every answer, so it must be cheap."""
+        return None
+
+    async def stats(self, *, is_new: bool) -> Stats:
+        """Scrapes the engine. With `is_new`, it may have been started with other flags since the last scrape."""
+        return Stats()
+
+    async def progress(self) -> Stats:
+        """Returns at least the counts of requests and tokens, quickly."""
+        return Stats()
+
+    async def expired_exports(self) -> float | None:
+        """Returns how many hand-offs it has given up because nobody fetched them."""
+        return None
+
+    def forget(self) -> None:
+        """Forgets what was learned of an engine that may have restarted."""
+        return
+
+    # Its model.
+
+    @abstractmethod
+    async def why_mutable(self, *, with_adapters: bool) -> str:
+        """Says how its weights could be replaced while it runs, and how to stop that. Empty if they cannot."""
+
+    @abstractmethod
+    async def fingerprint(self, noise: float | None = None) -> Evidence:
+        """Returns what short prompts show of its base model. It measures the `noise`, unless that is given."""
+
+    @abstractmethod
+    async def fingerprint_adapter(self, name: str, noise: float) -> Evidence:
+        """Returns the same for an adapter. Raises an error with no `status` if adapters cannot be used safely."""
+
+    async def with_long_prompts(self, evidence: Evidence) -> Evidence:
+        """Adds what only long prompts show."""
+        return evidence
+
+    async def samples_plainly(self) -> bool:
+        """Whether defaults for sampling that it does not show are seen to be neither greedy nor a penalty."""
+        return False
+
+    # Its KV cache.
+
+    async def follow_cache(self) -> None:
+        """Keeps the cache index true for as long as the pod runs, if the engine announces its blocks."""
+        return
+
+    def note_prompt(self, root: bytes, tokens: bytes) -> None:
+        """Hears of a prompt that is about to be sent."""
+        return
+
+    def start_era(self, era: bytes) -> None:
+        """Hears that cache salts end with that from now on."""
+        return

@@ -1,0 +1,245 @@
+"""The calls that serve requests, as each kind of engine must offer them, and the HTTP that they all share."""
+
+import asyncio
+import os
+import socket
+from abc import ABC, abstractmethod
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
+from math import inf
+from typing import Any, ClassVar, NamedTuple
+
+import aiohttp
+
+from lanternfall.engine.remote.errors import EngineAway, EngineError, EngineUnreached, error_from
+from lanternfall.engine.remote.leases import Handoff, Leases
+from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.sampling import Passthrough, Sampling
+from lanternfall.protocol.tokens import GOES_ON
+
+# A whole reply's deltas may have to be sent at once, and must fit the queue to a scheduler.
+MAX_REPLY_BYTES = 24 * 2**20
+PROBE_SALT = b"probe"
+JSON_HEADERS = {"Content-Type": "application/json"}
+_DEATH_CHECK_S = 0.5
+_ABORT_S = 1.0  # By then an engine that is running has noticed that a request's connection is closed.
+# A machine that vanishes closes no connection. Once it is back it resets these probes, and after two minutes
+# without it they give up.
+_TCP_PROBES = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 60}
+_CHECK_S = 5.0
+_MAX_ERROR_BYTES = 16_384
+
+
+class Generation(NamedTuple):
+    """One request to the engine."""
+
+    prompt: bytes
+    salt: bytes
+    max_tokens: int
+    ignore_eos: bool
+    sampling: Sampling
+    handoff: Handoff | None = None  # From another engine's `prefill` of the same prompt.
+    adapter: str = ""
+    offloads: bool = True  # Whether the engine may copy its KV cache to host memory.
+
+
+class Output(NamedTuple):
+    """One event of a reply. A request's first has no tokens, and means that the engine has accepted it."""
+
+    tokens: list[int]
+    end: int = GOES_ON
+    cached_tokens: int | None = None  # With the ending, if the engine has `--enable-prompt-tokens-details`.
+    delta: Delta | None = None  # Only a passthrough reply has one.
+    ends_choice: bool = False  # Another choice follows, from the same prompt.
+    ends_prefill: bool = False  # An unstreamed reply has no first token to show that its prefill is over.
+    came_s: float = inf  # It had reached the pod by then, on the monotonic clock.
+
+
+class PrefillResult(NamedTuple):
+    transfer_params: bytes | None  # An engine with no KV connector gives none.
+    cached_tokens: int | None
+
+
+async def _trust(adapter: str) -> None:
+    """The `on_answer` of a client that only measures its engine."""
+
+
+class EngineClient(ABC):
+    """Calls one engine. Every way in which a call can fail is an `EngineError`.
+
+    `on_answer` is awaited, with the adapter's name, before any answer but a probe's is used.
+    """
+
+    key_variable: ClassVar[str]  # The environment variable that holds the engine's key.
+
+    def __init__(
+        self,
+        url: str,
+        key: str | None = None,
+        leases: Leases | None = None,
+        on_answer: Callable[[str], Awaitable[None]] = _trust,
+    ) -> None:
+        self.url = url.partition("?")[0].rstrip("/")
+        self.leases = leases or Leases()
+        self.on_answer = on_answer
+        # `check` learns these four.
+        self.model = ""  # The name under which it serves its base model.
+        self.model_source = ""  # The folder or name that it was started with.
+        self.adapters: dict[str, str] = {}  # Where each was loaded from, by its name.
+        self.window_tokens = 0
+        self.caches_prefixes = True
+        self.last_token_s = -inf  # On the monotonic clock.
+        self.answered_posts = 0  # Of the model itself. They show that an examination is getting on.
+        self.open_calls: set[object] = set()  # For completions.
+        self._aborting: set[asyncio.Task[None]] = set()
+        self._session = aiohttp.ClientSession(
+            # Behind a proxy, a connection that was kept may lead to another engine than a new one does.
+            connector=aiohttp.TCPConnector(limit=0, force_close=True, socket_factory=_probing_socket),
+            headers={"Authorization": f"Bearer {key or os.environ.get(self.key_variable, 'none')}"},
+            timeout=aiohttp.ClientTimeout(total=None),  # Schedulers watch each stream, and cancel.
+            read_bufsize=MAX_REPLY_BYTES // 2,  # A line may have twice this, and may hold most of a reply.
+        )
+
+    # What each kind of engine translates.
+
+    @abstractmethod
+    async def check(self) -> None:
+        """Checks that its HTTP server is well, and learns what it serves."""
+
+    @abstractmethod
+    async def probe(self, *, ask_for_handoff: bool) -> bool:
+        """Asks for one token, since `/health` passes even while the engine hangs. True if it offered a hand-off."""
+
+    @abstractmethod
+    async def prefill(
+        self,
+        prompt: bytes,
+        salt: bytes,
+        *,
+        export: bool = False,
+        fetch: Handoff | None = None,
+        adapter: str = "",
+        offloads: bool = True,
+    ) -> PrefillResult:
+        """Leaves the prompt's KV cache in the engine. `fetch` is what another's `export` of it gave."""
+
+    @abstractmethod
+    def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
+        """Generates each choice in turn. The first choice's cache hit is reported as the request's."""
+
+    async def max_reply_tokens(self) -> int:
+        """Returns the engine's cap on `max_tokens`, which an operator may have set for every request."""
+        return self.window_tokens
+
+    def may_have_grammar(self, passthrough: Passthrough) -> bool:
+        """Whether `compile_grammar` should go before the request."""
+        return False
+
+    async def compile_grammar(self, passthrough: Passthrough) -> None:
+        """Has the engine compile and cache a request's grammar."""
+        raise NotImplementedError
+
+    @property
+    def survives_preemption(self) -> bool:
+        """Whether the engine can be left to preempt replies when its memory runs out."""
+        return False
+
+    # HTTP.
+
+    async def aclose(self) -> None:
+        for task in self._aborting:
+            task.cancel()
+        await self._session.close()
+
+    async def has_died(self) -> bool:
+        """Whether it has exited, or says that it is dead. One that only does not answer may be paused."""
+        return isinstance(await self._health_error(), EngineError)
+
+    async def answers_at_once(self) -> bool:
+        return await self._health_error() is None
+
+    async def _health_error(self) -> Exception | None:
+        try:
+            async with asyncio.timeout(_DEATH_CHECK_S):
+                await self.get("/health")
+        except (EngineError, TimeoutError) as error:
+            return error
+        return None
+
+    async def has_route(self, path: str) -> bool:
+        """Whether the engine has that route, which need not take `GET`."""
+        try:
+            await self.get(path)
+        except EngineAway:
+            raise
+        except EngineError as error:
+            return error.status != 404
+        return True
+
+    async def get(self, path: str) -> bytes:
+        # Without the threshold, aiohttp rounds the timeout up by a second.
+        timeout = aiohttp.ClientTimeout(total=_CHECK_S, ceil_threshold=inf)
+        async with self._call("GET", path, timeout=timeout) as response:
+            return await response.read()
+
+    @asynccontextmanager
+    async def _guarded_call(
+        self, path: str, body_with: Callable[[str], bytes], salt: bytes, adapter: str, handoff: Handoff | None
+    ) -> AsyncIterator[tuple[aiohttp.ClientResponse, Callable[[], None]]]:
+        """Makes a call that reads or writes the KV cache. `body_with` builds its body from the cache salt.
+
+        Yields the response, and a check that must be called before any of its tokens is used: see `leases`.
+        """
+        era = self.leases.era()
+        body = body_with((salt + era).hex())
+        call = object()
+        is_checked = False
+
+        def check_cache() -> None:
+            nonlocal is_checked
+            if not is_checked:
+                self.leases.finish(call, era)
+                is_checked = True
+
+        if handoff:
+            self.leases.begin(call, handoff)
+        self.open_calls.add(call)
+        try:
+            async with self._call("POST", path, data=body, headers=JSON_HEADERS) as response:
+                if salt != PROBE_SALT:
+                    await self.on_answer(adapter)
+                yield response, check_cache
+        finally:
+            self.open_calls.discard(call)
+            if self.leases.is_unfinished(call) and not self._session.closed:
+                self._aborting.add(task := asyncio.create_task(self._see_aborted(call, era)))
+                task.add_done_callback(self._aborting.discard)
+
+    async def _see_aborted(self, fetch: object, era: bytes) -> None:
+        """A fetch that was given up can do no harm once the engine has answered a later request."""
+        await asyncio.sleep(_ABORT_S)
+        with suppress(EngineError):
+            await self.probe(ask_for_handoff=False)
+            self.leases.finish(fetch, era)
+
+    @asynccontextmanager
+    async def _call(self, method: str, path: str, **options: Any) -> AsyncIterator[aiohttp.ClientResponse]:
+        try:
+            async with self._session.request(method, self.url + path, **options) as response:
+                if response.status != 200:
+                    raise error_from(path, response.status, await response.content.read(_MAX_ERROR_BYTES))
+                yield response
+        except (aiohttp.ClientError, OSError) as error:
+            kind = EngineUnreached if isinstance(error, aiohttp.ClientConnectorError) else EngineAway
+            raise kind(str(error) or type(error).__name__) from None
+        except ValueError as error:
+            raise EngineError(f"{path} answered nonsense: {error}") from None
+
+
+def _probing_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    opened = socket.socket(*address[:3])
+    opened.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _TCP_PROBES.items():
+        if hasattr(socket, name):
+            opened.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    return opened

@@ -1,0 +1,73 @@
+"""How calls to an engine fail.
+
+What matters about a failure is whose fault it is, since that decides whether to try again. Only an error in the
+request itself is permanent, and only its text is shown to the client. A refused key or an unknown model is the
+pod's fault, and another pod may do better. The details of those are for the operator.
+"""
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanternfall.protocol.reply import DIVERGED, EngineFailure
+
+_REQUEST_AT_FAULT = (400, 413, 422)
+_FROM_A_PROXY = (502, 503, 504)  # Unless the body is in OpenAI's form.
+_MAX_MESSAGE_CHARACTERS = 500
+_FAILED = EngineFailure(502, "engine_error", "The engines failed this request. The pods' logs say why.")
+OTHER_ADAPTER = EngineFailure(
+    502,
+    "engine_error",
+    "The engines have another adapter under that name than the fleet began with.",
+    "model",
+)
+OTHER_IDENTITY = replace(DIVERGED, message="The model has been replaced since this reply began.")
+
+
+class EngineError(Exception):
+    """The engine failed one call. The exception's text is for the log, and `failure` is for the client."""
+
+    def __init__(self, detail: str, failure: EngineFailure = _FAILED, status: int | None = None) -> None:
+        super().__init__(detail)
+        self.failure, self.status = failure, status
+
+
+class EngineAway(EngineError):
+    """The engine could not be reached, or hung up."""
+
+
+class EngineUnreached(EngineAway):
+    """There was no connection, so the engine never had the request."""
+
+
+class EngineFailed(EngineError):
+    """It answered 500, as it does when it cannot fetch a hand-off."""
+
+
+class Refused(EngineError):
+    """The engine is well, but must not be used: it may not be serving the fleet's model."""
+
+
+class _Complaint(Struct):
+    message: str = ""
+    param: str | None = None
+    code: int | str | None = None
+
+
+class _Body(Struct):
+    error: _Complaint
+
+
+def error_from(path: str, status: int | None, body: bytes) -> EngineError:
+    """An error inside a stream has no `status` of its own, and the engine puts one in its `code`."""
+    try:
+        complaint = msgspec.json.decode(body, type=_Body).error
+    except ValueError:
+        if status in _FROM_A_PROXY:  # The next request may reach another engine.
+            return EngineAway(f"{path} answered {status}: {body[:_MAX_MESSAGE_CHARACTERS]!r}", status=status)
+        complaint = _Complaint(body.decode(errors="replace"))
+    code, message = status or complaint.code, complaint.message[:_MAX_MESSAGE_CHARACTERS]
+    detail = f"{path} answered {code}: {message}"
+    if code not in _REQUEST_AT_FAULT:
+        return (EngineFailed if code == 500 else EngineError)(detail, status=status)
+    return EngineError(detail, EngineFailure(400, "engine_rejected", message, complaint.param))

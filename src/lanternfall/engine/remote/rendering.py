@@ -1,0 +1,37 @@
+"""Answers schedulers that ask for the prompt which the engine makes of a request's text."""
+
+import asyncio
+import logging
+
+from lanternfall.engine.remote.backend import Backend
+from lanternfall.engine.remote.errors import EngineError
+from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.serving import Render, Rendered
+
+log = logging.getLogger(__name__)
+
+_TIMEOUT_S = 30.0  # By then the scheduler has asked another pod.
+
+
+class RenderRequests:
+    def __init__(self, backend: Backend, io: NodeIO) -> None:
+        self._backend = backend
+        self._io = io
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def on_render(self, sender: str, ask: Render) -> None:
+        task = asyncio.create_task(self._answer(sender, ask))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _answer(self, sender: str, ask: Render) -> None:
+        try:
+            async with asyncio.timeout(_TIMEOUT_S):
+                answer = Rendered(ask.id, await self._backend.render(ask), None)
+        except TimeoutError:
+            return
+        except EngineError as error:
+            if not error.failure.is_permanent:
+                log.warning("the engine did not render a prompt: %s", error)
+            answer = Rendered(ask.id, None, error.failure)
+        self._io.send(sender, answer)

@@ -1,0 +1,72 @@
+"""Fails requests that are waiting on connections which their engine has forgotten, and a proxy keeps open."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from lanternfall.engine.remote.client import EngineClient
+from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.remote.health import EngineHealth
+from lanternfall.engine.remote.sequence import RemoteSequence, StepCounter
+from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.serving import DeclineReason
+
+log = logging.getLogger(__name__)
+
+MIN_REVIVAL_S = 2.0
+_UNCOUNTED_SILENCE_S = 4.0  # Longer, since a busy engine's counts can be short by chance.
+
+
+class SilenceWatch:
+    def __init__(self, io: NodeIO, client: EngineClient, health: EngineHealth, steps: StepCounter) -> None:
+        self._io = io
+        self._client = client
+        self._health = health
+        self._steps = steps
+        self._watching: set[asyncio.Task[None]] = set()
+
+    def stop(self) -> None:
+        for task in self._watching:
+            task.cancel()
+
+    def on_return(self, sequences: list[RemoteSequence], away_s: float) -> None:
+        """Watches the requests of an engine that is back. TCP may take as long to deliver again as it was away."""
+        self._watch_for_silence(sequences, max(away_s, MIN_REVIVAL_S))
+
+    def on_calls_missing(self, sequences: list[RemoteSequence]) -> None:
+        """Watches the streams of an engine that counts fewer requests than it was sent.
+
+        Only a stream that has begun is sure to have a token at each step. Any other may be silent and well.
+        """
+        if streams := [each for each in sequences if each.outputs and not each.is_whole]:
+            self._watch_for_silence(streams, _UNCOUNTED_SILENCE_S)
+
+    def _watch_for_silence(self, sequences: list[RemoteSequence], wait_s: float) -> None:
+        """The wait begins once the engine has taken a step, since one step may take longer than that."""
+
+        async def watch() -> None:
+            while any(task and not task.done() for _, task, _ in watched):
+                with suppress(EngineError):
+                    await self._client.probe(ask_for_handoff=False)
+                    break
+                await asyncio.sleep(MIN_REVIVAL_S)
+            for each in watched:
+                self._io.call_at(self._io.now_s() + wait_s, self._fail_if_silent, *each)
+
+        watched = [(sequence, sequence.task, sequence.outputs) for sequence in sequences]
+        self._watching.add(watching := asyncio.create_task(watch()))
+        watching.add_done_callback(self._watching.discard)
+
+    def _fail_if_silent(
+        self, sequence: RemoteSequence, task: asyncio.Task[None] | None, outputs: int
+    ) -> None:
+        is_silent = task and task is sequence.task and sequence.outputs == outputs and not task.done()
+        if is_silent and sequence.is_whole and self._health.may_be_working_on(sequence.opened_s):
+            # Such a reply is silent until its end, and the engine was only paused or cut off.
+            self._io.call_at(self._io.now_s() + MIN_REVIVAL_S, self._fail_if_silent, sequence, task, outputs)
+        elif is_silent and task and task.cancel():
+            log.warning("a request has been silent since before its engine was away")
+            self._steps.excuse_silence(self._io.now_s())
+            sequence.give_up(DeclineReason.BROKEN, EngineError("it is silent").failure)
+        elif not outputs and sequence.outputs:  # Those may be old, and have waited for its examination.
+            self._watch_for_silence([sequence], MIN_REVIVAL_S)

@@ -1,0 +1,72 @@
+"""vLLM as a `Backend`."""
+
+from lanternfall.config.engines import endpoints_in
+from lanternfall.engine.remote.backend import Backend, BackendParts, Stats
+from lanternfall.engine.remote.evidence import Evidence
+from lanternfall.engine.vllm import fingerprint
+from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.kv_events import BlockIndex, EventSubscriber
+from lanternfall.engine.vllm.metrics import EXPIRED_EXPORTS, PROGRESS_METRICS, STARTED
+from lanternfall.engine.vllm.renderer import Renderer
+from lanternfall.protocol.request import RenderedPrompt
+from lanternfall.protocol.serving import Render
+
+
+class VllmBackend(Backend):
+    client: VllmClient
+
+    def __init__(self, parts: BackendParts) -> None:
+        self.client = VllmClient(parts.url, leases=parts.leases, on_answer=parts.on_answer)
+        self._alphabet = parts.alphabet
+        self._renderer = Renderer(self.client)
+        self._blocks = BlockIndex(parts.cache_index, parts.hasher, parts.subscribers)
+        self._events = EventSubscriber(endpoints_in(parts.url), self._blocks.apply)
+
+    async def render(self, ask: Render) -> RenderedPrompt:
+        return await self._renderer.render(ask)
+
+    async def started_s(self) -> float | None:
+        """An engine with several API servers shows none."""
+        return (await self.client.some_metrics(STARTED)).total(STARTED)
+
+    async def stats(self, *, is_new: bool) -> Stats:
+        metrics = await self.client.metrics()
+        if is_new:
+            self.client.learn_device(metrics)
+        return metrics.stats()
+
+    async def progress(self) -> Stats:
+        return (await self.client.some_metrics(*PROGRESS_METRICS)).stats()
+
+    async def expired_exports(self) -> float | None:
+        return (await self.client.some_metrics(EXPIRED_EXPORTS)).total(EXPIRED_EXPORTS)
+
+    def forget(self) -> None:
+        self._events.start_again()
+        self._renderer.forget()
+
+    async def why_mutable(self, *, with_adapters: bool) -> str:
+        return await self.client.why_mutable(with_adapters=with_adapters)
+
+    async def fingerprint(self, noise: float | None = None) -> Evidence:
+        return await fingerprint.identify(self.client, self._alphabet, noise)
+
+    async def fingerprint_adapter(self, name: str, noise: float) -> Evidence:
+        await self.client.check_adapters_are_safe()
+        return await fingerprint.identify_adapter(self.client, self._alphabet, name, noise)
+
+    async def with_long_prompts(self, evidence: Evidence) -> Evidence:
+        async with self.client.kept_clear():
+            return await fingerprint.with_long_prompts(self.client, self._alphabet, evidence)
+
+    async def samples_plainly(self) -> bool:
+        return await fingerprint.samples_plainly(self.client, self._alphabet)
+
+    async def follow_cache(self) -> None:
+        await self._events.keep_receiving()
+
+    def note_prompt(self, root: bytes, tokens: bytes) -> None:
+        self._blocks.note_prompt(root, tokens)
+
+    def start_era(self, era: bytes) -> None:
+        self._blocks.start_era(era)

@@ -1,0 +1,77 @@
+"""Reads a vLLM server's Prometheus page."""
+
+from collections import defaultdict
+from contextlib import suppress
+
+from prometheus_client.parser import text_string_to_metric_families
+from prometheus_client.samples import Sample
+
+from lanternfall.engine.remote.backend import Stats
+
+STARTED = "process_start_time_seconds"
+EXPIRED_EXPORTS = "vllm:nixl_num_kv_expired_reqs_total"
+_CACHE_CONFIG = "vllm:cache_config_info"
+_CACHE_USED = "vllm:kv_cache_usage_perc"
+_MADE = "vllm:generation_tokens_total"
+_RUNNING = "vllm:num_requests_running"
+_WAITING = "vllm:num_requests_waiting"
+_ADAPTERS = "vllm:lora_requests_info"
+_HTTP_REQUESTS = "http_requests_total"
+SLOT_METRICS = _ADAPTERS, _HTTP_REQUESTS
+PROGRESS_METRICS = _MADE, _RUNNING, _WAITING
+_WANTED = (STARTED, EXPIRED_EXPORTS, _CACHE_CONFIG, _CACHE_USED, *SLOT_METRICS, *PROGRESS_METRICS)
+
+
+class Metrics:
+    """One scrape. A page has hundreds of lines, so only those that matter are parsed."""
+
+    def __init__(self, page: bytes) -> None:
+        self._samples = defaultdict[str, list[Sample]](list)
+        for line in page.decode(errors="replace").splitlines():
+            if line.startswith(_WANTED):
+                with suppress(ValueError):
+                    for family in text_string_to_metric_families(line):
+                        for sample in family.samples:
+                            self._samples[sample.name].append(sample)
+
+    def total(self, name: str) -> float | None:
+        """Returns the sum of a metric's samples, or `None` if it has none."""
+        samples = self._samples[name]
+        return sum([sample.value for sample in samples]) if samples else None
+
+    @property
+    def cache_config(self) -> dict[str, str]:
+        return self._samples[_CACHE_CONFIG][-1].labels if self._samples[_CACHE_CONFIG] else {}
+
+    @property
+    def adapter_slots(self) -> int:
+        return max([_number(sample.labels, "max_lora") for sample in self._samples[_ADAPTERS]], default=0)
+
+    @property
+    def unloaded_adapters(self) -> int:
+        def is_unload(labels: dict[str, str]) -> bool:
+            folder, _, last = labels.get("handler", "").rpartition("/")
+            is_route = last == "unload_lora_adapter" or folder.endswith("/adapters")
+            return is_route and labels.get("status", "").startswith("2")
+
+        return sum([int(each.value) for each in self._samples[_HTTP_REQUESTS] if is_unload(each.labels)])
+
+    def stats(self) -> Stats:
+        config = self.cache_config
+        shares = [sample.value for sample in self._samples[_CACHE_USED] if 0 <= sample.value <= 1]
+        block_tokens = _number(config, "num_gpu_blocks") * _number(config, "block_size")
+        is_overridden = _number(config, "num_gpu_blocks_override")
+        return Stats(
+            capacity_tokens=_number(config, "kv_cache_size_tokens") or block_tokens or None,
+            capacity_bytes=None if is_overridden else _number(config, "kv_cache_memory_bytes") or None,
+            used=shares[-1] if shares else None,
+            caches_prefixes=config.get("enable_prefix_caching") != "False",
+            sliding_window=config.get("sliding_window", ""),
+            running=self.total(_RUNNING),
+            waiting=self.total(_WAITING),
+            made_tokens=self.total(_MADE),
+        )
+
+
+def _number(labels: dict[str, str], name: str) -> int:
+    return int(labels[name]) if labels.get(name, "").isdecimal() else 0

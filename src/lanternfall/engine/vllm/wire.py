@@ -1,0 +1,159 @@
+"""The bodies of vLLM's requests and answers."""
+
+import time
+from array import array
+from collections.abc import AsyncIterator
+from math import inf
+from typing import Any
+
+import aiohttp
+import msgspec
+from msgspec import Raw, Struct
+
+from lanternfall.engine.remote.client import Generation
+from lanternfall.engine.remote.errors import EngineError, error_from
+from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.sampling import Passthrough
+from lanternfall.protocol.tokens import AT_LENGTH, GOES_ON, STOPPED
+
+COMPLETIONS = "/v1/completions"
+CHAT_COMPLETIONS = "/v1/chat/completions"
+ENDS = {None: GOES_ON, "stop": STOPPED, "length": AT_LENGTH, "tool_calls": STOPPED, "repetition": STOPPED}
+STREAMED = {"stream": True, "return_token_ids": True, "stream_options": {"include_usage": True}}
+_WHOLE = {"stream": False, "return_token_ids": True}
+_WHOLE_KEYS = ("message", "text", "logprobs", "finish_reason", "stop_reason", "token_ids")
+_PASSTHROUGH_KEYS = ("delta", "text", "logprobs", "finish_reason", "stop_reason")
+_PIECE_BYTES = 2**15  # A message carries a few hundred deltas, and must fit one frame.
+_GRAMMAR_FIELDS = {"response_format", "structured_outputs", "tools"}
+
+
+class _Choice(Struct):
+    token_ids: list[int] | None = None
+    finish_reason: str | None = None
+
+
+class _PromptDetails(Struct):
+    cached_tokens: int | None = None
+
+
+class _CompletionDetails(Struct):
+    reasoning_tokens: int | None = None
+
+
+class _Usage(Struct):
+    completion_tokens_details: _CompletionDetails | None = None
+    prompt_tokens_details: _PromptDetails | None = None
+
+
+class Answer(Struct):
+    choices: list[_Choice] = []
+    usage: _Usage | None = None
+    kv_transfer_params: Raw = Raw(b"null")
+    prompt_token_ids: list[int] | None = None
+    error: Any = None
+
+    @property
+    def reasoning_tokens(self) -> int | None:
+        details = self.usage.completion_tokens_details if self.usage else None
+        return details.reasoning_tokens if details else None
+
+    @property
+    def cached_tokens(self) -> int | None:
+        details = self.usage.prompt_tokens_details if self.usage else None
+        return details.cached_tokens if details else None
+
+
+def options_for(generation: Generation) -> dict[str, Any]:
+    """The fields of `Sampling` have vLLM's names. Those that the client left out are left out here too."""
+    options = {
+        name: value
+        for name, value in msgspec.structs.asdict(generation.sampling).items()
+        if value is not None and name != "passthrough"
+    }
+    options |= {"max_tokens": generation.max_tokens, "ignore_eos": generation.ignore_eos}
+    return options | (_WHOLE if generation.sampling.is_whole else STREAMED)
+
+
+async def answers_in(events: aiohttp.ClientResponse) -> AsyncIterator[tuple[Answer, bytes, float]]:
+    """Gives each event with a time by which it had come. That is the same for all that had waited together."""
+    read_bytes = come_bytes = 0
+    came_s = inf
+    async for line in events.content:
+        if (read_bytes := read_bytes + len(line)) > come_bytes:
+            come_bytes, came_s = events.content.total_bytes, time.monotonic()
+        if line.startswith(b"data: {"):
+            data = line.removeprefix(b"data:")
+            yield checked_answer(data), data, came_s
+
+
+def checked_answer(data: bytes) -> Answer:
+    """Decodes an answer. vLLM's `abort` and `error` are failures, after which another attempt must finish."""
+    answer = msgspec.json.decode(data, type=Answer)
+    if answer.error:
+        raise error_from(COMPLETIONS, None, data)
+    if odd := [choice.finish_reason for choice in answer.choices if choice.finish_reason not in ENDS]:
+        raise EngineError(f"a reply ended with the finish_reason {odd[0]!r}")
+    return answer
+
+
+# Passthrough replies.
+
+
+def may_have_grammar(passthrough: Passthrough) -> bool:
+    return not _GRAMMAR_FIELDS.isdisjoint(msgspec.json.decode(passthrough.fields, type=dict[str, Raw]))
+
+
+def passthrough_body(passthrough: Passthrough, ours: dict[str, Any]) -> dict[str, Any]:
+    """`ours` is a request to the completions route. None of the client's fields can replace one of its own."""
+    body = msgspec.json.decode(passthrough.fields, type=dict[str, Any]) | ours
+    if passthrough.chat:
+        params = body.get("kv_transfer_params")
+        handoff = msgspec.json.decode(params) if params else {}
+        body["kv_transfer_params"] = handoff | {"prompt_token_ids": body.pop("prompt")}
+    return body
+
+
+def check_prompt(reported: list[int] | None, prompt: bytes) -> None:
+    if reported != memoryview(prompt).cast("I").tolist():
+        raise EngineError("its chat route ignored `kv_transfer_params.prompt_token_ids`, so it is too old")
+
+
+def whole_choice_of(answer: bytes, index: int) -> bytes:
+    """The one choice of an unstreamed reply, as a line of JSON."""
+    (choice,) = msgspec.json.decode(answer)["choices"]
+    return (
+        msgspec.json.encode({"index": index} | {key: choice[key] for key in _WHOLE_KEYS if key in choice})
+        + b"\n"
+    )
+
+
+def whole_deltas(lines: bytes, tokens: list[int], reasoning_tokens: int | None) -> list[Delta]:
+    """Cuts an unstreamed reply into deltas. Only the last has tokens, so none is released before all the text."""
+    *pieces, last = [lines[start : start + _PIECE_BYTES] for start in range(0, len(lines), _PIECE_BYTES)]
+    return [
+        *(Delta(b"", piece) for piece in pieces),
+        Delta(array("I", tokens).tobytes(), last, reasoning_tokens),
+    ]
+
+
+def deltas_of(event: bytes, index: int) -> list[tuple[list[int], Delta]]:
+    """vLLM puts all that has waited into one event, which no link might carry. So its logprobs are cut up.
+
+    Each piece has the tokens of its logprobs. The last has all the text.
+    """
+    (choice,) = msgspec.json.decode(event)["choices"]
+    said = {key: choice[key] for key in _PASSTHROUGH_KEYS if choice.get(key) is not None}
+    tokens = choice.get("token_ids") or []
+    pieces = [(tokens, said)]
+    lists = {name: run for name, run in said.get("logprobs", {}).items() if run}
+    if len(event) > _PIECE_BYTES and {len(run) for run in lists.values()} == {len(tokens)}:
+        count = max(len(tokens) * _PIECE_BYTES // len(event), 1)
+        cuts = [slice(start, start + count) for start in range(0, len(tokens), count)]
+        pieces = [
+            (tokens[cut], {"logprobs": {name: run[cut] for name, run in lists.items()}}) for cut in cuts
+        ]
+        pieces[-1] = pieces[-1][0], said | pieces[-1][1]
+    return [
+        (ids, Delta(array("I", ids).tobytes(), msgspec.json.encode(piece | {"index": index})))
+        for ids, piece in pieces
+    ]

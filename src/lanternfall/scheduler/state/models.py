@@ -1,0 +1,47 @@
+"""What a scheduler knows of each model's identity.
+
+Pods check their own engines against the store's record, so a scheduler only has to hear the result. Pods can
+disagree for a short while, after that record was lost or replaced. The identity with the highest rank then stands.
+"""
+
+from msgspec.structs import replace
+
+from lanternfall.protocol.control import Load
+from lanternfall.protocol.identity import ServedModel
+from lanternfall.protocol.request import Request
+
+_OUTRANKED = "its engine was checked against another record of the model than the fleet now has"
+
+
+class ServedModels:
+    def __init__(self) -> None:
+        self.named: dict[str, ServedModel] = {}  # Each has every adapter that any of its pods has had.
+
+    def judge(self, load: Load) -> Load:
+        """Learns from a report, and returns it without whatever has another identity than the fleet's."""
+        if (model := load.model) is None or model == (known := self.named.setdefault(model.name, model)):
+            return load
+        if model.identity.rank > known.identity.rank:
+            known = (
+                replace(model, adapters=known.adapters) if model.identity.id == known.identity.id else model
+            )
+        if model.identity.id != known.identity.id:
+            return replace(load, open=False, fault=load.fault or _OUTRANKED, window_tokens=0)
+        adapters = known.adapters | {
+            name: identity
+            for name, identity in model.adapters.items()
+            if identity.rank >= known.adapters.get(name, identity).rank
+        }
+        self.named[model.name] = replace(known, adapters=adapters)
+        own = {
+            name: identity for name, identity in model.adapters.items() if identity.id == adapters[name].id
+        }
+        return load if len(own) == len(model.adapters) else replace(load, model=replace(model, adapters=own))
+
+    def bind(self, request: Request, *, has_begun: bool) -> int:
+        """Returns the identity that a request is to be offered under. A reply keeps the one that it began with."""
+        if (model := self.named.get(request.model)) and not (
+            request.identity and (has_begun or request.resume)
+        ):
+            request.identity = model.id_with(request.adapter)
+        return request.identity
