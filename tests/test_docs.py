@@ -135,7 +135,7 @@ def options_of_target(name: str) -> set[str] | None:
 def bad_commands(page: Path) -> Iterator[str]:
     for program, rest in commands_in(page):
         lookup = {"lanternfall": options_of_subcommand, "make": options_of_target}
-        name = rest.split()[0]
+        name = re.split(r"(?<=^store) (?!backup|restore)|(?<!^store) ", rest)[0]
         known = lookup.get(program, options_of_module)(name)
         if known is None:
             yield f"{program} {name}: no such command"

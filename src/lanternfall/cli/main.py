@@ -4,15 +4,26 @@ import os
 import sys
 from collections.abc import Callable
 from importlib.metadata import version
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperGroup
 
-from lanternfall.cli import operate, serve
+from lanternfall.cli import operate, serve, stored
 from lanternfall.config import plugins
 from lanternfall.config.errors import InputError
 
+
+class _Commands(TyperGroup):
+    """Allows a name of two words, such as `store backup`, beside a command that is named by the first."""
+
+    def resolve_command(self, ctx: Any, args: list[str]) -> Any:
+        name = " ".join(args[:2])
+        return super().resolve_command(ctx, [name, *args[2:]] if name in self.commands else args)
+
+
 app = typer.Typer(
+    cls=_Commands,
     help="A scheduler for disaggregated LLM serving across regions.",
     no_args_is_help=True,
     add_completion=False,
@@ -45,6 +56,8 @@ def _add_commands() -> None:
                 app.command(command, rich_help_panel=heading)(point.load())
             else:
                 _add_missing_command(command)
+    for name, copy in (("store backup", stored.backup), ("store restore", stored.restore)):
+        app.command(name, rich_help_panel="Operate one")(copy)
 
 
 def _add_missing_command(name: str) -> None:

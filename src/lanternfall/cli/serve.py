@@ -315,16 +315,31 @@ def store(
     fleet: Annotated[
         str | None, Option(metavar="NAME|FILE", help="The fleet, whose links' shares its copying keeps to.")
     ] = None,
+    # Gain: the store can be restored after the loss of every disk, but for its last minute; not measured. Why off:
+    # it needs a bucket. Turn on: in production, with a bucket in this node's cloud. See
+    # journal/archiving-the-store.md.
+    archive: Annotated[
+        str | None, Option(metavar="URL", help="A bucket or a directory to which the archive is copied too.")
+    ] = None,
+    archive_gib: Annotated[
+        int | None,
+        Option(
+            min=1, max=2**30, help="How much of settled records to keep. By default a quarter of the disk."
+        ),
+    ] = None,
 ) -> None:
     """Run one node of the store. Store nodes talk to each other 2,000 ports above their clients' port."""
     from lanternfall.cluster.local.layout import make_state_directory, read_secret
+    from lanternfall.cluster.store.archive.options import ArchiveOptions
     from lanternfall.cluster.store.rejoin import run_alone
     from lanternfall.config.loader import load_fleet
     from lanternfall.runtime.tls import Tls
 
     secret, disk = read_secret(secret_file), make_state_directory(state)
     served = load_fleet(fleet) if fleet else None
-    run_alone(name, store_addresses(store), disk, secret, Tls(tls) if tls else None, monitor_port, served)
+    options = ArchiveOptions.checked(archive, archive_gib)
+    certificates = Tls(tls) if tls else None
+    run_alone(name, store_addresses(store), disk, secret, certificates, monitor_port, served, options)
 
 
 def publish(
@@ -354,7 +369,7 @@ def publish(
     chosen, access = load_fleet(fleet, scale), find_cluster(state, store, secret_file, tls)
     is_under_up = isinstance(access, Path)
     if isinstance(access, Path):
-        access = _store_of(access, secret_file)
+        access = store_of(access, secret_file)
     if (
         is_built_in(fleet) and len(access.stores) == 3
     ):  # A large fleet keeps a store that was made with three.
@@ -409,7 +424,7 @@ def _warn_of_placement(fleet: "Fleet") -> None:
         print(warning, file=sys.stderr)
 
 
-def _store_of(path: Path, secret_file: Path | None) -> "StoreAccess":
+def store_of(path: Path, secret_file: Path | None) -> "StoreAccess":
     """Of the cluster that this `cluster.json` describes, which also shows whether a secret is that cluster's."""
     from lanternfall.cluster.local.layout import read_secret
     from lanternfall.cluster.manifest import StoreAccess, read_users_manifest

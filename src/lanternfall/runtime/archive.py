@@ -12,6 +12,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from datetime import datetime
 from typing import Any, NamedTuple, TypeVar
+from urllib.parse import quote
 
 import msgspec
 from msgspec import Struct
@@ -102,6 +103,10 @@ async def stream_names(connection: StoreConnection) -> list[str]:
 async def release(connection: StoreConnection, stream: str, before_seq: int) -> None:
     """Lets archives drop the messages before that number, if they need the room. Until then they keep all."""
     await Table(connection, CONTROL_TABLE).put(f"released/{stream}", b"%d" % before_seq)
+
+
+def release_subject(stream: str) -> str:
+    return f"{CONTROL_TABLE}.{quote(f'released/{stream}', safe='')}"
 
 
 async def released_before(connection: StoreConnection, stream: str) -> int:

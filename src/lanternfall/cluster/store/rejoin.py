@@ -38,6 +38,8 @@ from nats.errors import Error as NatsError
 from lanternfall.api.request_log.archive import MIN_RETAINED_BYTES, SLACK_BYTES_PER_SHARD
 from lanternfall.cluster.local.layout import bind_host_for, lock, saying_why_it_cannot_run
 from lanternfall.cluster.store import disk, eras, keeper, room, salvage
+from lanternfall.cluster.store.archive import process as archiver
+from lanternfall.cluster.store.archive.options import ArchiveOptions
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition, require_capacity, wait_for_room
 from lanternfall.cluster.store.eras import era_of
 from lanternfall.cluster.store.monitor import hang_up
@@ -114,6 +116,7 @@ def become_store(site: StoreSite) -> NoReturn:
     elif site.peers and (era := disk.found_if_vouched_for(site.disk)):
         eras.begin(site.disk, era, [])
     disk.seal(site.disk)
+    archiver.start(site)
     site = behind_our_monitor(site)
     if site.peers:
         reached_seqs = sum(replica.last_seq for replica in admission.reader.read().values())
@@ -858,6 +861,7 @@ def run_alone(
     tls: Tls | None,
     monitor_port: int | None,
     fleet: Fleet | None = None,
+    archive: ArchiveOptions | None = None,
 ) -> NoReturn:
     """The first of `stores` is this node."""
     places = [(host, int(port)) for host, _, port in (address.rpartition(":") for address in stores)]
@@ -880,6 +884,7 @@ def run_alone(
         monitor_port=monitor_port,
         catch_up_bytes=catch_up_bytes_in(fleet),
         is_by_hand=True,
+        archive=archive or ArchiveOptions(),
     )
     if (served := stores_served_by(disk)) not in (None, len(places)):
         raise InputError(

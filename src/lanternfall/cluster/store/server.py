@@ -16,7 +16,7 @@ import sys
 import sysconfig
 from collections.abc import AsyncIterator, Callable, Collection, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from time import monotonic
@@ -30,6 +30,7 @@ from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import LOOPBACK, FreePorts, Setup, Spec
 from lanternfall.cluster.local.supervisor import die_with
 from lanternfall.cluster.store import monitor
+from lanternfall.cluster.store.archive.options import ArchiveOptions
 from lanternfall.cluster.store.disk import terms_kept
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
@@ -74,6 +75,7 @@ class StoreSite:
     is_by_hand: bool = False  # An operator gave it its name and addresses, where `up` has a layout.
     # How far its streams went when it was let in, and then its clock. Of two namesakes, the later has more.
     admitted_at: tuple[int, int] = (0, 0)
+    archive: ArchiveOptions = field(default_factory=ArchiveOptions)
 
     @property
     def peers(self) -> list[str]:

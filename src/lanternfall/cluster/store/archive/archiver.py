@@ -1,0 +1,391 @@
+"""Copies every stream of the store to this node's archive, and makes room in the live logs and in the archive.
+
+A log's numbers are copied from the live log while it has them, and otherwise from a peer's archive. A range is
+marked as lost only when every peer has said that it has no copy either.
+
+A log that refuses writes when it is full (`discard: new`) is purged from its start, but only of what two archives
+have. An archive drops only what the log's reader has released.
+"""
+
+import asyncio
+import errno
+import logging
+import math
+import shutil
+import time
+import zlib
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import TypeVar
+
+import msgspec
+
+from lanternfall.cluster.store.archive.index import Archive
+from lanternfall.cluster.store.archive.mirror import Mirror
+from lanternfall.cluster.store.archive.parquet import Unreadable, live_bytes_of
+from lanternfall.cluster.store.archive.service import Extent, Flushed
+from lanternfall.cluster.store.archive.shelf import Kind, Span, missing_from
+from lanternfall.runtime.archive import (
+    ArchiveAnswer,
+    ArchiveQuery,
+    LiveLog,
+    LiveState,
+    Message,
+    ask_archiver,
+    consecutive,
+    is_table,
+    released_before,
+    stream_names,
+)
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+MAX_FILE_BYTES = 32 * 2**20
+# Shares of a live log's `max_bytes`. It is never trimmed to below a half, where a replica that lacks its start
+# would count as damaged.
+_FILE_SHARE, _TRIM_ABOVE, _TRIM_TO = 1 / 16, 3 / 4, 9 / 16
+_ZLIB_STARTS = (b"\x78\x01", b"\x78\x5e", b"\x78\x9c", b"\x78\xda")
+_SPARE_BYTES = 2**30  # With less than this free, released files make room whatever the archive's size.
+
+
+@dataclass(frozen=True)
+class Timings:
+    copy_every_s: float = 60.0
+    look_every_s: float = 2.0  # For a live log that is filling up, and for holes in the archive.
+
+
+def is_intact(message: Message) -> bool:
+    """Checks a compressed body against its own checksum. Other bodies have only NATS's."""
+    try:
+        return not message.body.startswith(_ZLIB_STARTS) or zlib.decompress(message.body) is not None
+    except zlib.error:
+        return False
+
+
+class Archiver:
+    def __init__(
+        self,
+        connection: StoreConnection,
+        archive: Archive,
+        peers: Sequence[int],
+        max_bytes: int,
+        timings: Timings,
+        mirror: Mirror | None = None,
+    ) -> None:
+        """`peers` are the other nodes' ranks."""
+        self._connection, self._archive, self._peers = connection, archive, peers
+        self._max_bytes, self._timings, self._mirror = max_bytes, timings, mirror
+        self._working = asyncio.Lock()
+        self._logs: list[str] = []
+        self._tables: list[str] = []
+        self._droppable: dict[str, int] = {}  # By log: the last number that is released and no longer live.
+        self._turn = 0  # Which file is next to be read through.
+
+    async def keep_archiving(self) -> None:
+        copy_at_s = time.monotonic() + self._timings.copy_every_s
+        while True:
+            try:
+                if time.monotonic() < copy_at_s:
+                    await self.look()
+                else:
+                    await self.flush()
+                    copy_at_s = time.monotonic() + self._timings.copy_every_s
+                    await self._scrub()
+            except StoreAway:
+                pass
+            except OSError as error:
+                log.error("the archive cannot be written: %s", error)
+            await rest(self._timings.look_every_s)
+
+    async def keep_making_room(self) -> None:
+        """Runs apart from the copying, which a slow bucket must not hold up."""
+        while True:
+            await rest(self._timings.look_every_s)
+            try:
+                await self.make_room()
+            except OSError as error:
+                log.error("the archive cannot be copied to its bucket, or drop a file: %s", error)
+                await rest(self._timings.copy_every_s)
+
+    async def flush(self) -> Flushed:
+        """Copies all that the live store has.
+
+        A table may say how far a log has been read. So tables are read before the logs and written after them, and
+        no archive has a table that is ahead of its log.
+        """
+        async with self._working:
+            states = await self._list_streams()
+            tables = {name: await self._read_table(name, states[name]) for name in self._tables}
+            are_whole = await _each(self._copy_log(name, is_due=True) for name in self._logs)
+            if None in are_whole:
+                raise StoreAway
+            for name, files in tables.items():
+                await asyncio.to_thread(self._write_table, name, files, states[name])
+            return Flushed(all(are_whole), self._tables)
+
+    async def look(self) -> None:
+        """Copies what cannot wait for the next flush."""
+        async with self._working:
+            if not self._logs:
+                await self._list_streams()
+            await _each(self._copy_log(name, is_due=False) for name in self._logs)
+
+    async def make_room(self) -> None:
+        """Drops the oldest released files while the archive is too large, once the mirror has them."""
+        droppable = {name: min(seq, self._archive.shelf(name).last) for name, seq in self._droppable.items()}
+        if self._mirror and self._tables:
+            await asyncio.to_thread(self._mirror.update, self._tables)
+        while await asyncio.to_thread(self._is_full):
+            oldest = [(*found, name) for name in droppable if (found := self._archive.oldest(name))]
+            if not (candidates := [each for each in oldest if each[1].last <= droppable[each[2]]]):
+                return
+            _, span, name = min(candidates)
+            async with self._working:
+                await asyncio.to_thread(self._drop_through, name, span.last)
+
+    async def _list_streams(self) -> dict[str, LiveState]:
+        states = {name: await self._live(name).state() for name in await stream_names(self._connection)}
+        self._tables = [name for name, state in states.items() if is_table(state.config)]
+        self._logs = [name for name in states if name not in self._tables]
+        return states
+
+    def _live(self, stream: str) -> LiveLog:
+        return LiveLog(self._connection, stream)
+
+    async def _read_table(self, name: str, state: LiveState) -> list[tuple[Span, list[Message]]]:
+        """Reads on to the very end, since a key that is written meanwhile moves there.
+
+        Nothing shows that a key has expired, so a table in which they can is copied whole each time.
+        """
+        shelf = self._archive.shelf(name)
+        while shelf.last > state.last:
+            await asyncio.to_thread(self._leave, name, max(shelf.spans, key=lambda span: span.last))
+        whole_through = min([shelf.last, *(span.first - 1 for span in shelf.damaged())])
+        if whole_through == state.last:
+            return []
+        after = through = 0 if state.config.get("allow_msg_ttl") else whole_through
+        latest: dict[str, Message] = {}
+        pending = 1
+        while pending:
+            messages, pending = await self._live(name).read(through)
+            latest |= {message.subject: message for message in messages}
+            through = messages[-1].seq if messages else through
+            if pending and not messages:
+                raise StoreAway
+        if through < state.last and await self._live(name).from_leader(state.last):
+            raise StoreAway  # That replica is behind.
+        files = in_files(sorted(latest.values(), key=lambda message: message.seq), MAX_FILE_BYTES)
+        lasts = [*(messages[-1].seq for messages in files[:-1]), max(through, state.last)]
+        firsts = [seq + 1 for seq in (after, *lasts[:-1])]
+        return list(zip(map(Span, firsts, lasts), files or [[]], strict=True))
+
+    def _write_table(self, name: str, files: list[tuple[Span, list[Message]]], state: LiveState) -> None:
+        for span, messages in files:
+            self._write(name, span, messages, state)
+        if files:
+            self._archive.shelf(name).forget_damage(from_seq=files[0][0].first)
+            for span in self._archive.superseded(name):
+                self._archive.remove(name, span)
+
+    async def _copy_log(self, name: str, *, is_due: bool) -> bool:
+        """Returns whether the archive accounts for all that has left the live log."""
+        state = await self._live(name).state()
+        shelf = self._archive.shelf(name)
+        if is_due or shelf.last > state.last:
+            await self._leave_other_history(name, state)
+        # The live log comes first, since a peer that is away may keep an older hole open.
+        for first, last in list(missing_from(shelf.spans, state.whole_from, state.last)):
+            bytes_each = state.size_bytes / (state.last - state.first + 1)
+            if is_due or last < state.last or (last - first + 1) * bytes_each >= _file_bytes(state):
+                await self._copy_live(name, first, last, state)
+        await self._trim(name, state)
+        if is_due:
+            self._droppable[name] = min(await released_before(self._connection, name), state.first) - 1
+        holes = list(missing_from(shelf.spans, state.origin, state.whole_from - 1))
+        await _each(self._fill_hole(name, first, last, state) for first, last in holes)
+        return not any(missing_from(shelf.spans, state.origin, state.whole_from - 1))
+
+    async def _copy_live(self, name: str, first: int, last: int, state: LiveState) -> None:
+        async def read(after: int) -> list[Message]:
+            messages = consecutive((await self._live(name).read(after))[0], after)
+            intact = await asyncio.to_thread(lambda: consecutive(list(filter(is_intact, messages)), after))
+            if not intact and (found := await self._live(name).from_leader(after + 1)) and is_intact(found):
+                return [found]
+            return intact
+
+        while (first := await self._copy(name, first, last, state, read)) <= last:
+            await self._fill_hole(name, first, first, state)  # It is garbled, or has just been purged.
+            first += 1
+
+    async def _fill_hole(self, name: str, first: int, last: int, state: LiveState) -> None:
+        """Copies that range from the peers' archives, or from what a damaged live log still has of it."""
+
+        async def ask(rank: int, after: int) -> ArchiveAnswer | None:
+            with suppress(StoreAway):
+                return await ask_archiver(
+                    self._connection, "read", rank, ArchiveQuery(name, after), ArchiveAnswer
+                )
+            return None
+
+        async def read(after: int) -> list[Message]:
+            answers.clear()
+            for rank in self._peers:
+                answers.append(answer := await ask(rank, after))
+                if answer and answer.batch and answer.batch.messages:
+                    return consecutive(answer.batch.messages, after)
+            return []
+
+        answers: list[ArchiveAnswer | None] = []
+        while (first := await self._copy(name, first, last, state, read)) <= last:
+            live = (await self._live(name).read(first - 1))[0] if last >= state.first else []
+            if rest_of_live := consecutive([each for each in live if is_intact(each)], first - 1):
+                span = Span(first, min(rest_of_live[-1].seq, last))
+                await asyncio.to_thread(self._write, name, span, rest_of_live[: span.last - first + 1], state)
+            else:
+                span = _unrecoverable(
+                    first, min([last, *(m.seq - 1 for m in live if m.seq > first)]), answers
+                )
+                if span.kind is Kind.LOST:
+                    facts = {"stream": name, "first": span.first, "last": span.last}
+                    log.warning("no copy is left of these messages", extra=facts)
+                await asyncio.to_thread(self._archive.shelf(name).add, span)
+            first = span.last + 1
+
+    async def _copy(
+        self,
+        name: str,
+        first: int,
+        last: int,
+        state: LiveState,
+        read: Callable[[int], Awaitable[list[Message]]],
+    ) -> int:
+        """Writes files for as long as `read` gives the next messages. Returns the first number that it did not."""
+        messages: list[Message] = []
+        size_bytes = 0
+        while True:
+            after = first + len(messages) - 1
+            more = (await read(after))[: last - after] if after < last else []
+            messages += more
+            size_bytes += sum(map(live_bytes_of, more))
+            if size_bytes >= _file_bytes(state) or not more:
+                files = in_files(messages, _file_bytes(state))
+                messages = files.pop() if more else []
+                size_bytes = sum(map(live_bytes_of, messages))
+                for file in files:
+                    await asyncio.to_thread(self._write, name, Span(first, file[-1].seq), file, state)
+                    first += len(file)
+            if not more:
+                return first
+
+    def _write(self, name: str, span: Span, messages: list[Message], state: LiveState) -> None:
+        if shutil.disk_usage(self._archive.folder).free < 2 * MIN_FREE_BYTES + sum(
+            map(live_bytes_of, messages)
+        ):
+            raise OSError(errno.ENOSPC, "the little room that is left on its disk is kept for the server")
+        self._archive.add(name, span, messages, state.config)
+
+    async def _trim(self, name: str, state: LiveState) -> None:
+        max_bytes = state.config["max_bytes"]
+        if state.config["discard"] != "new" or not 0 < _TRIM_ABOVE * max_bytes < state.size_bytes:
+            return
+        through = next(missing_from(self._archive.shelf(name).spans, state.first, state.last + 1))[0] - 1
+        if self._peers:
+            question = Extent(name, state.first)
+            extents = await _each(
+                ask_archiver(self._connection, "extent", n, question, int) for n in self._peers
+            )
+            through = min(through, max(each or 0 for each in extents))
+        spare_bytes, purge_through = state.size_bytes - _TRIM_TO * max_bytes, 0
+        for span, size_bytes in (
+            await asyncio.to_thread(self._archive.live_bytes, name, state.first)
+        ).items():
+            if span.last > through or (spare_bytes := spare_bytes - size_bytes) < 0:
+                break
+            purge_through = span.last
+        if purge_through:
+            query = msgspec.json.encode({"seq": purge_through + 1})
+            await self._connection.ask(f"$JS.API.STREAM.PURGE.{name}", query)
+
+    async def _leave_other_history(self, name: str, state: LiveState) -> None:
+        """If every disk was rolled back without `store restore`, the archive's last numbers are used again."""
+        shelf = self._archive.shelf(name)
+        while shelf.spans and (span := shelf.spans[-1]).last >= state.first:
+            if span.last <= state.last:
+                live = await self._live(name).from_leader(span.last)
+                if not live or span.kind is not Kind.MESSAGES:
+                    return
+                with suppress(Unreadable):
+                    subjects = self._archive.find(name, live.subject, span.last - 1).get(span, set())
+                    ours = await asyncio.to_thread(self._archive.read, name, span, subjects)
+                    if ours and (ours[-1].seq, ours[-1].at_ns) == (live.seq, live.at_ns):
+                        return
+            await asyncio.to_thread(self._leave, name, span)
+
+    def _leave(self, name: str, span: Span) -> None:
+        facts = {"file": str(self._archive.shelf(name).path(span))}
+        log.error("the store has gone back, so this file of the archive is set aside", extra=facts)
+        self._archive.set_aside(name, span, f"left-{time.time_ns()}")
+
+    async def _scrub(self) -> None:
+        """Reads one file through, in turn, so that damage is mended while a peer still has a good copy."""
+        if files := [(name, span) for name, shelf in self._archive.shelves.items() for span in shelf.files]:
+            self._turn = (self._turn + 1) % len(files)
+            with suppress(Unreadable):
+                await asyncio.to_thread(self._archive.read, *files[self._turn])
+
+    def _is_full(self) -> bool:
+        is_short = shutil.disk_usage(self._archive.folder).free < _SPARE_BYTES
+        return is_short or self._archive.size_bytes > self._max_bytes
+
+    def _drop_through(self, name: str, last: int) -> None:
+        shelf = self._archive.shelf(name)
+        older, marker = [span for span in shelf.spans if span.last <= last], Span(1, last, Kind.DROPPED)
+        shelf.add(marker)
+        for span in older:
+            if span != marker:
+                self._archive.remove(name, span)
+
+
+def in_files(messages: Sequence[Message], file_bytes: float) -> list[list[Message]]:
+    """Divides them, in order, into lists of about that size."""
+    files: list[list[Message]] = []
+    size_bytes = math.inf
+    for message in messages:
+        if size_bytes >= file_bytes:
+            files.append([])
+            size_bytes = 0
+        files[-1].append(message)
+        size_bytes += live_bytes_of(message)
+    return files
+
+
+def _file_bytes(state: LiveState) -> float:
+    """A live log is trimmed a file at a time, so a small log has small files."""
+    max_bytes = state.config["max_bytes"]
+    return min(MAX_FILE_BYTES, max_bytes * _FILE_SHARE if max_bytes > 0 else math.inf)
+
+
+def _unrecoverable(first: int, last: int, answers: list[ArchiveAnswer | None]) -> Span:
+    """Returns the marker for the start of a hole, given that no peer sent its first message."""
+    batches = [answer.batch for answer in answers if answer and answer.batch]
+    if None in answers and not batches:
+        raise StoreAway  # The peer that is away may have it.
+    ends = [answer.batch.through if answer.batch else answer.next_held - 1 for answer in answers if answer]
+    if (last := min([last, *ends])) < first:
+        raise StoreAway  # A peer's archive has just changed.
+    return Span(first, last, Kind.DROPPED if any(batch.dropped for batch in batches) else Kind.LOST)
+
+
+async def _each(calls: Iterable[Awaitable[T]]) -> list[T | None]:
+    """Awaits one after another. A result is `None` if the store was away."""
+    results: list[T | None] = []
+    for call in calls:
+        try:
+            results.append(await call)
+        except StoreAway:
+            results.append(None)
+    return results

@@ -1,0 +1,180 @@
+"""Answers for one node's archive, through the store: to readers of a log, to other archivers, and to a backup."""
+
+import asyncio
+import logging
+from bisect import bisect_right
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import lru_cache, partial
+from operator import attrgetter
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+from nats.aio.msg import Msg
+from nats.errors import Error as NatsError
+
+from lanternfall.cluster.store.archive.index import Archive
+from lanternfall.cluster.store.archive.parquet import Unreadable, live_bytes_of
+from lanternfall.cluster.store.archive.shelf import Kind, Span, missing_from
+from lanternfall.runtime.archive import (
+    BATCH_BYTES,
+    NEAREST,
+    NO_LIMIT,
+    ArchiveAnswer,
+    ArchiveQuery,
+    Batch,
+    Message,
+    archiver_subject,
+)
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.store import StoreAway, StoreConnection
+
+log = logging.getLogger(__name__)
+
+_POLL_S = 0.2
+_CACHED_FILES = 4  # A reader that is catching up takes a file in many batches.
+_MAX_CALLS = 256  # At once. Further callers are told to try again.
+
+
+class Extent(Struct):
+    """Asks how far an archive has a log without a break, from that number on."""
+
+    stream: str
+    first: int
+
+
+class Piece(Struct):
+    """Asks for part of a file."""
+
+    stream: str
+    span: Span
+    offset: int
+
+
+class Flushed(Struct):
+    is_whole: bool  # Otherwise the archive has a hole, which a peer that is away may be able to fill.
+    tables: list[str]  # The other streams are logs.
+
+
+class Listing(Struct):
+    rank: int
+    store_id: str
+    flushed: Flushed
+    sizes: dict[str, list[tuple[Span, int]]]  # By stream.
+
+
+class Library:
+    """Reads an archive for the service. Its methods block on the disk."""
+
+    def __init__(self, archive: Archive) -> None:
+        self._archive = archive
+        self._read_whole = lru_cache(_CACHED_FILES)(archive.read)
+
+    def read(self, query: ArchiveQuery) -> ArchiveAnswer:
+        shelf = self._archive.shelves.get(query.stream)
+        spans = shelf.spans_from(query.after + 1) if shelf else []
+        if not shelf or not spans or spans[0].first > query.after + 1:
+            return ArchiveAnswer(None, spans[0].first if spans else NO_LIMIT)
+        found = self._archive.find(query.stream, query.subject, query.after) if query.subject else {}
+        # A file that went before the index was read would seem to have none of the subject's messages.
+        present = set(shelf.spans)
+        batch, room_bytes = Batch(query.after), BATCH_BYTES
+        for span in spans:
+            if span.first > batch.through + 1 or batch.through >= query.through or span not in present:
+                break
+            if span.kind is Kind.LOST:
+                batch.lost.append((batch.through + 1, span.last))
+            elif span.kind is Kind.DROPPED:
+                oldest = self._archive.oldest(query.stream)
+                batch.dropped = True
+                batch.kept_since_ms = oldest[0] // 10**6 if oldest else 0
+            for message in self._messages(query, span, found):
+                if room_bytes <= 0:
+                    return ArchiveAnswer(batch)
+                batch.messages.append(message)
+                batch.through = message.seq
+                room_bytes -= live_bytes_of(message)
+            batch.through = max(batch.through, span.last)
+            if not query.subject:  # So that each batch is of one kind, and an archiver can copy it as it is.
+                break
+        return ArchiveAnswer(batch)
+
+    def extent(self, question: Extent) -> int:
+        shelf = self._archive.shelves.get(question.stream)
+        spans = shelf.spans_from(question.first) if shelf else []
+        return next(missing_from(spans, question.first, NO_LIMIT))[0] - 1
+
+    def piece(self, question: Piece) -> bytes:
+        """Returns nothing if the file has gone since it was listed."""
+        if shelf := self._archive.shelves.get(question.stream):
+            with suppress(FileNotFoundError), shelf.path(question.span).open("rb") as file:
+                file.seek(question.offset)
+                return file.read(BATCH_BYTES)
+        return b""
+
+    def listing(self, rank: int, flushed: Flushed) -> Listing:
+        shelves = list(self._archive.shelves.items())
+        sizes = {name: [(span, shelf.size_of(span)) for span in shelf.spans] for name, shelf in shelves}
+        return Listing(rank, self._archive.folder.name, flushed, sizes)
+
+    def _messages(self, query: ArchiveQuery, span: Span, found: dict[Span, set[str]]) -> list[Message]:
+        if span.kind is not Kind.MESSAGES or (query.subject and span not in found):
+            return []
+        if query.subject:
+            messages = self._archive.read(query.stream, span, found[span])
+        else:
+            messages = self._read_whole(query.stream, span)
+        return messages[bisect_right(messages, query.after, key=attrgetter("seq")) :]
+
+
+class Service:
+    def __init__(
+        self,
+        connection: StoreConnection,
+        rank: int,
+        library: Library,
+        flush: Callable[[], Awaitable[Flushed]],
+    ) -> None:
+        self._connection, self._rank, self._library, self._flush = connection, rank, library, flush
+        self._calls: set[asyncio.Task[None]] = set()
+
+    async def keep_answering(self) -> None:
+        handlers: dict[str, tuple[Any, Callable[[Any], Awaitable[object]]]] = {
+            "read": (ArchiveQuery, _in_a_thread(self._library.read)),
+            "extent": (Extent, _in_a_thread(self._library.extent)),
+            "piece": (Piece, _in_a_thread(self._library.piece)),
+            "flush": (None, self._flush_and_list),
+        }
+        while True:
+            with suppress(StoreAway, NatsError, OSError):
+                client = self._connection.client
+                for call, handler in handlers.items():
+                    take = partial(self._take, *handler)
+                    await client.subscribe(archiver_subject(call, self._rank), cb=take)
+                    await client.subscribe(archiver_subject(call, NEAREST), queue="archivers", cb=take)
+                while client.is_connected:
+                    await rest(_POLL_S)
+            await rest(_POLL_S)
+
+    async def _flush_and_list(self, _: None) -> Listing:
+        return self._library.listing(self._rank, await self._flush())
+
+    async def _take(self, kind: Any, handle: Callable[[Any], Awaitable[object]], request: Msg) -> None:
+        async def answer(is_busy: bool) -> None:
+            reply = b""
+            with suppress(StoreAway, Unreadable, OSError, msgspec.DecodeError):
+                if not is_busy:
+                    reply = msgspec.msgpack.encode(
+                        await handle(msgspec.msgpack.decode(request.data, type=kind))
+                    )
+            with suppress(NatsError, OSError):
+                await request.respond(reply)
+
+        task = asyncio.create_task(answer(len(self._calls) >= _MAX_CALLS))
+        self._calls.add(task)
+        task.add_done_callback(self._calls.discard)
+
+
+def _in_a_thread(handle: Callable[[Any], object]) -> Callable[[Any], Awaitable[object]]:
+    return lambda question: asyncio.to_thread(handle, question)

@@ -1,0 +1,226 @@
+"""The body of `lanternfall store restore`: merges copies of a store onto an empty disk, to found a new store on.
+
+Messages of a log keep their numbers, and go into the disk's archive. The new store's streams begin far above
+them, so no number is used twice even if the copies lack the old store's last writes. The numbers between are
+marked as lost, which tells readers that something may be missing there. Tables' keys go into the `seed`, and get
+new revisions.
+"""
+
+import heapq
+import re
+import shutil
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import groupby
+from operator import itemgetter
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from lanternfall.cluster.local.layout import lock
+from lanternfall.cluster.store import disk, seed
+from lanternfall.cluster.store.archive import parquet, shelf
+from lanternfall.cluster.store.archive.archiver import MAX_FILE_BYTES, is_intact
+from lanternfall.cluster.store.archive.shelf import Kind, Shelf, Span, missing_from
+from lanternfall.cluster.store.replicas import keep_s_of
+from lanternfall.cluster.store.sources import Config, Source
+from lanternfall.config.errors import InputError
+from lanternfall.runtime.archive import ORIGIN, Message, is_table, origin_of, release_subject
+from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
+
+_LEAP = 2**32  # More messages than a store can have taken since its last copy.
+_EXPECTED_REVISION = re.compile(rb"\r\nNats-Expected-Last-Subject-Sequence: (\d+)\r")
+
+
+@dataclass
+class Restored:
+    """What one stream came to."""
+
+    stream: str
+    is_table: bool
+    count: int = 0
+    last: int = 0
+    newest_at_ns: int = 0
+    gaps: list[tuple[int, int]] = field(default_factory=list)  # Numbers before `last` that no source has.
+
+    def note(self, message: Message) -> None:
+        self.count += 1
+        self.last = max(self.last, message.seq)
+        self.newest_at_ns = max(self.newest_at_ns, message.at_ns)
+
+
+class _Disagreement(Exception):
+    def __init__(self, earlier: Source, later: Source, what: str) -> None:
+        super().__init__(f"{earlier.label} and {later.label} {what}")
+        self.later = later
+
+
+def restore(
+    sources: Sequence[Source], target: Path, *, first_wins: bool, warn: Callable[[str], None]
+) -> list[Restored]:
+    """With `first_wins`, a source that disagrees with an earlier one is left out whole."""
+    _require_empty(target)
+    lock(target / "lock", f"a store node is running on {target}")
+    folder = target / shelf.FOLDER / shelf.RESTORING
+    while True:
+        seed.discard(target)
+        shutil.rmtree(folder, ignore_errors=True)
+        try:
+            return _Merge(sources, folder).write_to(target)
+        except _Disagreement as disagreement:
+            shutil.rmtree(folder, ignore_errors=True)
+            if not first_wins:
+                raise InputError(
+                    f"{disagreement}; name only what you want, or put it first and add --first-wins"
+                ) from None
+            warn(f"{disagreement}, so the second is left out")
+            sources = [source for source in sources if source is not disagreement.later]
+
+
+def _require_empty(target: Path) -> None:
+    if (target / "disks").is_dir():
+        raise InputError(f"--state must be one store node's disk; under `up`, that is {target}/disks/store-0")
+    for each in {target, *(target.parent.glob("store-*") if target.parent.name == "disks" else ())}:
+        if disk.has_data(each):
+            raise InputError(
+                f"{each} has a store's data; move it away, and name it with --from if you want it"
+            )
+
+
+class _Merge:
+    def __init__(self, sources: Sequence[Source], folder: Path) -> None:
+        self._sources, self._folder = sources, folder
+        self._keys: dict[str, Message] = {}  # By subject.
+
+    def write_to(self, target: Path) -> list[Restored]:
+        named = [source for source in self._sources if source.store_id]
+        if other := next((each for each in named if each.store_id != named[0].store_id), None):
+            raise _Disagreement(named[0], other, "are of different stores")
+        streams = sorted(set().union(*(source.streams() for source in self._sources)))
+        configs = {stream: self._config(stream) for stream in streams}
+        if CONTROL_TABLE not in configs:
+            raise InputError(f"no source has the table `{CONTROL_TABLE}`, which holds the fleet and its keys")
+        results = [self._merge_table(name) for name in streams if is_table(configs[name])]
+        results += [self._merge_log(name, configs[name]) for name in streams if not is_table(configs[name])]
+        for result in results:
+            config = configs[result.stream]
+            metadata = {k: v for k, v in config.get("metadata", {}).items() if not k.startswith("_nats")}
+            last = max(result.last, origin_of(config) - 1)
+            first_seq = max(time.time_ns() // 1000, last + _LEAP)
+            if not result.is_table:
+                Shelf(self._folder / result.stream).add(Span(last + 1, first_seq - 1, Kind.LOST))
+                metadata[ORIGIN] = str(origin_of(config))
+            configs[result.stream] = config | {"first_seq": first_seq, "metadata": metadata}
+        seed.write(target, list(configs.values()), list(self._keys.values()))
+        return results
+
+    def _config(self, stream: str) -> Config:
+        found = [(source, config) for source in self._sources if (config := source.config(stream))]
+        if not found:
+            raise InputError(f"no source has a readable copy of the configuration of `{stream}`")
+        first, config = found[0]
+        for source, other in found:
+            if origin_of(other) != origin_of(config):
+                raise _Disagreement(first, source, f"have different streams named `{stream}`")
+        return max((each for _, each in found), key=itemgetter("max_bytes"))
+
+    def _messages(self, stream: str) -> Iterator[Message]:
+        """Yields each number's message once, in order."""
+
+        def ranked(rank: int, run: Iterator[Message]) -> Iterator[tuple[int, int, Message]]:
+            return ((message.seq, rank, message) for message in run)
+
+        runs = [ranked(n, run) for n, source in enumerate(self._sources) for run in source.runs(stream)]
+        for seq, copies in groupby(heapq.merge(*runs, key=itemgetter(0, 1)), itemgetter(0)):
+            first_rank, first = 0, None
+            for _, rank, copy in copies:
+                if first and (copy.at_ns, copy.subject, copy.body) == (
+                    first.at_ns,
+                    first.subject,
+                    first.body,
+                ):
+                    continue
+                if not is_intact(copy):
+                    continue
+                if first:
+                    what = f"have different messages as number {seq} of `{stream}`"
+                    raise _Disagreement(self._sources[first_rank], self._sources[rank], what)
+                first_rank, first = rank, copy
+            if first:
+                yield first
+
+    def _unapplied(self, result: Restored) -> list[Message]:
+        """A write is confirmed once most Raft logs have it, so the last few may be in no surviving stream."""
+        tails = [source.unapplied(result.stream, result.newest_at_ns) for source in self._sources]
+        return max(tails, key=lambda tail: tail[-1].at_ns if tail else 0)
+
+    def _merge_table(self, table: str) -> Restored:
+        result, keys = Restored(table, is_table=True), dict[str, Message]()
+        for message in self._messages(table):
+            keys[message.subject] = message
+            result.note(message)
+        snapshot_last, in_snapshot = max(
+            (source.snapshot(table) for source in self._sources), key=itemgetter(0)
+        )
+        keys = {name: each for name, each in keys.items() if each.seq > snapshot_last or name in in_snapshot}
+        result.last = max(result.last, snapshot_last)
+        for write in self._unapplied(result):
+            expected, current = _EXPECTED_REVISION.search(write.headers), keys.get(write.subject)
+            if not expected or int(expected[1]) == (current.seq if current else 0):
+                keys[write.subject] = replace(write, seq=result.last + 1)
+                result.note(keys[write.subject])
+        # Nodes list themselves again, and one that has left must not come back.
+        kept = (
+            [] if table == MEMBERS_TABLE else [k for k in keys.values() if _lives_at(k, result.newest_at_ns)]
+        )
+        self._keys |= {key.subject: key for key in kept}
+        result.count = len(kept)
+        return result
+
+    def _merge_log(self, stream: str, config: Config) -> Restored:
+        result, files = Restored(stream, is_table=False), _FileWriter(Shelf(self._folder / stream), config)
+        for message in self._messages(stream):
+            files.append(message)
+            result.note(message)
+        for write in filter(is_intact, self._unapplied(result)):
+            files.append(message := replace(write, seq=max(result.last + 1, origin_of(config))))
+            result.note(message)
+        files.close()
+        release = self._keys.get(release_subject(stream))
+        released_before = int(release.body) if release else 0
+        for first, last in list(missing_from(files.shelf.spans, origin_of(config), result.last)):
+            if first == origin_of(config) and last < released_before:
+                files.shelf.add(Span(1, last, Kind.DROPPED))
+            else:
+                files.shelf.add(Span(first, last, Kind.LOST))
+                result.gaps.append((first, last))
+        return result
+
+
+class _FileWriter:
+    """Writes a log's messages to a shelf, and begins another file at each gap."""
+
+    def __init__(self, shelf: Shelf, config: Config) -> None:
+        self.shelf, self._config = shelf, config
+        self._messages: list[Message] = []
+        self._size_bytes = 0
+
+    def append(self, message: Message) -> None:
+        if self._messages and (
+            message.seq != self._messages[-1].seq + 1 or self._size_bytes >= MAX_FILE_BYTES
+        ):
+            self.close()
+        self._messages.append(message)
+        self._size_bytes += parquet.live_bytes_of(message)
+
+    def close(self) -> None:
+        if messages := self._messages:
+            self.shelf.add(Span(messages[0].seq, messages[-1].seq), parquet.encode(messages, self._config))
+        self._messages = []
+        self._size_bytes = 0
+
+
+def _lives_at(key: Message, at_ns: int) -> bool:
+    keep_s = keep_s_of(key.headers)
+    return not keep_s or key.at_ns + keep_s * 10**9 > at_ns

@@ -1,0 +1,83 @@
+"""What `store restore` leaves on an empty disk, for the founding of a new store to start from.
+
+The seed has each stream's configuration and the tables' keys. The logs' messages are not written to the store
+again: they wait in `DISK/archive`, and are read from there under their old numbers.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from lanternfall.cluster.store.archive import shelf
+from lanternfall.cluster.store.replicas import keep_s_of
+from lanternfall.config.errors import InputError
+from lanternfall.runtime.archive import Message
+from lanternfall.runtime.process import rest, sync_directory, write_atomically
+from lanternfall.runtime.store import StoreAway, StoreConnection, length_header, open_stream
+
+FORMAT_VERSION = 1
+_FILE = "seed"
+_TTL = "Nats-TTL"
+_AT_ONCE = 16
+_RETRY_S = 0.2
+
+
+class Seed(Struct):
+    version: int
+    configs: list[dict[str, Any]]
+    keys: list[Message]
+
+
+def is_present(disk: Path) -> bool:
+    return (disk / _FILE).exists()
+
+
+def write(disk: Path, configs: list[dict[str, Any]], keys: list[Message]) -> None:
+    write_atomically(disk / _FILE, msgspec.msgpack.encode(Seed(FORMAT_VERSION, configs, keys)), durably=True)
+
+
+async def plant(connection: StoreConnection, disk: Path) -> None:
+    """Makes the streams and writes the keys, trying until the store takes them. It may be done again."""
+    try:
+        seed = msgspec.msgpack.decode((disk / _FILE).read_bytes(), type=Seed)
+    except msgspec.DecodeError:
+        raise InputError(f"{disk / _FILE} is damaged; empty {disk}, and run `store restore` again") from None
+    for config in seed.configs:
+        await _until_done(partial(open_stream, connection, config))
+    for at in range(0, len(seed.keys), _AT_ONCE):
+        puts = (partial(_put, connection, key) for key in seed.keys[at : at + _AT_ONCE])
+        await asyncio.gather(*map(_until_done, puts))
+
+
+def finish(disk: Path) -> None:
+    """Call once the store that was planted is sealed."""
+    if is_present(disk):
+        shelf.rename_if_present(disk, shelf.RESTORING, shelf.RESTORED)
+        discard(disk)
+
+
+def discard(disk: Path) -> None:
+    (disk / _FILE).unlink(missing_ok=True)
+    sync_directory(disk)
+
+
+async def _put(connection: StoreConnection, key: Message) -> None:
+    """A key that expires gets its whole time again, since this machine's clock may be wrong."""
+    keep_s = keep_s_of(key.headers)
+    headers = length_header(key.body) | ({_TTL: f"{keep_s}s"} if keep_s else {})
+    if "error" in await connection.ask(key.subject, key.body, headers):
+        raise StoreAway
+
+
+async def _until_done(attempt: Callable[[], Awaitable[object]]) -> None:
+    while True:
+        with suppress(StoreAway):
+            await attempt()
+            return
+        await rest(_RETRY_S)
