@@ -1,6 +1,7 @@
 """Opens the state directories that earlier releases left (see `freeze.py`), and checks what they hold."""
 
 import json
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -51,6 +52,13 @@ class FrozenState:
         done = subprocess.run(command, capture_output=True, text=True, timeout=_START_S)
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout
+
+    def restore_from(self, source: Path) -> None:
+        """Moves all but the secret to `lost/` first, so that nothing but the source can supply the rest."""
+        first_disk = self.disks[0]
+        self.state.rename(self.folder / "lost")
+        self.run("store", "restore", "--from", str(source), f"--state={first_disk}")
+        shutil.copy(self.folder / "lost/secret", self.state)
 
     @contextmanager
     def running(self) -> Iterator[None]:
