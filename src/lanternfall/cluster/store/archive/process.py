@@ -11,6 +11,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import NoReturn
 
+import psutil
+
 from lanternfall.cluster.local.supervisor import die_with
 from lanternfall.cluster.store import disk
 from lanternfall.cluster.store.archive import shelf
@@ -35,7 +37,7 @@ def start(site: StoreSite) -> None:
     The archiver is a grandchild, so that its crash does not end the server. Only its parent's death does.
     """
     with lifelines():
-        _fork(partial(_keep_restarting, site))
+        _fork(partial(_keep_restarting, site, os.getpid()))
 
 
 def _fork(run: Callable[[], None]) -> int:
@@ -53,7 +55,7 @@ def _become_child(parent: int, run: Callable[[], None]) -> NoReturn:
         os._exit(1)
 
 
-def _keep_restarting(site: StoreSite) -> None:
+def _keep_restarting(site: StoreSite, server_pid: int) -> None:
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # It ends with the server.
         signal.signal(number, signal.SIG_IGN)
     gc.freeze()
@@ -62,12 +64,21 @@ def _keep_restarting(site: StoreSite) -> None:
         site.log_file.with_name(f"{site.name}.archive.log") if site.log_file else site.disk / "archive.log",
         site.name,
     )
-    while True:
-        _, status = os.waitpid(_fork(lambda: asyncio.run(_run(site))), 0)
+    while os.getppid() == server_pid:
+        _, status = os.waitpid(_fork(lambda: asyncio.run(_run_beside(site, server_pid))), 0)
         log.error(
             "the archiver ended, and is started again", extra={"status": os.waitstatus_to_exitcode(status)}
         )
         time.sleep(_RESTART_S)
+
+
+async def _run_beside(site: StoreSite, server_pid: int) -> None:
+    """Ends with the server, which only Linux's kernel sees to."""
+    async with asyncio.TaskGroup() as group:
+        running = group.create_task(_run(site))
+        while psutil.pid_exists(server_pid):
+            await rest(_RESTART_S)
+        running.cancel()
 
 
 async def _run(site: StoreSite) -> None:
