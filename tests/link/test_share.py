@@ -29,6 +29,7 @@ def storm(seed, reserved_gbps, seconds=90, cache_only=False):
     for n in range(2):
         cluster.add(f"a-scheduler-{n}", "scheduler", "a", Node)
     prompt, tokens = filler(LONGEST_PROMPT_BYTES), filler(100_000)
+    has_frozen_owner = False
     for step in range(seconds * 5):
         rig.send(reserved_gbps * GB / 16, within_s=rng.uniform(2, 30), pod=rng.randrange(8))
         for host in list(cluster.hosts.values()):
@@ -39,7 +40,8 @@ def storm(seed, reserved_gbps, seconds=90, cache_only=False):
         if host.me.role != "link" or rng.random() < 0.1:
             host.pause()
             cluster.clock.call_at(rig.now_s + rng.choice([0.1, 0.19, 0.5, 3]), host.wake)
-        if step == 60:
+        if step >= 60 and not has_frozen_owner and rig.owners():  # The lease may be changing hands just then.
+            has_frozen_owner = True
             cluster.hosts[rig.owners()[0]].pause()
         if step == 170:
             for n in range(2):
@@ -52,6 +54,7 @@ def storm(seed, reserved_gbps, seconds=90, cache_only=False):
             cluster.add("a-scheduler-0", "scheduler", "a", Node)
         rig.run(0.2)
         assert len(rig.owners()) <= 1
+    assert has_frozen_owner or seconds * 5 <= 60
     if not cache_only:
         salvo(rig, reserved_gbps)
         rig.network.mischief = None  # One lost send credit blunts a salvo, so the last loses none.

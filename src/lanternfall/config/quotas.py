@@ -28,7 +28,9 @@ _KINDS = {
     "control": _SenderKind(32_000, 2),  # Gates, controllers and the cloud.
     # Started by hand, in any role. It sends only while it holds a quota lease.
     "guest": _SenderKind(600_000, 10),
-    "store": _SenderKind(300_000, 13),  # The store and its clients. Only copying and backlogs are paced.
+    "store": _SenderKind(300_000, 13),  # What one store node sends to another.
+    # What the region's recorders and settlers append to a store node, which may be in another region.
+    "records": _SenderKind(50_000, 10),
 }
 _KIND_OF_ROLE = {
     "scheduler": "scheduler",
@@ -36,6 +38,7 @@ _KIND_OF_ROLE = {
     "decode": "pod",
     "guest": "guest",
     "store": "store",
+    "records": "records",
 }
 
 
@@ -54,6 +57,7 @@ def senders_in(fleet: Fleet, name: str) -> dict[str, int]:
         "control": region.gates + fleet.controllers + 1,
         "guest": region.guests,
         "store": 1,
+        "records": 1,
     }
 
 

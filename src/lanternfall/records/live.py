@@ -11,7 +11,6 @@ from prometheus_client import REGISTRY
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from lanternfall.config.fleet import Fleet
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.protocol.node import Node
 from lanternfall.records.disk import FolderDisk
@@ -20,13 +19,15 @@ from lanternfall.records.log import PARTITIONS
 from lanternfall.records.metrics import SettlerMetrics
 from lanternfall.records.service import Records
 from lanternfall.records.settling import SETTLING_ROLES, Progress, SettlerStatus, settle_own_share
+from lanternfall.records.shipping import ENTRY_BYTES
 from lanternfall.records.trios import planned_trios
 from lanternfall.runtime.store import StoreConnection
 
 FOLDER = "recorder"
 _DRAIN_S = 2.0
-# The parts of the store's link quota. Any link may carry the whole fleet's appends, from a leader to a follower.
-_RECORDERS_PART, _SETTLERS_PART, _WRITERS_PART = 0.45, 0.3, 0.05
+# The parts of a region's link quota for records. The rest is for the entry by which a pacer may overshoot.
+_RECORDERS_PART, _SETTLERS_PART, _WRITERS_PART = 0.4, 0.45, 0.05
+_ENTRY_S = 0.1  # No entry takes longer than this to send, even if it does not compress.
 
 
 class RecordsStatus(Struct, frozen=True):
@@ -36,15 +37,22 @@ class RecordsStatus(Struct, frozen=True):
 
 def live_records(node: Node, connection: StoreConnection, disk: Path) -> Records:
     fleet = node.config.fleet
-    recorders = [name for trio in planned_trios(fleet) for name in trio.recorders]
+    region = fleet.region_named[node.io.me.region]
+    trios = [trio for trio in planned_trios(fleet) if trio.region == region.name]
+    recorders = [name for trio in trios for name in trio.recorders]
     if node.io.me.name in recorders:
         part = _RECORDERS_PART / len(recorders)
     else:
-        part = _WRITERS_PART / max(sum(region.schedulers + region.guests for region in fleet.regions), 1)
-    log = StoreLog(connection, live_bytes(fleet), part * _store_quota_bytes_per_s(fleet))
+        part = _WRITERS_PART / max(region.schedulers + region.guests, 1)
+    bytes_per_s = part * _quota_bytes_per_s(node)
     folder = disk / FOLDER
     return Records(
-        node, log, UsageTable(connection), lambda trio: FolderDisk(folder / trio), _trios_in(folder)
+        node,
+        StoreLog(connection, live_bytes(fleet), bytes_per_s),
+        UsageTable(connection),
+        lambda trio: FolderDisk(folder / trio),
+        _trios_in(folder),
+        entry_bytes=min(ENTRY_BYTES, bytes_per_s * _ENTRY_S),
     )
 
 
@@ -68,7 +76,7 @@ async def recording(
     REGISTRY.register(RecordsMetrics(records, is_writer=node.io.me.role == "scheduler"))
     if node.io.me.role in SETTLING_ROLES:
         fleet = node.config.fleet
-        bytes_per_s = _SETTLERS_PART / PARTITIONS * _store_quota_bytes_per_s(fleet)
+        bytes_per_s = _SETTLERS_PART / PARTITIONS * _quota_bytes_per_s(node)
         log = StoreLog(connection, live_bytes(fleet), bytes_per_s)
         jobs.append(settle_own_share(node, log, records.usage_table, progress))
         REGISTRY.register(SettlerMetrics(progress))
@@ -80,9 +88,11 @@ async def recording(
             task.cancel()
 
 
-def _store_quota_bytes_per_s(fleet: Fleet) -> float:
-    quotas = (LinkQuotas(fleet, link).sender_quota("store") for link in fleet.links)
-    return min((quota.bytes_per_s for quota in quotas), default=inf)
+def _quota_bytes_per_s(node: Node) -> float:
+    """Returns what the region's nodes may append together, whichever link leads to their store node."""
+    fleet = node.config.fleet
+    links = (link for link in fleet.links if link.source == node.io.me.region)
+    return min((LinkQuotas(fleet, link).sender_quota("records").bytes_per_s for link in links), default=inf)
 
 
 def _trios_in(folder: Path) -> list[str]:

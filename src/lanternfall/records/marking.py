@@ -30,7 +30,7 @@ MARK_EVERY_S = 2.0
 BEAT_EVERY_S = 0.5
 _RETRY_S = 0.1
 _FRESH_BEAT_S = 3 * BEAT_EVERY_S
-_DISK_WAIT_S = 1.0
+_DISK_WAITS = 10
 
 Progress = tuple[int, int]  # A mark's `started_ms` and `through_ms`, which order one recorder's marks.
 _NONE: Progress = (0, 0)
@@ -227,16 +227,27 @@ class Marker:
         if not (self._run and self._has_read_log and self._clock.is_settled):
             return
         through_ms = min(self._confirmed_now_ms() - TRAIL_MS, shipped_through_ms())
-        if (self._run.started_ms, through_ms) > self._confirmed and through_ms > 0:
+        if through_ms > self._run.through_ms:
+            self._run = replace(self._run, through_ms=through_ms)
             self._refuses_through_ms = max(self._refuses_through_ms, through_ms)
             self._learn_of_mark(through_ms)
-            await self._send(replace(self._run, through_ms=through_ms))
+            await self._send(self._run)
 
     async def _send(self, mark: Mark) -> None:
-        # If the disk does not take it, the next run finds the disk behind the log, and does not believe it.
-        with suppress(OSError):
-            async with asyncio.timeout(_DISK_WAIT_S):
-                await self._disk.replace(MARK_FILE, msgspec.msgpack.encode(_OnDisk(mark, self._confirmed)))
+        writing = asyncio.ensure_future(self._write(_OnDisk(mark, self._confirmed)))
+        try:
+            for _ in range(
+                _DISK_WAITS
+            ):  # In steps, so that a pause of this process is not taken for a stall.
+                if not writing.done():
+                    await asyncio.wait([writing], timeout=_RETRY_S)
+        finally:
+            writing.cancel()
         await self._shipper.mark(mark)
         self._confirmed = _progress(mark)
         self._inherited = None
+
+    async def _write(self, state: _OnDisk) -> None:
+        """If the disk does not take it, the next run finds the disk behind the log, and does not believe it."""
+        with suppress(OSError):
+            await self._disk.replace(MARK_FILE, msgspec.msgpack.encode(state))

@@ -14,7 +14,7 @@ from lanternfall.records.marks import NO_TRIO, OPERATOR, Mark
 from lanternfall.records.reach import Reach
 from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.recorder import Recorder
-from lanternfall.records.shipping import Shipper
+from lanternfall.records.shipping import ENTRY_BYTES, Shipper
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
 from lanternfall.records.views import Views
@@ -34,11 +34,12 @@ class Records:
         trios_on_disk: Iterable[str] = (),
         clock: FleetClock | None = None,
         limits: SpoolLimits | None = None,
+        entry_bytes: float = ENTRY_BYTES,
     ) -> None:
         """`open_disk` takes a trio's name. Each trio that this node has been in has a folder of its own."""
         self._node = node
         self._trios = planned_trios(node.config.fleet)
-        self._shipper = Shipper(log)
+        self._shipper = Shipper(log, entry_bytes)
         self.log = log
         self.usage_table = table
         self.clock = clock or FleetClock(node)

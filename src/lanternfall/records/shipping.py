@@ -9,14 +9,15 @@ from lanternfall.records.log import PARTITIONS, Kind, Log
 from lanternfall.records.marks import Mark, encode_mark
 from lanternfall.records.tasks import map_concurrently
 
-_ENTRY_BYTES = 128 * 1024
+ENTRY_BYTES = 128 * 1024
 
 
 class Shipper:
     """Each call raises `StoreAway` unless the log has confirmed all of it."""
 
-    def __init__(self, log: Log) -> None:
+    def __init__(self, log: Log, entry_bytes: float = ENTRY_BYTES) -> None:
         self._log = log
+        self._entry_bytes = entry_bytes
 
     async def ship(self, facts: Iterable[PackedFact]) -> None:
         await map_concurrently(lambda entry: self._log.append(Kind.FACTS, *entry), self._entries(facts))
@@ -33,6 +34,6 @@ class Shipper:
             first = size_bytes = 0
             for count, each in enumerate(packed, 1):
                 size_bytes += len(each)
-                if size_bytes >= _ENTRY_BYTES or count == len(packed):
+                if size_bytes >= self._entry_bytes or count == len(packed):
                     yield page, body_of(packed[first:count])
                     first, size_bytes = count, 0

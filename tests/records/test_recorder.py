@@ -1,0 +1,250 @@
+"""What a writer, a view and the log get from the recorders, one situation at a time."""
+
+from contextlib import closing
+
+import pytest
+
+from lanternfall.records import writer
+from lanternfall.records.marking import MARK_FILE
+from lanternfall.records.memory import MemoryStore
+from lanternfall.records.spool import SpoolLimits
+from lanternfall.records.trios import planned_trios
+from tests.records.recorders import FIRST, GATE, HOME, LAPTOP, SECOND, STORE, Fleet, one_region, running
+
+TRIO = {FIRST, SECOND, GATE}
+FAR = planned_trios(LAPTOP)[1].recorders[0]
+NEAREST_RTT_S = min(LAPTOP.rtt_s(HOME, region.name) for region in LAPTOP.regions[1:])
+
+
+@pytest.fixture
+def rig():
+    with running() as rig:
+        yield rig
+
+
+def an_end(rig, name=FIRST):
+    return rig.fact(rig.request(name), step=1, ending="completed", position=7)
+
+
+def a_resume(rig, name=FIRST):
+    return rig.fact(rig.request(name), leg=5, rank=1)
+
+
+def test_an_end_waits_for_another_region_and_is_shipped_once(rig):
+    end = an_end(rig)
+    assert NEAREST_RTT_S < rig.end(FIRST, end) < NEAREST_RTT_S + 0.02
+    rig.wait(10.0)
+    assert rig.stored() == [end]
+    assert all(set(rig.platter(name).files) == {MARK_FILE} for name in TRIO)
+
+
+def test_an_end_outlives_its_whole_region(rig):
+    rig.cut_off = {STORE}
+    end = an_end(rig)
+    rig.end(FIRST, end)
+    rig.kill(*TRIO)
+    rig.cut_off = set()
+    rig.wait(5.0)
+    assert rig.stored() == [end]
+
+
+def test_a_region_that_is_cut_off_stops_waiting_for_the_others_and_still_saves(rig):
+    rig.cut_off = set(TRIO)
+    ends = [an_end(rig) for _ in range(10)]
+    held_s = [rig.end(FIRST, end) for end in ends]
+    assert max(held_s) < writer.HOLD_S + 0.001
+    assert held_s[-1] < 0.02
+    assert rig.save(FIRST, resume := a_resume(rig), within_s=0.02)
+    rig.cut_off = set()
+    rig.wait(5.0)
+    assert set(rig.stored()) == {*ends, resume}
+    for _ in range(2):
+        held_s = rig.end(FIRST, an_end(rig))
+        rig.wait(1.0)
+    assert held_s > NEAREST_RTT_S
+
+
+def test_a_resume_is_saved_in_another_region_when_its_own_trio_is_down(rig):
+    rig.kill(SECOND, GATE)
+    rig.cut_off = {STORE}
+    assert rig.save(FIRST, a_resume(rig), within_s=0.07 + NEAREST_RTT_S)
+
+
+def test_a_resume_is_not_saved_by_one_recorder(rig):
+    rig.cut_off = {FIRST}
+    assert not rig.save(FIRST, rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1))
+
+
+def test_an_end_is_sent_again_until_it_is_saved(rig):
+    rig.kill(SECOND)
+    rig.start("guest")
+    rig.cut_off = {"guest"}
+    ends = [an_end(rig, "guest") for _ in range(20)]
+    assert max(rig.end("guest", end) for end in ends) < writer.HOLD_S + 0.001
+    rig.wait(30.0)
+    rig.cut_off = set()
+    rig.wait(10.0)
+    assert set(rig.stored()) == set(ends)
+    assert rig.records["guest"].writer.unsaved_facts == 0
+
+
+def test_a_view_has_a_fact_that_is_not_shipped_yet(rig):
+    rig.cut_off = {STORE}
+    assert rig.save(FIRST, resume := a_resume(rig))
+    rig.kill(GATE)
+    assert rig.view(FAR, resume.request)[:3] == ([resume], False, False)
+    rig.cut_off = set()
+    assert rig.view(FAR, resume.request)[:3] == ([resume], True, True)
+
+
+def test_a_view_is_not_complete_while_a_trio_could_be_serving_unseen(rig):
+    request = rig.request(FAR)
+    rig.cut_off = set(TRIO)
+    view = rig.view(FAR, request)
+    assert not view.is_complete
+    assert set(view.lagging) == TRIO
+
+
+def test_a_restart_of_every_node_leaves_no_gap(rig):
+    assert rig.save(FIRST, resume := a_resume(rig))
+    rig.kill()
+    rig.wait(20.0)
+    rig.start_all()
+    rig.wait(5.0)
+    assert rig.view(FAR, resume.request)[:2] == ([resume], True)
+
+
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_two_lost_disks_leave_a_gap(rig, restarts):
+    rig.cut_off = {FIRST, SECOND}
+    assert rig.save(FIRST, resume := a_resume(rig))
+    rig.kill(FIRST, SECOND)
+    rig.cut_off = set()
+    for name in FIRST, SECOND:
+        rig.platter(name).files = {}
+    for _ in range(restarts):
+        rig.kill(FIRST, SECOND)
+        rig.start(FIRST)
+        rig.start(SECOND)
+        rig.wait(10.0)
+    assert rig.view(FAR, resume.request)[:2] == ([], False)
+    assert rig.view(FAR, rig.request()).is_complete
+
+
+def test_a_recorder_with_an_empty_disk_catches_up_from_both_peers_without_the_store(rig):
+    rig.cut_off = {STORE}
+    rig.kill(SECOND, GATE)
+    rig.platter(GATE).files = {}
+    rig.start(GATE)
+    rig.wait(5.0)
+    assert not rig.records[GATE].recorder.is_caught_up
+    rig.start(SECOND)
+    rig.wait(1.0)
+    assert all(rig.records[name].recorder.is_caught_up for name in TRIO)
+
+
+def test_the_time_does_not_go_back_past_the_marks_when_every_clock_does(rig):
+    rig.wait(5.0)
+    marked_ms = rig.coverage().newest_ms
+    rig.kill()
+    rig.wall_errors_s.update(dict.fromkeys(rig.nodes, -3600.0))
+    rig.start_all()
+    rig.wait(6.0)
+    assert rig.now_ms() > marked_ms
+    assert rig.save(FIRST, a_resume(rig), within_s=0.1)
+
+
+def test_a_second_run_waits_for_the_disk(rig):
+    first_run = rig.hosts[GATE]
+    rig.start(GATE)
+    rig.wait(5.0)
+    assert not rig.records[GATE].recorder.is_caught_up
+    first_run.kill()
+    rig.wait(1.0)
+    assert rig.records[GATE].recorder.is_caught_up
+
+
+@pytest.mark.parametrize("trouble", ["is_full", "is_stalled"])
+def test_facts_are_saved_in_the_store_when_no_disk_takes_them(rig, trouble):
+    for name in rig.nodes:
+        setattr(rig.platter(name), trouble, True)
+    assert rig.end(FIRST, end := an_end(rig)) < writer.HOLD_S + 0.001
+    assert rig.save(FIRST, resume := a_resume(rig), within_s=0.5)
+    rig.wait(10.0)
+    assert set(rig.stored()) == {end, resume}
+    assert rig.coverage().covers(resume.request.arrived_ms, rig.now_ms() - 7000)
+
+
+def test_a_long_outage_of_the_store_is_kept_on_disk_and_not_in_memory():
+    with running(limits=SpoolLimits(segment_bytes=1000, memory_bytes=4000)) as rig:
+        rig.cut_off = {STORE}
+        ends = [an_end(rig) for _ in range(300)]
+        for end in ends:
+            rig.end(FIRST, end)
+        assert rig.records[FIRST].writer.unsaved_facts == 0
+        assert rig.records[GATE].recorder.unshipped_bytes > 5 * 4000
+        rig.cut_off = set()
+        rig.wait(20.0)
+        assert set(rig.stored()) == set(ends)
+        assert rig.records[GATE].recorder.unshipped_bytes == 0
+
+
+def test_recorders_do_not_vouch_for_what_a_new_store_lacks(rig):
+    assert rig.save(FIRST, resume := a_resume(rig))
+    rig.wait(10.0)
+    rig.kill()
+    rig.store = MemoryStore()
+    rig.start_all()
+    rig.wait(10.0)
+    assert rig.view(FAR, resume.request)[:2] == ([], False)
+    assert rig.view(FAR, rig.request()).is_complete
+
+
+@pytest.mark.parametrize(("schedulers", "controllers"), [(1, 0), (1, 1), (1, 2), (2, 0), (2, 1), (30, 2)])
+def test_a_fleet_of_one_region_records_without_its_store(schedulers, controllers):
+    with running(one_region(schedulers, controllers)) as rig:
+        rig.cut_off = {STORE}
+        if schedulers > 1:
+            rig.kill(SECOND)
+        assert rig.end(FIRST, end := an_end(rig)) < 0.02
+        assert rig.save(FIRST, resume := a_resume(rig), within_s=0.02)
+        rig.cut_off = set()
+        assert rig.view(FIRST, resume.request)[:2] == ([resume], True)
+        rig.wait(10.0)
+        assert set(rig.stored()) == {end, resume}
+
+
+def test_a_scheduler_that_no_recorder_runs_beside_saves_in_the_store():
+    with closing(Fleet(one_region(2, 2))) as rig:
+        rig.start("guest")
+        rig.records["guest"].clock.is_settled = True
+        rig.wait(5.0)
+        rig.end("guest", end := an_end(rig, "guest"))
+        assert rig.save("guest", resume := a_resume(rig, "guest"))
+        assert rig.view("guest", resume.request)[:2] == ([resume], True)
+        rig.wait(20.0)
+        assert set(rig.stored()) == {end, resume}
+        assert rig.coverage().covers(resume.request.arrived_ms, rig.now_ms("guest") - 20_000)
+
+
+def test_a_trio_that_the_fleet_file_drops_ships_its_disks_and_closes():
+    with running(one_region(1, 2)) as rig:
+        rig.cut_off = {STORE}
+        assert rig.save(FIRST, resume := a_resume(rig))
+        rig.kill()
+        rig.cut_off = set()
+        rig.fleet = one_region(2, 2)
+        rig.start_all()
+        rig.start("controller-1")
+        rig.wait(10.0)
+        assert rig.coverage().open_trios() == [trio.name for trio in planned_trios(rig.fleet)]
+        assert rig.view(SECOND, resume.request)[:2] == ([resume], True)
+
+
+def test_a_fleet_that_starts_afresh_retires_the_trios_of_a_region_that_has_gone(rig):
+    rig.kill()
+    rig.fleet = one_region(2, 2)
+    rig.start_all(is_founding=True)
+    rig.wait(10.0)
+    assert rig.coverage().open_trios() == [trio.name for trio in planned_trios(rig.fleet)]
+    assert rig.view(SECOND, rig.request()).is_complete
