@@ -9,6 +9,7 @@ from statistics import median_high, median_low
 
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.records import AskClock, TellClock
+from lanternfall.records.trios import planned_trios
 
 log = logging.getLogger(__name__)
 
@@ -33,12 +34,12 @@ def _uptime_s() -> float:
 
 
 class FleetClock:
-    """Starts at the median of the schedulers' wall clocks, and runs on. Other nodes follow the schedulers.
+    """Starts at the median of the schedulers' wall clocks, and runs on. Recorders keep it too.
 
     A deadline travels in a request's id, and is read by whichever scheduler resumes the stream or writes its
     final record. So they must agree, and the time must not jump: forwards would fail streams with time to spare,
     and backwards would reopen requests that are final. No vote of wall clocks can ensure that, since of two
-    nobody knows which is wrong. So once the time is settled, schedulers take it from each other, a newcomer too,
+    nobody knows which is wrong. So once the time is settled, nodes take it from each other, a newcomer too,
     and the wall clocks only draw it very slowly towards where most of them are.
     """
 
@@ -49,6 +50,9 @@ class FleetClock:
         self._wall_s = wall_s
         self._uptime_s = uptime_s
         self._floor_s = 0.0
+        trios = planned_trios(node.config.fleet)
+        self._recorders = {name for trio in trios for name in trio.recorders} - {node.io.me.name}
+        self._answered: set[str] = set()
         # An epoch is what another clock read when our uptime was 0.
         self._wall_epochs_s: dict[str, float] = {}
         # How far each other's settled time is ahead of ours, and when that was heard.
@@ -84,7 +88,7 @@ class FleetClock:
 
     def ask(self) -> None:
         self._choose()
-        self._node.io.broadcast(self._others(), AskClock(self._uptime_s()))
+        self._node.io.broadcast(sorted({*self._others(), *self._recorders}), AskClock(self._uptime_s()))
 
     async def keep_asking(self) -> None:
         while True:
@@ -117,8 +121,12 @@ class FleetClock:
             return ahead_s if abs(ahead_s) > trip_s / 2 else 0.0
 
         own_s = self._read_own_epoch_s()
-        self._wall_epochs_s.pop(sender, None)
-        self._wall_epochs_s[sender] = own_s + lead_s(tell.wall_s, own_s + self._uptime_s())
+        member = self._node.members.get(sender)
+        if sender in self._recorders:
+            self._answered.add(sender)
+        if not member or member.role == "scheduler":
+            self._wall_epochs_s.pop(sender, None)
+            self._wall_epochs_s[sender] = own_s + lead_s(tell.wall_s, own_s + self._uptime_s())
         if len(self._wall_epochs_s) > _REMEMBERED:
             del self._wall_epochs_s[next(iter(self._wall_epochs_s))]
         self._floor_s = max(self._floor_s, tell.floor_s)
@@ -144,5 +152,6 @@ class FleetClock:
             log.warning("most wall clocks are %+.0f s from the fleet's time, which keeps its pace", off_s)
         self._is_far_off = abs(off_s) > _FAR_OFF_S
         has_all = len(self._wall_epochs_s) + (self._node.io.me.role == "scheduler") >= self._in_fleet()
+        has_all &= self._answered == self._recorders or now_s > self._started_s + _LONGEST_TRIP_S
         if leads_s or has_all or now_s > self._started_s + _SETTLE_S:
             self.is_settled |= self.has_heard_most
