@@ -60,6 +60,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Links
 
+- [two-nodes-of-one-name](two-nodes-of-one-name.md): which of them stops, and how a share holds until it has, and while counts change.
 - [dividing-a-links-share](dividing-a-links-share.md): staying within a share although any sender may freeze.
 - [measuring-a-link](measuring-a-link.md): finding its capacity from receipts alone.
 - [herding](herding.md): thirty schedulers trust one link, and it collapses.

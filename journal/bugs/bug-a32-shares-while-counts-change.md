@@ -1,6 +1,6 @@
 # A32: A link's share could be exceeded while counts change, or by two nodes of one name
 
-**Status:** partly fixed
+**Status:** fixed since, as [two nodes of one name](../two-nodes-of-one-name.md) says
 
 **Found by:** the outside review of 0.2.0
 

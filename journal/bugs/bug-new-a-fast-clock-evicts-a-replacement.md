@@ -1,6 +1,6 @@
 # New: A running node whose clock was ahead evicts its replacement
 
-**Status:** partly fixed
+**Status:** fixed since, as [two nodes of one name](../two-nodes-of-one-name.md) says
 
 **Found by:** an independent tester of the store, by reading
 

@@ -3,7 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.config.quotas import senders_in
+from lanternfall.cluster.local.layout import Layout
+from lanternfall.cluster.manifest import BootstrapConfig
+from lanternfall.cluster.settings.publish import _require_compatible
+from lanternfall.config.errors import InputError
+from lanternfall.config.loader import load_fleet
+from lanternfall.config.quotas import LinkQuotas, senders_in
 from lanternfall.link.pacer import Pacer
 from lanternfall.protocol.lease import CLOCK_RATE_MARGIN
 from lanternfall.protocol.node import ClusterConfig, Member, Node
@@ -37,27 +42,51 @@ OLD = replace(NARROW, regions=(replace(NARROW.regions[0], max_pods=28), NARROW.r
 NEW = replace(OLD, regions=(replace(OLD.regions[0], max_pods=4, schedulers=6), OLD.regions[1]))
 
 
+def most_in_a_second(me, fleet, other=None):
+    config = ClusterConfig(fleet, b"secret", STAND_IN_ALPHABET)
+    io = SocketIO(me, config, None)
+    io._node = Node(io, config)
+    if other:
+        io._on_met(other)
+    return io.pacers["b"].bytes_per_s * CLOCK_RATE_MARGIN + 2 * io.pacers["b"].burst_bytes
+
+
+OLD_POD = Member("pod", "decode", "a", 1, sender_counts=counts_in(OLD))
+NEW_SCHEDULER = Member("scheduler", "scheduler", "a", 1, sender_counts=counts_in(NEW))
+
+
+async def test_old_and_new_quotas_fit_a_narrow_link_once_the_nodes_have_met():
+    pods, schedulers = (
+        most_in_a_second(OLD_POD, OLD, NEW_SCHEDULER),
+        most_in_a_second(NEW_SCHEDULER, NEW, OLD_POD),
+    )
+    assert 28 * pods + 6 * schedulers <= OLD.links[0].reserved_bytes_per_s
+
+
+async def test_counts_that_would_not_fit_among_nodes_that_never_meet_are_published_only_in_two_steps():
+    def check(old, new):
+        running = [replace(OLD_POD, sender_counts=counts_in(old))]
+        _require_compatible(old, BootstrapConfig(Layout(new, (), (), (), {}), b""), running, True)
+
+    sent_bytes = 28 * most_in_a_second(OLD_POD, OLD) + 6 * most_in_a_second(NEW_SCHEDULER, NEW)
+    assert sent_bytes > OLD.links[0].reserved_bytes_per_s
+    with pytest.raises(InputError, match="could together exceed"):
+        check(OLD, NEW)
+    shrunk = replace(OLD, regions=(replace(OLD.regions[0], max_pods=4), OLD.regions[1]))
+    check(OLD, shrunk)
+    check(shrunk, NEW)
+
+
 @pytest.mark.parametrize(
-    "have_met",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="nothing has told it the counts")),
-    ],
+    "fleet", [OLD, NEW, load_fleet("laptop"), load_fleet("servers")], ids=lambda f: f.name
 )
-async def test_old_and_new_quotas_fit_a_narrow_link_in_whichever_order_nodes_restart(have_met):
-    pod = Member("pod", "decode", "a", 1, sender_counts=counts_in(OLD))
-    scheduler = Member("scheduler", "scheduler", "a", 1, sender_counts=counts_in(NEW))
-
-    def most_in_a_second(me, fleet, other):
-        config = ClusterConfig(fleet, b"secret", STAND_IN_ALPHABET)
-        io = SocketIO(me, config, None)
-        io._node = Node(io, config)
-        if have_met:
-            io._on_met(other)
-        return io.pacers["b"].bytes_per_s * CLOCK_RATE_MARGIN + 2 * io.pacers["b"].burst_bytes
-
-    sent_bytes = 28 * most_in_a_second(pod, OLD, scheduler) + 6 * most_in_a_second(scheduler, NEW, pod)
-    assert sent_bytes <= OLD.links[0].reserved_bytes_per_s
+@pytest.mark.parametrize("twin", ["scheduler", "decode", "link", "store"])
+def test_a_link_has_room_for_any_one_node_to_run_twice(fleet, twin):
+    for link in fleet.links:
+        quotas = LinkQuotas(fleet, link)
+        sent = sum(rate * count for rate, count in quotas.by_kind()) + quotas.leased_bytes_per_s
+        assert quotas.leased_bytes_per_s > 0
+        assert sent + quotas.sender_quota(twin).bytes_per_s <= link.reserved_bytes_per_s + 1
 
 
 def test_a_queued_message_that_a_smaller_quota_cannot_carry_holds_up_no_other_and_the_quota_comes_back():

@@ -32,7 +32,11 @@ async def test_an_election_does_not_count_against_an_expired_member_though_polls
     monkeypatch.setattr(membership, "monotonic", lambda: now_s)
     monkeypatch.setattr(membership, "rest", rest)
     monkeypatch.setattr(membership.Membership, "_catch_up", AsyncMock())  # A replica answers: no news.
-    table = SimpleNamespace(connection=None, get_from_leader=ask_the_leader, put=AsyncMock(return_value=1))
+    table = SimpleNamespace(
+        connection=AsyncMock(**{"ask_time_ms.return_value": 0}),
+        get_from_leader=ask_the_leader,
+        put=AsyncMock(return_value=1),
+    )
     member_list = MemberList(ME, [POD], lambda member: 0.0)
     member_list.expired(POD.name, now_s)
     with suppress(asyncio.CancelledError):
@@ -45,7 +49,10 @@ class Records:
 
     def __init__(self) -> None:
         self.entries, self.followers, self.listeners, self.revision = {}, [], [], 0
-        self.connection = SimpleNamespace(count=1, client=self)
+        self.connection = SimpleNamespace(count=1, client=self, ask_time_ms=self.time_ms)
+
+    async def time_ms(self):
+        return 1000 * membership.monotonic()
 
     def follower(self, me, known=(), hears=()):
         member_list = MemberList(
@@ -268,13 +275,14 @@ async def test_vouching_does_not_keep_an_earlier_start_alive_in_a_restored_store
     assert records.member_named(POD.name) == POD
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="Which node is the newer goes by their clocks.")
 async def test_a_running_node_whose_clock_was_ahead_does_not_evict_its_replacement(run_for, monkeypatch):
     records = RestorableRecords(monkeypatch)
     older = records.follower(replace(POD, incarnation=POD.incarnation + 1, address="10.0.0.9:7000"))
-    await run_for(3, older.follow())
+    await run_for(6, older.follow())
     await run_for(3, (replacement := records.follower(POD)).follow())
-    with suppress(InputError):
-        await run_for(3, older.follow())
+    with pytest.raises(InputError, match="name"):
+        await older._catch_up()
+        older._give_way()
     await replacement._catch_up()
     replacement._give_way()
+    assert records.member_named(POD.name) == POD

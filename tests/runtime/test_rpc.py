@@ -1,6 +1,7 @@
 """Ports on real loopback sockets, in one process."""
 
 import asyncio
+import dataclasses
 import functools
 import time
 from collections.abc import Callable
@@ -296,3 +297,22 @@ async def test_nor_is_it_while_the_last_words_of_its_earlier_start_are_still_arr
     ann.io.send("far", Drain(2, 1))
     await until(lambda: len(far.heard) == 2 or ann.io.member_list.my_successor)
     assert not ann.io.member_list.my_successor
+
+
+@on_uvloop
+async def test_without_a_store_the_twin_that_has_run_longer_stops_though_its_clock_was_ahead():
+    far = await start(member("far", "eu-west"))
+    older = await start(replace(member("twin"), incarnation=2), far.io.me)
+    older.io._caller = dataclasses.replace(older.io._caller, started_at_s=older.io.now_s() - 60)
+    older.io.send("far", Drain(1, 1))
+    await until(lambda: far.heard)
+    newer = await start(member("twin"), far.io.me)
+
+    def one_is_told():
+        for twin in (newer, older):
+            twin.io.send("far", Drain(1, 1))
+        return older.io.member_list.my_successor or newer.io.member_list.my_successor
+
+    await until(one_is_told)
+    assert older.io.member_list.my_successor == newer.io.me.address and not newer.io.member_list.my_successor
+    assert far.members["twin"] == newer.io.me

@@ -66,13 +66,23 @@ class LinkQuotas:
 
     A fixed part goes to everything that could ever send from the link's region, each with its own quota. That
     needs no lease, so prompts and tokens flow with every gate and the store gone. The rest is the gate's to lease
-    out for KV cache. The parts add up to the share, so the link stays within it as long as every sender keeps to
-    its part.
+    out for KV cache, less one spare quota. The parts add up to the share, so the link stays within it as long as
+    every sender keeps to its part.
+
+    The spare is for a node that runs twice under one name, as when a machine that was given up for dead is only cut
+    off. Nothing can tell that one to stop, and it must be free to send without the store.
     """
 
-    def __init__(self, fleet: Fleet, link: Link, stated_counts: Iterable[tuple[int, ...]] = ()) -> None:
+    def __init__(
+        self,
+        fleet: Fleet,
+        link: Link,
+        stated_counts: Iterable[tuple[int, ...]] = (),
+        *,
+        counts_file: bool = True,
+    ) -> None:
         """Room is made for the most senders of each kind that any of `stated_counts` has, or the fleet file."""
-        self._senders = senders_in(fleet, link.source)
+        self._senders = {kind: count * counts_file for kind, count in senders_in(fleet, link.source).items()}
         for counts in stated_counts:
             for kind, count in zip(self._senders, counts, strict=False):
                 self._senders[kind] = max(self._senders[kind], count)
@@ -81,17 +91,39 @@ class LinkQuotas:
         self.min_reserved_bytes_per_s = minimum / _MAX_FIXED_FRACTION
         wanted = max(minimum + share * _MIN_SPARE_FRACTION, share * _USUAL_FIXED_FRACTION)
         self.fixed_bytes_per_s = min(wanted, share * _MAX_FIXED_FRACTION)
-        self.leased_bytes_per_s = share - self.fixed_bytes_per_s
         self._squeeze = min(1.0, self.fixed_bytes_per_s / minimum)  # Below 1 only while counts change.
         weights = sum(_KINDS[kind].weight for kind, senders in self._senders.items() if senders)
         self._spare_per_weight = max(0.0, self.fixed_bytes_per_s - minimum) / weights
+        spare_quota = max(self._quota_of(kind).bytes_per_s for kind in self._senders if kind != "guest")
+        self.leased_bytes_per_s = max(share - self.fixed_bytes_per_s - spare_quota, 0.0)
 
     def sender_quota(self, role: str) -> SenderQuota:
         """What one node of that role may send without a lease. Nothing, if the fleet file has none there."""
-        name = _KIND_OF_ROLE.get(role, "control")
+        return self._quota_of(_KIND_OF_ROLE.get(role, "control"))
+
+    def _quota_of(self, name: str) -> SenderQuota:
         kind, senders = _KINDS[name], self._senders[name]
         if not senders:
             return SenderQuota(0.0, 0.0)
         largest_bytes = kind.largest_message_bytes * self._squeeze
         spare = self._spare_per_weight * kind.weight / senders
         return SenderQuota(_MIN_MESSAGES * largest_bytes + spare, largest_bytes + spare / 10)
+
+    def by_kind(self) -> list[tuple[float, int]]:
+        """The rate and the number of each kind's quotas."""
+        return [(self._quota_of(kind).bytes_per_s, count) for kind, count in self._senders.items()]
+
+
+def can_be_mixed(fleet: Fleet, link: Link, stated_counts: Iterable[tuple[int, ...]]) -> bool:
+    """Whether the link's share holds however nodes of this fleet and of those counts replace each other.
+
+    Nodes that hear of each other make room by themselves. This is for those that do not.
+    """
+    divisions = [LinkQuotas(fleet, link, [counts], counts_file=False) for counts in set(stated_counts)]
+    most_bytes_per_s = 0.0
+    for quotas in zip(*(each.by_kind() for each in (LinkQuotas(fleet, link), *divisions)), strict=True):
+        running = 0
+        for bytes_per_s, count in sorted(quotas, reverse=True):  # At worst, each name has its largest quota.
+            most_bytes_per_s += bytes_per_s * max(count - running, 0)
+            running = max(running, count)
+    return most_bytes_per_s <= link.reserved_bytes_per_s

@@ -22,6 +22,7 @@ from msgspec import Struct
 from lanternfall.config.settings import models_agree
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.versions import OLDEST_VERSION, VERSION
+from lanternfall.runtime.members import Start
 
 log = logging.getLogger(__name__)
 
@@ -98,6 +99,7 @@ class _Hello(Struct):
     nonce: bytes
     oldest_version: int = 1
     your_successor: str = ""  # The address of a newer node with the caller's name, which the listener hears.
+    uptime_s: float | None = None  # Only a caller gives it.
 
 
 class Handshake:
@@ -116,8 +118,12 @@ class Handshake:
         key: bytes,
         me: Member,
         calling: str | None = None,
-        successor_of: Callable[[Member], str] = lambda _: "",
+        successor_of: Callable[[Start], str] = lambda _: "",
+        started_at_s: float | None = None,
     ) -> None:
+        self._started_at_s = started_at_s
+        self.peer_started_at_s: float | None = None  # On this node's monotonic clock.
+        self.peers_successor = ""
         self._key, self._me, self._calling, self._successor_of = key, me, calling, successor_of
         self.my_successor = ""  # As the peer says. Believe it only once the peer is proven.
         self._mine = self._theirs = b""
@@ -139,8 +145,10 @@ class Handshake:
         return frame(self._proof(of_caller=True)) if calling else b""
 
     def _greet(self, to: str) -> bytes:
-        successor = self._successor_of(self._claimed) if self._claimed else ""
-        hello = _Hello(VERSION, self._me, to, os.urandom(16), OLDEST_VERSION, successor)
+        if self._claimed:
+            self.peers_successor = self._successor_of(Start(self._claimed, self.peer_started_at_s))
+        uptime_s = None if self._started_at_s is None else monotonic() - self._started_at_s
+        hello = _Hello(VERSION, self._me, to, os.urandom(16), OLDEST_VERSION, self.peers_successor, uptime_s)
         self._mine = msgspec.msgpack.encode(hello)
         return frame(self._mine)
 
@@ -156,6 +164,7 @@ class Handshake:
         if not models_agree(hello.sender.model_digest, self._me.model_digest):
             raise ProtocolError("the peer has another model, tokenizer or chat template")
         self.my_successor = hello.your_successor
+        self.peer_started_at_s = None if hello.uptime_s is None else monotonic() - hello.uptime_s
         return hello.sender
 
     def _proof(self, *, of_caller: bool) -> bytes:

@@ -10,7 +10,7 @@ from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from random import random
 from time import monotonic
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -39,8 +39,28 @@ _KEEP_DEPARTURES_S = 3600
 _KEEP_SILENT_SCHEDULERS_S = 48 * 3600  # One may be serving still, which whoever revokes a key must be told.
 _BATCH = 1000
 _HEARD_S = 2.0
+_CLOSE_STARTS_S = 5.0  # No handshake takes longer.
 _MAX_VOUCHED_AT_ONCE = 16
 _BEATS = "beats"
+
+
+class Start(NamedTuple):
+    """One run of a node."""
+
+    member: Member
+    at_s: float | None  # On some one clock, to which each node's own uptime was applied. `None` if unknown.
+
+    def replaces(self, other: "Start") -> bool:
+        """Whether this is the later of two runs under one name.
+
+        Incarnations come from each node's own clock, which may be wrong. So they decide only between starts that
+        are too close for the delay of a message to be ruled out.
+        """
+        if self.member == other.member:
+            return False
+        if self.at_s is not None and other.at_s is not None and abs(self.at_s - other.at_s) > _CLOSE_STARTS_S:
+            return self.at_s > other.at_s
+        return self.member.incarnation > other.member.incarnation
 
 
 class MemberList:
@@ -74,19 +94,11 @@ class MemberList:
     def hears(self, member: Member, now_s: float) -> bool:
         return now_s - self._heard_at_s(member) < _HEARD_S
 
-    def successor_of(self, member: Member) -> str:
-        """The address of a newer node of that name, if it is running. A dead one's clock may have been ahead.
-
-        One that had the same address is dead, though its last words may still be arriving.
-        """
-        known = self.members.get(member.name, member)
-        is_newer_twin = known.incarnation > member.incarnation and known.address != member.address
-        return known.address if is_newer_twin and self.hears(known, monotonic()) else ""
-
-    def met(self, member: Member) -> None:
-        """The member has completed a handshake with us."""
+    def met(self, member: Member, *, is_replacement: bool = False) -> None:
+        """The member has completed a handshake with us. A replacement is known to be the latest of its name."""
         known = self.members.get(member.name)
-        if member.name != self._me.name and (known is None or member.incarnation > known.incarnation):
+        is_newer = known is None or is_replacement or member.incarnation > known.incarnation
+        if member.name != self._me.name and is_newer:
             self._set(member.name, member)
 
     def joined(self, member: Member, now_s: float) -> None:
@@ -144,6 +156,7 @@ class MemberList:
 class MemberRecord(Struct, array_like=True):
     member: Member
     state: Literal["joined", "left", "expired"]
+    started_at_s: float | None = None  # On the store's clock, if the member wrote this itself.
 
 
 _decode_record = msgspec.msgpack.Decoder(MemberRecord).decode
@@ -209,6 +222,8 @@ class Membership:
         # lasts.
         self._read_on = 0
         self._joined_revision = self._first_joined_revision = 0
+        self._born_s = monotonic()
+        self._started_at_s: float | None = None  # As in a `MemberRecord`.
         self.in_touch = False  # Joined, and the last poll was answered.
 
     async def follow(self) -> None:
@@ -219,7 +234,7 @@ class Membership:
                 self._give_way()
                 if not self._joined_revision:
                     self.in_touch = False
-                    self._note_joined(await self._write(self._me, "joined"))
+                    await self._join()
                 if not self.in_touch:
                     self.in_touch = True
                     self._member_list.back_in_touch(monotonic())
@@ -232,6 +247,11 @@ class Membership:
             self._on_change()
             settled = self.in_touch and monotonic() > eager_until_s
             await rest((_POLL_S if settled else _EAGER_POLL_S) * (0.5 + random()))
+
+    async def _join(self) -> None:
+        """Lists this node, with when it started, so that two nodes of one name agree on which must stop."""
+        self._started_at_s = await self._connection.ask_time_ms() / 1000 - (monotonic() - self._born_s)
+        self._note_joined(await self._write(self._me, "joined"))
 
     def _note_joined(self, revision: int) -> None:
         """A store that is restored from a backup gives out lower revisions again."""
@@ -325,7 +345,8 @@ class Membership:
     async def _write(
         self, member: Member, state: Literal["joined", "left", "expired"], revision: int | None = None
     ) -> int:
-        record = msgspec.msgpack.encode(MemberRecord(member, state))
+        started_at_s = self._started_at_s if member == self._me else None
+        record = msgspec.msgpack.encode(MemberRecord(member, state, started_at_s))
         keep_s = 0 if state == "joined" else _KEEP_DEPARTURES_S
         if state == "expired" and member.role == "scheduler":
             keep_s = _KEEP_SILENT_SCHEDULERS_S
@@ -376,10 +397,11 @@ class Membership:
             self._joined_revision = revision if is_me else 0
         if record.state == "joined":
             self._listed[member.name] = member, revision
-            is_newer = (
-                member.incarnation > self._me.incarnation and revision > self._first_joined_revision > 0
-            )
-            if member.name == self._me.name and is_newer:
+            if (
+                member.name == self._me.name
+                and revision > self._first_joined_revision > 0
+                and Start(member, record.started_at_s).replaces(Start(self._me, self._started_at_s))
+            ):
                 self._member_list.my_successor = member.address or "an unknown address"
             self._member_list.joined(member, monotonic())
             return

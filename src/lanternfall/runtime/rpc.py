@@ -13,7 +13,7 @@ import ssl
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from heapq import heappop, heappush
 from random import Random, random
 from time import monotonic
@@ -35,7 +35,7 @@ from lanternfall.runtime.connection import (
     is_local_exhaustion,
     padded,
 )
-from lanternfall.runtime.members import MemberList
+from lanternfall.runtime.members import MemberList, Start
 from lanternfall.runtime.tls import Tls, key_for, listen, signed_line
 
 log = logging.getLogger(__name__)
@@ -122,6 +122,7 @@ class Caller:
     on_open: Callable[["Outbox", list[bytes]], None]  # Takes back what was posted while it was dialling.
     on_down: Callable[[str], None]
     on_replaced: Callable[[str], None]  # Takes the address of a newer node of the same name.
+    started_at_s: float = field(default_factory=monotonic)
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -185,7 +186,7 @@ class Outbox:
         if (wait_s := self._dial_at_s - monotonic()) > 0:
             await asyncio.sleep(wait_s)
         caller, loop = self._caller, asyncio.get_running_loop()
-        handshake = Handshake(caller.key, caller.me, self.peer.name)
+        handshake = Handshake(caller.key, caller.me, self.peer.name, started_at_s=caller.started_at_s)
         channel = self._channel = Channel(handshake, self._on_proven, _refuse_frame, self._on_lost)
         sock = None
         try:
@@ -427,7 +428,7 @@ class SocketIO:
             oldest = next(iter(self._unauthenticated))
             del self._unauthenticated[oldest]
             oldest.drop(TimeoutError())
-        handshake = Handshake(self._caller.key, self.me, successor_of=self.member_list.successor_of)
+        handshake = Handshake(self._caller.key, self.me, successor_of=self._successor_of)
         channel = Channel(handshake, self._on_caller_proven, self._on_frame, self._on_caller_lost)
         self._unauthenticated[channel] = None
         return channel
@@ -436,11 +437,30 @@ class SocketIO:
         self._unauthenticated.pop(channel, None)
         if peer.region not in self._fleet.region_named:
             raise ProtocolError(f"this fleet has no region {peer.region}")
-        for other in self._callers.setdefault(peer.name, set()):
-            if other.peer and other.peer.incarnation < peer.incarnation:
-                other.drop(ConnectionAbortedError())  # If it still runs it dials again, and is told.
-        self._callers[peer.name].add(channel)
-        self._on_met(peer)
+        if channel.handshake.peers_successor:
+            return  # It has been told, and stops.
+        start = Start(peer, channel.handshake.peer_started_at_s)
+        earlier = [other for other, its_start in self._starts_of(peer.name) if start.replaces(its_start)]
+        for other in earlier:
+            other.drop(ConnectionAbortedError())  # If it still runs it dials again, and is told.
+        self._callers.setdefault(peer.name, set()).add(channel)
+        self.member_list.met(peer, is_replacement=bool(earlier))
+        self.notify_members()
+
+    def _starts_of(self, name: str) -> list[tuple[Channel, Start]]:
+        channels = self._callers.get(name, ())
+        return [(each, Start(each.peer, each.handshake.peer_started_at_s)) for each in channels if each.peer]
+
+    def _successor_of(self, caller: Start) -> str:
+        """The address of a later node of the caller's name, if we hear one.
+
+        One at the caller's own address is dead, though its last words may still be arriving.
+        """
+        for _, start in self._starts_of(caller.member.name):
+            is_twin = start.member.address != caller.member.address
+            if is_twin and start.replaces(caller) and self.member_list.hears(start.member, monotonic()):
+                return start.member.address
+        return ""
 
     def _on_caller_lost(self, channel: Channel, why: Exception | None) -> None:
         self._unauthenticated.pop(channel, None)

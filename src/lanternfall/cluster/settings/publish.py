@@ -36,6 +36,7 @@ from lanternfall.cluster.settings.order import (
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import STORE_COUNTS, Fleet
+from lanternfall.config.quotas import can_be_mixed
 from lanternfall.config.settings import (
     LIVE_KEYS,
     Settings,
@@ -345,3 +346,10 @@ def _require_compatible(
     for member in members:
         if member.region not in new.region_named:
             raise InputError(f"`regions` leaves out {member.region}, where {member.name} runs; stop it first")
+    for link in new.links:
+        counts = [each.sender_counts for each in members if each.region == link.source and each.sender_counts]
+        if not can_be_mixed(new, link, counts):
+            raise InputError(
+                f"the old and the new counts of nodes in {link.source} could together exceed `reserved_gbps` to "
+                f"{link.target}; lower counts and restart its nodes first, and raise the others afterwards"
+            )
