@@ -97,6 +97,11 @@ class _CellScheduler(Scheduler):
         self._leaving: set[Request] = set()
         cells.schedulers.append(self)
 
+    def names_of(self, role: Role, region: str | None = None) -> list[str]:
+        """Keeps tenants' usage within the cell. Against one cell's lanes, a region's usage would look a flood."""
+        names = super().names_of(role, region)
+        return [name for name in names if role != "scheduler" or _cell_of(name, self._cells.count) == self._cell]
+
     def answer(self, request: Request) -> Answer:
         hashes = request.hashes[: reusable_blocks(len(request.tokens) // TOKEN_BYTES) * HASH_BYTES]
         for pod, blocks in OverlapScores(self.cluster_state, hashes).blocks.items():

@@ -1,0 +1,15 @@
+import json
+
+import pytest
+
+from lanternfall_lab.studies.cells.__main__ import study
+
+
+@pytest.mark.parametrize("design", ["ask+fetch", "directory+fetch"])
+def test_two_cells_serve_a_region_and_each_scheduler_hears_half_of_its_pods(design, capsys):
+    study(design, servers=72, cells=2, load=0.2, warmup=1, seconds=3)
+    figures = json.loads(capsys.readouterr().out)
+    assert figures["broken_promises"] == 0
+    assert figures["good"] > 0.97
+    assert figures["received_per_scheduler_s"]["Status"] == pytest.approx(36 * 5, rel=0.1)
+    assert 0.3 < figures["between_schedulers_per_request"]["handed on"] < 0.7
