@@ -100,7 +100,9 @@ class _CellScheduler(Scheduler):
     def names_of(self, role: Role, region: str | None = None) -> list[str]:
         """Keeps tenants' usage within the cell. Against one cell's lanes, a region's usage would look a flood."""
         names = super().names_of(role, region)
-        return [name for name in names if role != "scheduler" or _cell_of(name, self._cells.count) == self._cell]
+        return [
+            name for name in names if role != "scheduler" or _cell_of(name, self._cells.count) == self._cell
+        ]
 
     def answer(self, request: Request) -> Answer:
         hashes = request.hashes[: reusable_blocks(len(request.tokens) // TOKEN_BYTES) * HASH_BYTES]
