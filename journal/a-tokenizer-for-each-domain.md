@@ -43,3 +43,17 @@ awkward pieces and control tokens. That was with DeepSeek's vocabulary only.
 
 **What is left.** Callers of `/tokenize` who send no key share one engine with each other. Requests of one domain share its engine whatever
 their `cache_salt`. Tenants share processors, so one can still tell that others are busy.
+
+## Looking again for an encoder with no cache
+
+One encoder that remembers nothing would close the gap between salts, and let 10,000 domains cost nothing. No library gives one at a price that we can pay.
+These are medians of a thread's CPU, live on a busy machine, for 6,000 tokens of English with DeepSeek's vocabulary.
+
+| Option | To read | |
+|---|--:|---|
+| `tokenizers` 1.0.1, with the words in its cache | 0.07 ms | Its cache still cannot be turned off. Its pull request 2420 would allow that, and is open |
+| `tokenizers` 1.0.1 with a `WordLevel` model, so that only unknown words are left for us to merge | | Refused: its `ByteLevel` step needs a BPE model, and it gives no offsets |
+| `tokenizers` 0.23.3 after `_resize_cache(0)` | 16.6 ms | Exact, and more than twice all the rest of a request |
+| `tiktoken`, which has no cache | 2.6 ms | It takes one pattern, where this vocabulary applies three in turn. With them joined, 674 of 5,000 awkward texts got other ids |
+
+So the leak can be closed, but only by that pull request, by a byte-pair encoder of our own, or by paying 16 ms for requests that have a salt. None has been done.
