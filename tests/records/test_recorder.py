@@ -1,12 +1,16 @@
 """What a writer, a view and the log get from the recorders, one situation at a time."""
 
+import asyncio
 from contextlib import closing
 
 import pytest
 
+from lanternfall.config.errors import InputError
 from lanternfall.records import writer
 from lanternfall.records.marking import MARK_FILE
 from lanternfall.records.memory import MemoryStore
+from lanternfall.records.roster import listed_trios, retire
+from lanternfall.records.shipping import Shipper
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
 from tests.records.recorders import FIRST, GATE, HOME, LAPTOP, SECOND, STORE, Fleet, one_region, running
@@ -32,7 +36,7 @@ def a_resume(rig, name=FIRST):
 
 def test_an_end_waits_for_another_region_and_is_shipped_once(rig):
     end = an_end(rig)
-    assert NEAREST_RTT_S < rig.end(FIRST, end) < NEAREST_RTT_S + 0.02
+    assert NEAREST_RTT_S < rig.end(FIRST, end) < NEAREST_RTT_S + 0.05
     rig.wait(10.0)
     assert rig.stored() == [end]
     assert all(set(rig.platter(name).files) == {MARK_FILE} for name in TRIO)
@@ -53,7 +57,7 @@ def test_a_region_that_is_cut_off_stops_waiting_for_the_others_and_still_saves(r
     ends = [an_end(rig) for _ in range(10)]
     held_s = [rig.end(FIRST, end) for end in ends]
     assert max(held_s) < writer.HOLD_S + 0.001
-    assert held_s[-1] < 0.02
+    assert held_s[-1] < 0.05
     assert rig.save(FIRST, resume := a_resume(rig), within_s=0.02)
     rig.cut_off = set()
     rig.wait(5.0)
@@ -248,3 +252,60 @@ def test_a_fleet_that_starts_afresh_retires_the_trios_of_a_region_that_has_gone(
     rig.wait(10.0)
     assert rig.coverage().open_trios() == [trio.name for trio in planned_trios(rig.fleet)]
     assert rig.view(SECOND, rig.request()).is_complete
+
+
+def test_a_trio_that_is_gone_holds_views_up_until_it_is_retired(rig):
+    def retire_the_trio():
+        records = rig.records[FAR]
+        return retire(Shipper(records.log), rig.coverage(), GATE)
+
+    with pytest.raises(InputError, match="not gone"):
+        retire_the_trio().send(None)
+    rig.kill(*TRIO)
+    in_the_gap = rig.request(FAR)
+    rig.wait(70.0)
+    assert not rig.view(FAR, rig.request(FAR)).is_complete
+    assert [trio.behind_s > 60 for trio in listed_trios(rig.coverage()) if GATE in trio.recorders] == [True]
+    rig.finish(FAR, retire_the_trio())
+    assert rig.view(FAR, rig.request(FAR)).is_complete
+    assert not rig.view(FAR, in_the_gap).is_complete
+
+
+def test_a_retired_trio_that_comes_back_is_waited_for_again(rig):
+    rig.cut_off = set(TRIO)
+    rig.wait(70.0)
+    rig.finish(FAR, retire(Shipper(rig.records[FAR].log), rig.coverage(), GATE))
+    rig.cut_off = set()
+    rig.wait(10.0)
+    assert rig.view(FAR, rig.request(FAR)).is_complete
+    rig.cut_off = set(TRIO)
+    assert not rig.view(FAR, rig.request(FAR)).is_complete
+
+
+def test_a_damaged_file_gives_up_its_other_facts_and_its_disk_is_not_believed(rig):
+    rig.cut_off = {FIRST, SECOND}
+    resumes = [a_resume(rig) for _ in range(3)]
+    assert all(rig.save(FIRST, resume) for resume in resumes)
+    rig.kill(FIRST, SECOND)
+    rig.cut_off = set()
+    for name in FIRST, SECOND:
+        files = rig.platter(name).files
+        (segment,) = files.keys() - {MARK_FILE}
+        files[segment] = files[segment].replace(resumes[1].request.id.encode(), b"x" * 12)
+        rig.start(name)
+    rig.wait(10.0)
+    assert set(rig.stored()) == {resumes[0], resumes[2]}
+    assert not rig.view(FAR, resumes[1].request).is_complete
+
+
+def test_three_thousand_resumes_are_saved_and_viewed_together(rig):
+    async def resume(fact):
+        records = rig.records[FIRST]
+        assert await records.writer.save(fact, fact.request.deadline_ms)
+        return await records.views.complete_view(fact.request)
+
+    async def resume_all():
+        return await asyncio.gather(*map(resume, facts))
+
+    facts = [a_resume(rig) for _ in range(3000)]
+    assert rig.finish(FIRST, resume_all(), within_s=1.0) == [[fact] for fact in facts]

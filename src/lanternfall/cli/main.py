@@ -9,7 +9,7 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperGroup
 
-from lanternfall.cli import operate, serve, stored
+from lanternfall.cli import operate, recorders, serve, stored
 from lanternfall.config import plugins
 from lanternfall.config.errors import InputError
 
@@ -40,6 +40,7 @@ _COMMANDS: dict[str, list[Callable[..., None] | str]] = {
         operate.explain,
         operate.usage,
         operate.drain,
+        recorders.recorders,
         operate.calibrate,
     ],
     "Measure and check": ["sim", "bench", "merge", "check", "campaign", operate.reference],

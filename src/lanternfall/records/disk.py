@@ -19,6 +19,7 @@ class FolderDisk:
         self._folder = folder
         self._thread = DiskThread()
         self._lock: int | None = None
+        self._appending: tuple[Path, int] | None = None  # The file last appended to, and its descriptor.
 
     async def lock(self) -> list[tuple[str, int]]:
         while not await self._thread.run(self._try_lock):
@@ -58,6 +59,7 @@ class FolderDisk:
         return True
 
     def _unlock(self) -> None:
+        self._close_file()
         if self._lock is not None:
             os.close(self._lock)
 
@@ -65,14 +67,23 @@ class FolderDisk:
         return [(entry.name, entry.stat().st_size) for entry in os.scandir(self._folder)]
 
     def _append(self, path: Path, content: bytes) -> None:
+        """Each system call lets go of the interpreter's lock and must win it back, so the usual path makes one."""
+        if not self._appending or self._appending[0] != path:
+            self._close_file()
+            self._appending = path, self._create(path)
+        if os.write(self._appending[1], content) < len(content):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def _create(self, path: Path) -> int:
         self._make_folder()
         room = os.statvfs(self._folder)
         if room.f_bavail * room.f_frsize < min(_RESERVE_BYTES, room.f_blocks * room.f_frsize // 10):
             raise OSError(errno.ENOSPC, "the disk is nearly full")
-        with open(path, "ab", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-            is_new = not file.tell()
-            file.write(content)
-            file.flush()
-            os.fsync(file.fileno())
-        if is_new:
-            sync_directory(self._folder)
+        path.touch(0o600)
+        sync_directory(self._folder)
+        return os.open(path, os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
+
+    def _close_file(self) -> None:
+        appending, self._appending = self._appending, None
+        if appending:
+            os.close(appending[1])

@@ -98,17 +98,20 @@ class Coverage:
 
     def open_trios(self) -> list[str]:
         """Returns the trios that have neither closed nor been retired."""
-        return [trio for trio in self._runs if self._covered_through_ms(trio, FOREVER_MS) < FOREVER_MS]
+        return [trio for trio in self._runs if self.reached_ms(trio) < FOREVER_MS]
+
+    def reached_ms(self, trio: str) -> int:
+        """Returns the last moment that the trio has covered, though there may be gaps behind it."""
+        gaps = self._gaps_of(trio) if trio != NO_TRIO else []
+        return gaps[-1][0] if gaps and gaps[-1][1] == FOREVER_MS else FOREVER_MS
 
     def void(self) -> None:
         """Notes that the log has lost entries here, so later marks may speak for facts that it lacks.
 
         The void runs from where coverage had got to, until a little after the marks next move on.
         """
-        open_gaps = (self._gaps_of(trio)[-1:] for trio in self._runs if trio != NO_TRIO)
-        reached_ms = [after for gaps in open_gaps for after, end in gaps if end == FOREVER_MS]
         if not (self._voids and self._voids[-1][1] == FOREVER_MS):
-            self._voids.append((min([self._newest_ms, *reached_ms]), FOREVER_MS))
+            self._voids.append((min([self._newest_ms, *map(self.reached_ms, self._runs)]), FOREVER_MS))
 
     @property
     def marks(self) -> list[Mark]:

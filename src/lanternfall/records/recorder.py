@@ -148,7 +148,8 @@ class Recorder:
         now_ms = self._clock.now_ms()
         holds_marks_at_ms = min(save.stamp_ms or now_ms, now_ms)
         batch = Batch(save.batch, sender, save.holders, save.facts, self._io.now_s(), holds_marks_at_ms)
-        if not (spool and (not save.stamp_ms or self._marker.takes(save.stamp_ms)) and spool.add(batch)):
+        is_timely = not save.stamp_ms or self._marker.takes(save.stamp_ms)
+        if not (spool and is_timely and spool.add(batch, is_urgent=bool(save.stamp_ms))):
             self._io.send(sender, FactsRefused(save.batch))
 
     def _acknowledge(self, batches: list[Batch]) -> None:

@@ -10,10 +10,11 @@ from lanternfall.records.interfaces import Disk
 from lanternfall.records.log import Log, Table
 from lanternfall.records.lookups import Lookups
 from lanternfall.records.marking import CLOCK_ERROR_MS, MARK_EVERY_S, TRAIL_MS
-from lanternfall.records.marks import NO_TRIO, OPERATOR, Mark
+from lanternfall.records.marks import NO_TRIO, Mark
 from lanternfall.records.reach import Reach
 from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.recorder import Recorder
+from lanternfall.records.roster import retirement
 from lanternfall.records.shipping import ENTRY_BYTES, Shipper
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
@@ -106,8 +107,3 @@ class Records:
                     await self._shipper.mark(retirement(trio, now_ms))
                 return
             await asyncio.sleep(CLOCK_ERROR_MS / 1000)
-
-
-def retirement(trio: str, now_ms: int) -> Mark:
-    """Returns the mark after which a trio is not waited for. Requests since its own last marks settle in doubt."""
-    return Mark(trio, OPERATOR, now_ms, now_ms, now_ms, now_ms, is_closing=True)

@@ -36,7 +36,7 @@ class SpoolLimits:
     memory_bytes: int = (
         32 * 2**20
     )  # Beyond this, segments go to the backlog. At twice this, batches are refused.
-    gather_s: float = 0.002  # Between two syncs, so that a busy recorder pays for few of them.
+    gather_s: float = 0.02  # Between two syncs, unless tokens wait. Each costs about 0.5 ms of CPU.
 
 
 @dataclass(eq=False)
@@ -106,12 +106,13 @@ class Spool:
         self._to_write: dict[int, bytes] = {}
         self._to_remove: list[str] = []
         self._has_work = asyncio.Event()
+        self._is_urgent = asyncio.Event()
 
     @property
     def unshipped_bytes(self) -> int:
         return self._memory_bytes + sum(segment.size_bytes for segment in self.backlog)
 
-    def add(self, batch: Batch) -> bool:
+    def add(self, batch: Batch, *, is_urgent: bool) -> bool:
         """Returns False if neither the disk nor the log has taken anything for so long that memory is full."""
         if self._memory_bytes > 2 * self._limits.memory_bytes:
             return False
@@ -122,6 +123,8 @@ class Spool:
         for fact in batch.facts:
             self._by_request.setdefault(fact.request_id, []).append(fact)
         self._has_work.set()
+        if is_urgent:
+            self._is_urgent.set()
         return True
 
     def facts_of(self, request_ids: Iterable[str]) -> list[PackedFact]:
@@ -165,6 +168,8 @@ class Spool:
         while True:
             await self._has_work.wait()
             self._has_work.clear()
+            self._is_urgent.clear()
+            next_sync_s = self._now_s() + self._limits.gather_s * bool(self._to_write)
             if self._to_write:
                 await self._write()
             segment, limits = self._open, self._limits
@@ -176,7 +181,9 @@ class Spool:
             while self._memory_bytes > limits.memory_bytes and self._closed:
                 self._move_to_backlog(next(iter(self._closed)))
             await self._remove_files()
-            await asyncio.sleep(limits.gather_s)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(next_sync_s - self._now_s()):
+                    await self._is_urgent.wait()
 
     async def _write(self) -> None:
         frames, self._to_write = self._to_write, {}

@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 
 HOLD_S = 0.25  # The longest that an ending waits for its end to be safe.
 MAX_UNSAVED_FACTS = 200_000  # Two minutes' worth at full load.
-_GATHER_S = 0.01  # The least time between two batches of ends, so that a busy scheduler pays for few.
+_GATHER_S = 0.025  # The least time between two batches of ends, so that a busy scheduler pays for few.
 _GATHER_STAMPED_S = 0.002
 _LINGER_S = 0.1  # How long a fact that nothing waits for may wait for company.
 _SECOND_TRIO_AFTER_S = 0.05
