@@ -87,24 +87,33 @@ class FrozenState:
         assert any(self._ask("POST", url, "batch", body).status_code == 429 for _ in range(40))
 
     def check_answers(self) -> None:
-        """An answer that had been given as final keeps every field. Only new fields may be added.
-
-        Any other request has the outcome that the earlier release reached on a copy. Its timeline may differ, since
-        that depended on which scheduler was the first to ship its leftover records.
-        """
         for number, request in enumerate(self.requests):
             path, url = f"/v1/requests/{request['id']}", self.urls[number % len(self.urls)]
-            final = request.get("before") or {name: request["after"][name] for name in _OUTCOME}
-            if not final["final"]:
+            if not request["after"]["final"]:
                 continue
 
             def final_answer(path=path, url=url, tenant=request["tenant"]) -> dict | None:
                 answer = self.get(path, tenant, url).json()
                 return answer if answer.get("final") else None
 
-            answer = eventually(final_answer, within_s=60)
-            assert {name: answer.get(name) for name in final} == final, request["story"]
+            self.check_answer(request, eventually(final_answer, within_s=60))
             assert self.get(path, "search" if request["tenant"] != "search" else "batch").status_code == 404
+
+    def check_answer(self, request: dict, answer: dict) -> None:
+        """An answer that had been given as final keeps every field. Only new fields may be added.
+
+        Any other request has the outcome that the earlier release reached on a copy. Its timeline may differ, since
+        that depended on which scheduler was the first to ship its leftover records. One that the earlier release
+        left unknown for good is now final too, and is billed for what is proven.
+        """
+        expected = request.get("before") or {name: request["after"][name] for name in _OUTCOME}
+        if not expected["final"]:
+            expected |= {
+                "final": True,
+                "usage": request["after"]["last_known"]["usage"],
+                "usage_in_doubt": True,
+            }
+        assert {name: answer.get(name) for name in expected} == expected, (request["story"], answer, expected)
 
     def _ask(self, method: str, url: str, tenant: str, body: dict | None = None) -> httpx2.Response:
         headers = {"Authorization": f"Bearer {self.keys[tenant]}"}

@@ -42,6 +42,7 @@ _COMMANDS: dict[str, list[Callable[..., None] | str]] = {
         operate.drain,
         recorders.recorders,
         operate.calibrate,
+        stored.migrate,
     ],
     "Measure and check": ["sim", "bench", "merge", "check", "campaign", operate.reference],
     "Compare and study": ["compare", "peers", "frontier", "herding", "transports"],

@@ -95,3 +95,39 @@ def restore(
     print(
         f"Restored to {state}. Any later write is lost. Now start every store node, the others on empty disks."
     )
+
+
+def migrate(
+    state: Annotated[
+        Path | None,
+        Option(metavar="DIR", help="The state directory of `up`, or of this machine's old schedulers."),
+    ] = None,
+    store: Store = None,
+    secret_file: ClusterSecret = None,
+    tls: TlsDirectory = None,
+    without: Annotated[
+        list[str] | None, Option(metavar="NAME", help="A scheduler that was killed, and whose disk is gone.")
+    ] = None,
+) -> None:
+    """Copy an earlier release's request log into this one's records. It is safe to run again."""
+    from lanternfall.migrations import entry
+    from lanternfall.runtime.store import StoreAway
+
+    if state and not (state / "disks").is_dir():
+        raise InputError(f"--state {state} is no state directory of `up` or of `node`")
+    is_under_up = store is None and state is not None and (state / "cluster.json").exists()
+    found = find_cluster(state if is_under_up else None, store, secret_file, tls)
+    if isinstance(found, Path):
+        if state and not is_under_up:
+            raise InputError(
+                f"no `up` is running in {state}; start it, and it migrates by itself, or give --store"
+            )
+        state = found.parent
+    access = store_of(found, secret_file) if isinstance(found, Path) else found
+    try:
+        report = entry.run(access.connection(), access.secret, state, without or ())
+    except StoreAway:
+        raise failure("the store did not answer, or lacks a node; run this again once all are up") from None
+    print(entry.summary(report), *entry.caveats(report), sep="\n")
+    if report.awaited:
+        raise failure(entry.what_is_awaited(report))
