@@ -40,8 +40,7 @@ def engines(tools, model) -> Iterator[dict[str, str]]:
             flags.append([f"--kv-events-config={json.dumps(config)}", f"--num-gpu-blocks-override={BLOCKS}"])
             flags[-1] += [CONNECTOR, "--enable-prompt-tokens-details"]
             queries.append(f"?kv_events={events}&kv_replay={replay}")
-        # In development mode an engine can load other weights, so a new pod trusts nothing that it has cached.
-        with vllm_servers(tools, model, Path(folder) / "log", *flags, VLLM_SERVER_DEV_MODE="0") as pids:
+        with vllm_servers(tools, model, Path(folder) / "log", *flags) as pids:
             yield {url: url + query for url, query in zip(pids, queries, strict=True)}
 
 

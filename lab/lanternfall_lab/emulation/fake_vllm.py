@@ -23,7 +23,6 @@ from aiohttp import web
 
 WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
 EOS, _EOS_AT = 1, 99_000
-LOADED_TOKEN = 6001
 SAYS_SPARE_TOKENS, SPARE_TOKENS = 99_001, 200_000  # After that prompt, its ids are beyond any tokenizer's.
 CPU_CONFIG = 'block_size="128",kv_cache_memory_bytes="1073741824",user_specified_block_size="False"'
 GPU_CONFIG = 'block_size="16",kv_cache_memory_bytes="None",user_specified_block_size="False"'
@@ -149,13 +148,13 @@ class FakeVllm:
         self.adapter_weights, self.adapter_source, self.reloads_adapters = 0, "maker/adapter", False
         self.rounding: Callable[[list[int]], float] = lambda _: 0.0  # How far it moves a prompt's logprobs.
         self.spoils_top_logprobs = False  # Of all the requests in a batch, once it has had such a call.
-        self.weight_loads: int | None = None  # Calls to the route for that, if it has one.
-        self.loads_reach_streams = False  # If so, one says only `LOADED_TOKEN` while it has other weights.
+        self.has_development_routes = False
         self.compiled: asyncio.Event | None = None  # If there is one, a new grammar takes until it is set.
         self.compiling, self._grammars = 0, set[str]()
         self.boots = 0  # When this rises, what it was doing stops without a word, as at a power cut.
         self.cut_at = ""  # A power cut comes while it is next asked for this page. It catches no other page.
         self.started_s = 1e9  # As its metrics show it. With several API servers they show none.
+        self.ready_s = 0.0  # When its HTTP server was built, if its metrics show that.
         self.first_scoring_s = 0.0  # vLLM compiles some code the first time that it is asked for logprobs.
         self.bad_gateways = 0  # A proxy in front of it answers so many replies with a 502.
         self.hangs_up = False  # On every health check.
@@ -226,12 +225,13 @@ class FakeVllm:
         if http.path == "/v1/load_lora_adapter":
             return web.Response(status=405 if self.reloads_adapters else 404)
         if http.path == "/collective_rpc":
-            return web.Response(status=404 if self.weight_loads is None else 405)
+            return web.Response(status=405 if self.has_development_routes else 404)
         if http.path.rstrip("/") == "/metrics":
             config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
             config += f',sliding_window="{self.sliding_window}"'
             lines = (
                 f"process_start_time_seconds {self.started_s}" if self.started_s else "",
+                f"http_request_duration_highr_seconds_created {self.ready_s}" if self.ready_s else "",
                 f"vllm:cache_config_info{{{self.cache_config},{config}}} 1.0",
                 f"vllm:kv_cache_usage_perc {self.used}",
                 f'vllm:generation_tokens_total{{engine="0"}} {self.made_tokens:e}' * self.logs_stats,
@@ -243,10 +243,6 @@ class FakeVllm:
             counter = [
                 f'vllm:nixl_num_kv_expired_reqs_total{{engine="0"}} {expired}.0'
             ] * self.counts_expiries
-            if self.weight_loads:
-                counter.append(
-                    f'http_requests_total{{handler="/collective_rpc",method="POST"}} {self.weight_loads}'
-                )
             if self.unloads:
                 labels = 'handler="/v1/unload_lora_adapter",method="POST",status="2xx"'
                 counter.append(f"http_requests_total{{{labels}}} {self.unloads}.0")
@@ -470,8 +466,6 @@ class FakeVllm:
                 count = min(start + step, len(tokens))
                 await self._take_time(self.token_s)
                 self.made_tokens += count - start
-                if self.weights_now(body) != body.get("weights", 0) and self.loads_reach_streams:
-                    tokens[start:count] = [LOADED_TOKEN] * (count - start)
                 self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
                 self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
                 await send({"choices": [choice_for(body, tokens, start, count, self.spelling)]})

@@ -8,6 +8,7 @@ comes from the lab through `Emulation`.
 import asyncio
 import logging
 import signal
+import sys
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from functools import cache
@@ -321,6 +322,10 @@ async def _report_ready(runtime: NodeRuntime, node: Node, pipe: SupervisorPipe) 
     give_up_at_s = monotonic() + _AWAIT_ENGINE_S
     while isinstance(node, Pod) and node.engine.is_starting() and monotonic() < give_up_at_s:
         await asyncio.sleep(0.05)
+    if isinstance(node, Pod) and node.engine.fault:  # Or `up` would say nothing but that it serves.
+        print(
+            f"lanternfall: {node.io.me.name} cannot serve: {node.engine.fault}", file=sys.stderr, flush=True
+        )
     pipe.report("ready")
 
 

@@ -5,23 +5,20 @@ and the tokens of a stream that is about to miss its SLO, go sooner. A reply sta
 after it stops, so that a client can resume it through another scheduler.
 """
 
-from bisect import bisect_left, insort
-from collections import OrderedDict, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, islice
 from math import inf
-from operator import attrgetter
 
 from msgspec.structs import replace
 
 from lanternfall.engine.interface import Progress, Sequence
-from lanternfall.native.decoding import Frames
 from lanternfall.pod.admission import OUTPUT_AHEAD_TOKENS
+from lanternfall.pod.frames import EarlyFrames, OwningSchedulers
 from lanternfall.pod.kv_replication import Replicas
-from lanternfall.pod.replay import ReplaySender
+from lanternfall.pod.replay import ReplayBuffer, ReplaySender, replay_of
 from lanternfall.pod.state import DecodeStream, Job, PodNode
 from lanternfall.protocol.message import Message
-from lanternfall.protocol.node import Node
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.serving import (
     Attach,
@@ -32,252 +29,12 @@ from lanternfall.protocol.serving import (
     DrainStreams,
     Keep,
     KeepWanted,
-    Listening,
     Migrate,
     PassthroughDeltas,
-    Replay,
-    Reply,
     TokenFrame,
     passthrough_messages,
 )
-from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON, ROW_BYTES, ROW_TOKENS, TOKEN_BYTES
-
-REPLAY_BUFFER_S = 30.0
-
-
-class ReplayBuffer:
-    """Keeps a reply's tokens for a while after it stops, so that a client can resume through another scheduler."""
-
-    def __init__(self) -> None:
-        # By request id, oldest first: when the reply expires, its tokens, and how it ended.
-        self.replies: OrderedDict[str, tuple[float, bytes, int]] = OrderedDict()
-        self._deltas: dict[str, list[Delta]] = {}  # Only passthrough replies have these.
-        self.hit_tokens: dict[str, int] = {}  # As in `DecodeStream`.
-        self._not_begun: OrderedDict[str, float] = OrderedDict()  # Likewise, when each expires.
-
-    def note_waiting(self, reply: Reply | None, now_s: float) -> None:
-        """On a real engine, a resume must tell a reply that has no token yet from one that is forgotten."""
-        if reply and reply.sampling:
-            self._not_begun.pop(reply.request_id, None)
-            if not (reply.so_far or reply.resumed):
-                self._not_begun[reply.request_id] = now_s + REPLAY_BUFFER_S
-
-    def keep(
-        self, request_id: str, tokens: bytes, end: int, now_s: float, deltas: list[Delta] | None = None
-    ) -> None:
-        if deltas is not None:
-            self._deltas[request_id] = deltas
-        if tokens:
-            self._not_begun.pop(request_id, None)
-        self.replies.pop(request_id, None)
-        self.replies[request_id] = now_s + REPLAY_BUFFER_S, tokens, end
-
-    def expire(self, now_s: float) -> None:
-        while self.replies and next(iter(self.replies.values()))[0] < now_s:
-            request_id, _ = self.replies.popitem(last=False)
-            self._deltas.pop(request_id, None)
-            self.hit_tokens.pop(request_id, None)
-        while self._not_begun and next(iter(self._not_begun.values())) < now_s:
-            self._not_begun.popitem(last=False)
-
-    def pass_through_again(self, attach: Attach) -> list[PassthroughDeltas]:
-        deltas = self._deltas.get(attach.request_id)
-        return (
-            list(passthrough_messages(attach.attempt, deltas, self.replies[attach.request_id][2]))
-            if deltas
-            else []
-        )
-
-    def replay(self, attach: Attach) -> Iterator[Replay]:
-        """It has no tokens if the request was never here, or has been forgotten."""
-        _, tokens, end = self.replies.get(attach.request_id, (0.0, b"", GOES_ON))
-        if not tokens and attach.request_id in self._not_begun:
-            return iter([Replay(attach.attempt, 0, b"", end, running=False, has_not_begun=True)])
-        return replay_of(attach, tokens, end, self.hit_tokens.get(attach.request_id), running=False)
-
-
-def replay_of(
-    attach: Attach,
-    tokens: bytes,
-    end: int,
-    hit_tokens: int | None,
-    *,
-    running: bool,
-    replica_holder: str = "",
-) -> Iterator[Replay]:
-    """The part of a reply that `attach` asks for, in pieces. Only the last says how the reply stands."""
-    count = len(tokens) // TOKEN_BYTES
-    position = min(attach.position, count)
-    while count - position > _REPLAY_TOKENS:
-        piece = tokens[position * TOKEN_BYTES : (position + _REPLAY_TOKENS) * TOKEN_BYTES]
-        yield Replay(
-            attach.attempt, position, piece, GOES_ON, True, replica_holder, hit_tokens, is_last=False
-        )
-        position += _REPLAY_TOKENS
-    yield Replay(
-        attach.attempt, position, tokens[position * TOKEN_BYTES :], end, running, replica_holder, hit_tokens
-    )
-
-
-_ASK_EVERY_S = 3.0
-_SILENT_S = 5.0  # Long enough for a client to resume elsewhere and claim its stream while it still runs.
-_FRAME_BYTES = 1000 * ROW_BYTES  # Small enough for a pod's fixed quota on any link.
-_REPLAY_TOKENS = _FRAME_BYTES // TOKEN_BYTES
-
-
-class OwningSchedulers:
-    """The schedulers that a pod's streams belong to: one frame for each, and a check that each still listens."""
-
-    def __init__(self, pod: Node) -> None:
-        self._io = pod.io
-        self._names = [""]  # Numbers start at 1.
-        self._numbers: dict[str, int] = {}
-        self._heard_s: dict[str, float] = {}
-        self._asked_s: dict[str, float] = {}  # When the oldest unanswered question went out.
-        self._checked_s = pod.io.now_s()
-
-    def number_of(self, scheduler: str) -> int:
-        if scheduler not in self._numbers:
-            self._numbers[scheduler] = len(self._names)
-            self._names.append(scheduler)
-            self._heard_s[scheduler] = self._io.now_s()
-        return self._numbers[scheduler]
-
-    def send_frames(self, frames: Frames) -> None:
-        for owner, packed in frames:
-            self.send_rows(self._names[owner], packed)
-
-    def send_rows(self, scheduler: str, packed: bytes) -> None:
-        """Sends token rows in as many frames as they need. Now and then a frame asks the scheduler to answer."""
-        now_s = self._io.now_s()
-        wants_answer = now_s - self._heard_s.setdefault(scheduler, now_s) > _ASK_EVERY_S
-        if wants_answer:
-            self._asked_s.setdefault(scheduler, now_s)
-        for start in range(0, len(packed), _FRAME_BYTES):
-            self._io.send(scheduler, TokenFrame(packed[start : start + _FRAME_BYTES], wants_answer))
-
-    def ask_the_unheard(self, schedulers: set[str]) -> None:
-        """The question usually goes with tokens, but a stream may hold memory for long without making any."""
-        now_s = self._io.now_s()
-        for name in sorted(schedulers):
-            if now_s - self._heard_s[name] > _ASK_EVERY_S + 1.0:
-                self._asked_s.setdefault(name, now_s)
-                self._io.send(name, TokenFrame(b"", wants_answer=True))
-
-    def take_silent(self) -> set[str]:
-        """Schedulers that have stopped listening. Called each second."""
-        now_s = self._io.now_s()
-        # If this pod stood still, their answers are probably waiting to be read.
-        stood_still_s, self._checked_s = max(now_s - self._checked_s - 1.0, 0.0), now_s
-        self._asked_s = {name: asked_s + stood_still_s for name, asked_s in self._asked_s.items()}
-        silent = {name for name, asked_s in self._asked_s.items() if now_s - asked_s > _SILENT_S}
-        for name in silent:
-            del self._asked_s[name]
-        return silent
-
-    def on_listening(self, scheduler: str, _: Listening) -> None:
-        self._heard_s[scheduler] = self._io.now_s()
-        self._asked_s.pop(scheduler, None)
-
-
-_SEND_AHEAD_S = 0.015  # For a late timer here, and for the scheduler's gathering of frames.
-_JITTER_S = 0.1  # What busy machines and a real network now and then add to a token's way to its client.
-_MAX_EARLY_SHARE = 0.25  # Early deliveries are limited to this share of those in the last regular frames.
-_ROUNDING_S = 1e-6
-
-_rank = attrgetter("rank_s")
-
-
-class EarlyFrames:
-    """Finds the streams that cannot wait for their pod's next frames.
-
-    Tokens wait at a pod for up to a delivery interval, since every delivery costs a scheduler CPU and a link a
-    packet. Most streams are well ahead of their SLO and lose nothing by that. But one whose prefill ended at the
-    last moment is ahead by just that interval, and a few slow steps would make a token late that the engine had
-    made in good time. So such a stream, and no other, is also sent its tokens between frames, as late as still
-    keeps them on time.
-
-    The last moment leaves no room for a delay on the way. So every stream that the regular frames would keep only
-    just on time is also sent its tokens halfway between them, which adds at most one frame for each scheduler.
-
-    That is extra work when a pod is behind, so it is bounded. A stream that has missed its SLO gets no more early
-    frames, and early deliveries are limited to a share of the regular ones.
-
-    All streams step together, so their order by slack never changes, and only the head of that order is looked at.
-    """
-
-    def __init__(self, pod: PodNode) -> None:
-        self._pod = pod
-        self._streams: list[DecodeStream] = []  # Those that are still on time, with the least slack first.
-        self._polled_steps = 0.0  # The engine's count at the last regular frames.
-        self._deliveries_left = 0.0
-
-    def add(self, stream: DecodeStream) -> None:
-        """Call once it has had its first token from this pod."""
-        stream.rank_s = self._send_by_s(stream) - self._pod.engine.steps() * self._pod.objectives.tpot_s
-        if stream.rank_s < inf:
-            insort(self._streams, stream, key=_rank)
-
-    def remove(self, stream: DecodeStream) -> None:
-        index = bisect_left(self._streams, stream.rank_s, key=_rank)
-        while index < len(self._streams) and self._streams[index].rank_s == stream.rank_s:
-            if self._streams[index] is stream:
-                del self._streams[index]
-            index += 1
-
-    def on_regular_frames(self, streams: int) -> None:
-        self._polled_steps, self._deliveries_left = self._pod.engine.steps(), streams * _MAX_EARLY_SHARE
-
-    def next_s(self, regular_s: float) -> float:
-        """When to send early frames, given the time of the next regular ones. Infinite if none are needed."""
-        return min(self._cannot_wait(regular_s).values(), default=inf)
-
-    def take(self, regular_s: float) -> list[DecodeStream]:
-        """The streams to send tokens to now. They all go together, so that they share frames."""
-        return self._spend(list(self._cannot_wait(regular_s)))
-
-    def take_halfway(self, regular_s: float) -> list[DecodeStream]:
-        """The streams that a little jitter would make late, if they waited for the regular frames."""
-        # Half of the deliveries are kept for the streams that cannot wait at all.
-        count = min(self._count_due_before(regular_s + _JITTER_S), int(self._deliveries_left / 2))
-        return self._spend(self._streams[:count])
-
-    def _spend(self, streams: list[DecodeStream]) -> list[DecodeStream]:
-        self._deliveries_left -= len(streams)
-        for stream in streams:
-            stream.polled_early_s = self._pod.io.now_s() + _ROUNDING_S
-        return streams
-
-    def slack_s(self) -> float:
-        """How long decode could pause without making a token late for any stream that is now on time."""
-        now_s = self._pod.io.now_s()
-        return next(
-            (slack_s for each in self._streams if (slack_s := self._send_by_s(each) - now_s) >= 0), inf
-        )
-
-    def _cannot_wait(self, regular_s: float) -> dict[DecodeStream, float]:
-        now_s = self._pod.io.now_s()
-        found: dict[DecodeStream, float] = {}
-        for stream in self._streams[: self._count_due_before(regular_s)]:
-            if len(found) + 1 > self._deliveries_left:
-                break
-            send_by_s = self._send_by_s(stream)
-            if send_by_s + _SEND_AHEAD_S < now_s:
-                self.remove(stream)
-            elif stream.polled_early_s < send_by_s < regular_s:  # An empty poll is not repeated.
-                found[stream] = send_by_s
-        return found
-
-    def _count_due_before(self, at_s: float) -> int:
-        """It may be a few too many: a rank counts fractions of a step, so it can be one step out."""
-        rank_s = at_s - (self._polled_steps - 1) * self._pod.objectives.tpot_s
-        return bisect_left(self._streams, rank_s, key=_rank)
-
-    def _send_by_s(self, stream: DecodeStream) -> float:
-        """When its next token must leave."""
-        position = len(self._pod.engine.reply_of(stream.sequence)) // TOKEN_BYTES
-        return stream.slo_s + position * self._pod.objectives.tpot_s - _SEND_AHEAD_S
-
+from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON, ROW_TOKENS, TOKEN_BYTES
 
 _QUIET_STREAMS = 16  # With so few, frequent frames cost nothing and a chat looks smooth.
 _QUIET_INTERVAL_S = 0.05

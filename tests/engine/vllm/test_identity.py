@@ -1,6 +1,7 @@
 """A revision of a model has one identity, whichever nodes restart, and no reply passes to another."""
 
 import asyncio
+import os
 import subprocess
 import time
 
@@ -9,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.pods import pod_health
-from lanternfall.engine.remote import identity, model_files
+from lanternfall.engine.remote import identity
 from lanternfall.engine.remote.identity_records import IdentityRecord
 from lanternfall.protocol.sizing import Drain
 from lanternfall.scheduler.state.models import ServedModels
@@ -82,7 +83,7 @@ async def test_a_change_that_no_logprob_shows_is_found_in_the_files(rig, tmp_pat
 async def test_mending_the_files_under_a_running_engine_does_not_get_it_accepted(
     rig, later, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(model_files, "_START_MARGIN_S", 0.0)
+    monkeypatch.setattr(identity, "_START_MARGIN_S", 0.0)
     source = write_model(tmp_path / "model")
     rig.set_all(model_source=source, started_s=time.time())
     await rig.start()
@@ -95,6 +96,28 @@ async def test_mending_the_files_under_a_running_engine_does_not_get_it_accepted
     assert "other weights" in rig.pods[0].engine.fault
     assert "have changed since it started" in (await later(engine)).pods[0].engine.fault
     assert not (await later(engine | {"started_s": time.time()})).pods[0].engine.fault
+
+
+@pytest.mark.parametrize("how", ["a link", "a move"])
+async def test_a_new_revision_is_not_recorded_from_an_engine_that_still_holds_the_old_one(
+    rig, tmp_path, monkeypatch, how
+):
+    monkeypatch.setattr(identity, "_START_MARGIN_S", 0.0)
+    staged, current = write_model(tmp_path / "staged"), tmp_path / "current"
+    rig.set_all(model_source=str(current), started_s=time.time())
+    await asyncio.sleep(0.05)  # A file's times are coarse.
+    (os.symlink if how == "a link" else os.rename)(staged, current)
+    await rig.start(serves=False, revision="2")
+    assert ("restart it" in rig.pods[0].engine.fault, rig.store.entries) == (True, {})
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+async def test_files_that_were_fetched_while_the_engine_started_vouch_for_nothing(rig, tmp_path, is_declared):
+    source = write_model(tmp_path / "model")
+    rig.set_all(model_source=source, started_s=time.time() - 60, ready_s=time.time() + 1)
+    await rig.start(serves=not is_declared, weights_sha256=digest_of(source, "*.safetensors") * is_declared)
+    assert ("Fetch them before" in rig.pods[0].engine.fault) == is_declared
+    assert all(b'"weights_sha256":""' in entry.value for entry in rig.store.entries.values())
 
 
 async def test_new_files_beside_an_engine_that_has_not_restarted_stop_nothing(rig, tmp_path):

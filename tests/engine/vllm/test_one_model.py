@@ -176,7 +176,7 @@ async def test_what_was_learned_of_an_engine_is_forgotten_when_a_proxy_swaps_ano
 ADAPTED = GREEDY | {"model": "adapter"}
 OTHER_ADAPTERS = {"at another path": {"adapter_source": "maker/other"}, "at the same path": {}}
 MUTABLE = {
-    "VLLM_SERVER_DEV_MODE": {"weight_loads": 0},
+    "VLLM_SERVER_DEV_MODE": {"has_development_routes": True},
     "VLLM_ALLOW_RUNTIME_LORA_UPDATING": {"reloads_adapters": True},
 }
 
@@ -228,7 +228,7 @@ async def test_routes_that_load_adapters_do_not_matter_to_a_fleet_that_has_none(
 
 
 async def test_an_operator_may_promise_that_nobody_calls_those_routes(rig):
-    rig.set_all(reloads_adapters=True, weight_loads=0)
+    rig.set_all(reloads_adapters=True, has_development_routes=True)
     rig.url_query = "?weights=fixed"
     assert outcome(await (await rig.start(adapters=("adapter",))).run(ADAPTED)) == reply_to(ADAPTED)
 

@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from lanternfall.pod import decode, jobs
+from lanternfall.pod import frames, jobs
 from lanternfall.protocol.serving import Declined, Listening, PassthroughDeltas, Replay, TokenFrame, Working
 from lanternfall_lab.emulation.fake_vllm import FakeVllm
 from tests.api.rig import Heard, Site, completion, eventually
@@ -134,8 +134,8 @@ async def test_sampled_replies_that_outgrow_all_of_a_gpu_are_left_for_the_engine
 
 
 async def test_a_sampled_reply_outlasts_the_silence_of_its_scheduler(rig, monkeypatch):
-    monkeypatch.setattr(decode, "_ASK_EVERY_S", 0.0)
-    monkeypatch.setattr(decode, "_SILENT_S", 0.0)
+    monkeypatch.setattr(frames, "_ASK_EVERY_S", 0.0)
+    monkeypatch.setattr(frames, "_SILENT_S", 0.0)
     lose(monkeypatch, lambda _, message: isinstance(message, Listening))
     _, running, engine = await begin(rig, STREAMED | {"max_tokens": 150})
     assert [outcome(await running)] == engine.replies

@@ -4,7 +4,7 @@ import pytest
 from typer.testing import CliRunner
 
 from lanternfall.cli.main import app
-from lanternfall.pod import decode
+from lanternfall.pod import decode, replay
 from lanternfall.pod.jobs import Jobs
 from lanternfall.scheduler.admission.flex import FlexQueue
 from lanternfall_lab.fuzz import run
@@ -94,7 +94,7 @@ def test_a_planted_bug_is_caught(policy, check, among):
 
 @pytest.mark.parametrize("for_s", [90, float("inf")])
 def test_replies_that_are_kept_too_long_are_caught(monkeypatch, for_s):
-    monkeypatch.setattr(decode, "REPLAY_BUFFER_S", for_s)
+    monkeypatch.setattr(replay, "REPLAY_BUFFER_S", for_s)
     assert "keeps replies" in run_seed(0).breaches[0]
 
 
@@ -106,8 +106,8 @@ def test_a_reply_whose_expiry_is_renewed_once_is_caught(monkeypatch):
                 self.keep(request, tokens, end, now_s)
         rightly(self, now_s)
 
-    renewed, rightly = set(), decode.ReplayBuffer.expire
-    monkeypatch.setattr(decode.ReplayBuffer, "expire", expire_at_the_second_time)
+    renewed, rightly = set(), replay.ReplayBuffer.expire
+    monkeypatch.setattr(replay.ReplayBuffer, "expire", expire_at_the_second_time)
     assert "keeps replies" in run_seed(0).breaches[0]
 
 

@@ -56,6 +56,10 @@ class Backend(ABC):
         """Returns when its process started, in Unix time. This is asked after every answer, so it must be cheap."""
         return None
 
+    async def ready_s(self) -> float | None:
+        """Returns a Unix time by which it had loaded its model."""
+        return None
+
     async def stats(self, *, is_new: bool) -> Stats:
         """Scrapes the engine. With `is_new`, it may have been started with other flags since the last scrape."""
         return Stats()

@@ -10,27 +10,20 @@ A sequence has one request at a time, and `close` aborts it by disconnecting.
 
 import asyncio
 import logging
-import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
-from contextlib import aclosing, suppress
 from functools import partial
 
 import msgspec
-from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, PrefillChunk, Progress
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.remote.backend import Backend, BackendParts, Stats
 from lanternfall.engine.remote.cache_index import CacheIndex
-from lanternfall.engine.remote.client import Output
 from lanternfall.engine.remote.errors import (
     OTHER_IDENTITY,
-    EngineAway,
     EngineError,
-    EngineFailed,
-    EngineUnreached,
 )
 from lanternfall.engine.remote.health import EngineHealth
 from lanternfall.engine.remote.identity import IdentityCheck
@@ -38,9 +31,10 @@ from lanternfall.engine.remote.identity_records import IdentityRecords
 from lanternfall.engine.remote.leases import Leases
 from lanternfall.engine.remote.memory import MemoryAccount
 from lanternfall.engine.remote.rendering import RenderRequests
+from lanternfall.engine.remote.requests import AHEAD_TOKENS, EngineRequests
 from lanternfall.engine.remote.sequence import (
-    Continuation,
     Export,
+    News,
     RemoteSequence,
     StepCounter,
     given_in_context,
@@ -50,19 +44,14 @@ from lanternfall.engine.remote.sequence import (
 from lanternfall.engine.remote.silence import SilenceWatch
 from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.reply import ENGINE_DIED, Delta
-from lanternfall.protocol.sampling import Passthrough
+from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.serving import (
-    CacheHit,
     DeclineReason,
     Keep,
     KvChunk,
     Offer,
-    PassthroughDeltas,
-    Recomputed,
     Reply,
     Urgency,
-    Working,
 )
 from lanternfall.protocol.tokens import (
     BLOCK_BYTES,
@@ -78,8 +67,6 @@ from lanternfall.protocol.tokens import (
 log = logging.getLogger(__name__)
 
 _AWAIT_ACCEPTANCE_S = 0.25
-_QUICK_COMPILE_S = 0.1  # A grammar that takes longer gives its lane up.
-_AHEAD_TOKENS = 64  # The engine may be this far ahead of the tokens that the pod has read.
 _MAX_CONTEXT_SHARE = 0.85  # Of memory. Admission would never let a longer context in.
 # An export stays pinned until it is fetched. If that takes longer, the engine's gauge shows it.
 _FETCH_S = 0.5
@@ -142,6 +129,15 @@ class RemoteEngine(Engine[RemoteSequence]):
             records.spec.adapters,
             expects_handoff=expects_handoff,
             only_prefills=io.me.role == "prefill",
+        )
+        self._requests = EngineRequests(
+            io,
+            self._client,
+            self._health,
+            self._memory,
+            self._steps,
+            self._remember,
+            lambda: self.window_tokens,
         )
         self._silence = SilenceWatch(io, self._client, self._health, self._steps)
         self.on_render = RenderRequests(self._backend, io).on_render
@@ -211,16 +207,15 @@ class RemoteEngine(Engine[RemoteSequence]):
         sequence = RemoteSequence(offer.attempt, 0, offer=offer, prefix=b"", subscribers=self._local_bit)
         self._sequences[sequence] = None
         self.catch_up(sequence)
-        served, failure = self._identity.served, self._identity.adapter_failure(offer.adapter)
-        if error := window_failure(offer.context_tokens, self.window_tokens) or failure:
+        served = self._identity.served
+        error = window_failure(offer.context_tokens, self.window_tokens)
+        if error := error or self._identity.adapter_failure(offer.adapter):
             sequence.give_up(DeclineReason.BROKEN, error)
-        elif not (served and offer.identity):
-            sequence.failure = DeclineReason.CLOSED
-        elif offer.identity != served.id_with(offer.adapter):
-            has_begun = offer.urgency <= Urgency.MIGRATE
-            sequence.give_up(
-                *(DeclineReason.BROKEN, OTHER_IDENTITY) if has_begun else (DeclineReason.CLOSED, None)
-            )
+        elif not served or offer.identity != served.id_with(offer.adapter):
+            # A new request is offered again, under the identity that its scheduler then knows.
+            is_bound = offer.identity and offer.urgency <= Urgency.MIGRATE
+            sequence.failure = DeclineReason.BROKEN if is_bound else DeclineReason.CLOSED
+            sequence.error = OTHER_IDENTITY if is_bound else None
         return sequence
 
     def skip_offload(self, sequence: RemoteSequence) -> None:
@@ -254,7 +249,7 @@ class RemoteEngine(Engine[RemoteSequence]):
         )
         longest_tokens = passthrough.max_tokens if passthrough else reply.max_tokens
         if self._engine_may_preempt:
-            longest_tokens = min(longest_tokens, len(reply.so_far) // TOKEN_BYTES + _AHEAD_TOKENS)
+            longest_tokens = min(longest_tokens, len(reply.so_far) // TOKEN_BYTES + AHEAD_TOKENS)
         return longest_tokens - given_tokens
 
     def catch_up(self, sequence: RemoteSequence) -> None:
@@ -265,7 +260,7 @@ class RemoteEngine(Engine[RemoteSequence]):
 
     def publish(self, sequence: RemoteSequence, subscribers: int) -> None:
         sequence.subscribers |= subscribers
-        self._remember(sequence, self._computed_by(sequence))
+        self._remember(sequence, sequence.computed)
 
     def disown(self, sequence: RemoteSequence) -> None:
         """It cannot be told what to evict."""
@@ -282,17 +277,6 @@ class RemoteEngine(Engine[RemoteSequence]):
     def _engine_may_preempt(self) -> bool:
         """Whether the engine can be left to enforce the memory limit."""
         return self._memory.engine_keeps_limit and self._client.survives_preemption
-
-    def _grow(self, sequence: RemoteSequence, length: int) -> None:
-        """Only a reply that the engine may preempt can outgrow its reservation. It goes on even with no room."""
-        self._memory.grow(sequence.reservation, blocks_for(min(length + _AHEAD_TOKENS, self.window_tokens)))
-
-    def _computed_by(self, sequence: RemoteSequence) -> bytes:
-        """The tokens whose KV cache the sequence has left in the engine. A reply's last token has none."""
-        reply = sequence.offer.reply
-        if reply is None or not sequence.outputs or sampling_of(reply).choices > 1:
-            return sequence.tokens[: sequence.cached_blocks * BLOCK_BYTES]
-        return sequence.tokens + sequence.sent[len(given_in_context(reply)) : -TOKEN_BYTES]
 
     def _remember(self, sequence: RemoteSequence, tokens: bytes) -> None:
         hashes = sequence.offer.hashes[: len(tokens) // BLOCK_BYTES * HASH_BYTES]
@@ -339,33 +323,6 @@ class RemoteEngine(Engine[RemoteSequence]):
         """Never called: with real engines, a reply's KV cache stays where it was made and is published there."""
         return 0
 
-    async def _fetch(self, sequence: RemoteSequence) -> None:
-        export, sequence.inbound = sequence.inbound, None
-        if export and (handoff := sequence.handoff_of(export)).is_worth_fetching:
-            tokens = sequence.tokens[: export.end_tokens * TOKEN_BYTES]
-            try:
-                answer = await self._client.prefill(
-                    tokens,
-                    sequence.offer.root,
-                    fetch=handoff,
-                    adapter=sequence.offer.adapter,
-                    offloads=sequence.offloads,
-                )
-            except EngineFailed as error:
-                await self._go_without_fetch(error)
-                return
-            sent, found = export.hit_tokens, answer.cached_tokens
-            sequence.note_request(
-                export.end_tokens, None if sent is None or found is None else min(sent, found)
-            )
-            self._remember(sequence, tokens)
-
-    async def _go_without_fetch(self, error: EngineFailed) -> None:
-        """Engines that both serve may be unable to reach each other, and another attempt would fetch again."""
-        if await self._client.has_died():
-            raise error
-        log.warning("the engine could not fetch a hand-off, so it computes the prompt: %s", error)
-
     # Prefill.
 
     def when_accepted(self, sequence: RemoteSequence, grant: Callable[[], None]) -> None:
@@ -391,58 +348,19 @@ class RemoteEngine(Engine[RemoteSequence]):
         for chunk in chunks:
             sequence = chunk.sequence
             decodes = chunk.is_last and sequence.offer.reply
-            work = partial(self._generate, sequence) if decodes else partial(self._compute, chunk)
-            self._submit(sequence, work, partial(on_chunk_done, sequence))
-
-    async def _compute(self, chunk: PrefillChunk[RemoteSequence]) -> None:
-        sequence, offer = chunk.sequence, chunk.sequence.offer
-        if not (chunk.is_last or self._client.caches_prefixes):
-            return  # The next chunk would compute it all again.
-        await self._fetch(sequence)
-        tokens, waited_s = (
-            sequence.tokens[: chunk.end_tokens * TOKEN_BYTES],
-            time.monotonic() - sequence.opened_s,
-        )
-        answer = await self._client.prefill(
-            tokens, offer.root, export=chunk.is_last, adapter=offer.adapter, offloads=sequence.offloads
-        )
-        sequence.note_request(chunk.end_tokens, answer.cached_tokens)
-        self._remember(sequence, tokens)
-        if chunk.is_last:
-            if answer.transfer_params is None:
-                raise EngineError("it gave no hand-off for a prefill")
-            omitted = tokens[: offer.first_block * BLOCK_BYTES]
-            hit_tokens = sequence.hit_tokens(chunk.end_tokens)
-            sequence.outbound = Export(
-                answer.transfer_params,
-                chunk.end_tokens,
-                omitted,
-                hit_tokens,
-                waited_s,
-                self._health.lease.seen_s,
+            work = (
+                partial(self._requests.generate, sequence)
+                if decodes
+                else partial(self._requests.compute, chunk)
             )
+            self._submit(sequence, work, partial(on_chunk_done, sequence))
 
     def _submit(
         self, sequence: RemoteSequence, work: Callable[[], Awaitable[None]], on_output: Callable[[], None]
     ) -> None:
         self._backend.note_prompt(sequence.offer.root, sequence.tokens)
-        sequence.task, sequence.on_output = asyncio.create_task(self._run(sequence, work)), on_output
+        sequence.task, sequence.on_output = asyncio.create_task(self._requests.run(sequence, work)), on_output
         sequence.task.add_done_callback(partial(self._on_request_ended, sequence))
-
-    async def _run(self, sequence: RemoteSequence, work: Callable[[], Awaitable[None]]) -> None:
-        """Tells a failure that the engine survived from one that it did not, since the request may be the cause."""
-        try:
-            await work()
-        except EngineError as error:
-            if error.failure.is_permanent:
-                raise
-            self._health.note_failure(error)
-            if not isinstance(error, EngineUnreached) and await self._client.has_died():
-                # An earlier engine came through this part of the reply, so the request is not the cause.
-                failure = error.failure if sequence.is_catching_up else ENGINE_DIED
-                self._health.note_failure(death := EngineAway(f"it died: {error}", failure))
-                raise death from None
-            raise
 
     def _on_request_ended(self, sequence: RemoteSequence, task: asyncio.Task[None]) -> None:
         raised = None if task.cancelled() else task.exception()
@@ -476,110 +394,17 @@ class RemoteEngine(Engine[RemoteSequence]):
         else:
             assert sequence.offer.reply is not None
             sequence.sent = sequence.offer.reply.so_far
-            self._submit(sequence, partial(self._generate, sequence), send_first)
+            self._submit(sequence, partial(self._requests.generate, sequence), send_first)
         return None
-
-    async def _generate(self, sequence: RemoteSequence) -> None:
-        try:
-            await self._ask_for_reply(sequence)
-        except EngineFailed as error:
-            if sequence.outputs or not sequence.inbound:
-                raise
-            await self._go_without_fetch(error)
-            sequence.inbound, sequence.went_without_hand_off = None, True
-            await self._ask_for_reply(sequence)
-
-    async def _ask_for_reply(self, sequence: RemoteSequence) -> None:
-        offer, reply, export = sequence.offer, sequence.offer.reply, sequence.inbound
-        assert reply is not None
-        sequence.prompt, sequence.sent = sequence.tokens, reply.so_far
-        prompt_tokens, passthrough = len(sequence.prompt) // TOKEN_BYTES, sampling_of(reply).passthrough
-        if passthrough and self._client.may_have_grammar(passthrough):
-            await self._compile(sequence, passthrough)
-        if not (export and export.end_tokens == offer.context_tokens):
-            await self._fetch(sequence)
-            export = None
-        # Only a one-token request can show that a whole reply's fetch was in time, and that needs a cache.
-        elif not sequence.handoff_of(export).is_worth_fetching or (
-            sequence.is_whole and not self._client.caches_prefixes
-        ):
-            export, sequence.inbound, sequence.went_without_hand_off = None, None, True
-        # The engine would count its own cap from here, and not from the reply's start.
-        if given_in_context(reply):
-            reply = replace(reply, max_tokens=min(reply.max_tokens, await self._client.max_reply_tokens()))
-        continuation = Continuation(reply, sequence.prompt, offer.root, self.window_tokens)
-        generation = continuation.generation._replace(
-            handoff=sequence.handoff_of(export) if export else None,
-            adapter=offer.adapter,
-            offloads=sequence.offloads,
-        )
-        length = prompt_tokens
-        self._grow(sequence, length)
-        try:
-            async with aclosing(self._client.generate(generation)) as outputs:
-                async for output in outputs:
-                    sequence.accept()
-                    if output.end != GOES_ON:
-                        # A decode engine counts what it fetched as cached, though another has just computed it.
-                        sequence.note_request(
-                            prompt_tokens, export.hit_tokens if export else output.cached_tokens
-                        )
-                    if output.tokens or output.delta or output.ends_prefill or output.end != GOES_ON:
-                        self._take(sequence, continuation.new_tokens(output), output)
-                        sequence.is_catching_up = continuation.is_catching_up and not sequence.is_whole
-                    if output.end == GOES_ON:
-                        length = prompt_tokens if output.ends_choice else length + len(output.tokens)
-                        self._grow(sequence, length)
-        finally:
-            self._steps.add_streams(-(sequence.outputs > 0 and not sequence.is_whole), self._io.now_s())
-
-    async def _compile(self, sequence: RemoteSequence, passthrough: Passthrough) -> None:
-        """An engine serves others while it compiles a grammar, so a slow one must hold no lane and no turn."""
-        compiling = asyncio.create_task(self._client.compile_grammar(passthrough))
-        try:
-            if (await asyncio.wait([compiling], timeout=_QUICK_COMPILE_S))[0]:
-                with suppress(EngineError):  # The request itself will be told what is wrong.
-                    await compiling
-                return
-            sequence.is_compiling = True
-            sequence.wake()
-            await compiling
-        finally:
-            sequence.is_compiling = False
-            compiling.cancel()
-
-    def _take(self, sequence: RemoteSequence, new_tokens: bytes, output: Output) -> None:
-        sequence.unsent, sequence.end = sequence.unsent + new_tokens, output.end
-        sequence.outputs += 1
-        if output.delta:
-            sequence.deltas.append(output.delta)
-        if sequence.outputs == 1:
-            self._steps.add_streams(not sequence.is_whole, self._io.now_s())
-            self._remember(sequence, sequence.prompt)
-        elif not sequence.is_whole:
-            self._steps.note_tokens(len(output.tokens))
-        sequence.wake()
 
     def poll(self, only: list[RemoteSequence] | None = None) -> Progress[RemoteSequence]:
         rows = defaultdict[int, list[bytes]](list)
         ended: list[tuple[RemoteSequence, int]] = []
-        news: list[tuple[RemoteSequence, CacheHit | Recomputed | Working | PassthroughDeltas]] = []
+        news: list[tuple[RemoteSequence, News]] = []
         for sequence in only or self._decoding:
-            if sequence.went_without_hand_off and (not sequence.polled_outputs or sequence.end != GOES_ON):
-                news.append((sequence, Recomputed(sequence.attempt)))
             if sequence.end != GOES_ON or sequence.has_given_up:
                 ended.append((sequence, sequence.end))
-                hit_tokens = sequence.hit_tokens(len(sequence.prompt) // TOKEN_BYTES)
-                if sequence.end != GOES_ON and hit_tokens is not None:
-                    news.append((sequence, CacheHit(sequence.attempt, hit_tokens)))
-            elif sequence.is_compiling:
-                news += [] if self.fault else [(sequence, Working(sequence.attempt, has_started=False))]
-            elif sequence.is_whole:  # All that can be known is that the engine has its request, and is well.
-                news += [] if self.fault or not sequence.outputs else [(sequence, Working(sequence.attempt))]
-            elif sequence.outputs > sequence.polled_outputs and not sequence.unsent:
-                news.append((sequence, Working(sequence.attempt)))
-            sequence.polled_outputs = sequence.outputs
-            news += [(sequence, message) for message in sequence.take_passthrough()]
+            news += [(sequence, message) for message in sequence.take_news(is_engine_well=not self.fault)]
             # Schedulers judge a pod's health by its token rows, so a passthrough reply sends them too, except for
             # its ending.
             if (packed := sequence.take_rows(sequence.end)) and not (
@@ -605,7 +430,7 @@ class RemoteEngine(Engine[RemoteSequence]):
         sequence.abort()
         del self._decoding[sequence]
         if sequence.outputs:
-            self._remember(sequence, self._computed_by(sequence))
+            self._remember(sequence, sequence.computed)
         return None
 
     # Load.

@@ -27,6 +27,8 @@ from lanternfall.protocol.sampling import SamplingDefaults
 log = logging.getLogger(__name__)
 
 FOLLOW_S = 20.0  # The mean time between a pod's reads of a record that it has.
+# A process's start time is rounded, and no engine has read its model this soon after it.
+_START_MARGIN_S = 2.0
 _TRIES = 2  # An engine may be examined at every answer, so even the rarest rounding would be met in the end.
 _OTHER_MODEL = (
     "it does not serve the fleet's model: {}. To change the model, give the fleet file a new `revision`"
@@ -48,15 +50,15 @@ class IdentityCheck:
         self._spec = records.spec
         self._files = ModelFiles()
         self._digests: dict[Path, Digests] = {}  # By folder, for the present start of the engine.
-        self._loaded_s = inf  # By when the engine had started, in Unix time.
+        self._started_s = inf  # By when the engine had started, in Unix time.
         self._shown: dict[str, Evidence] = {}  # By adapter, and `BASE`.
         self._offered: dict[str, Evidence] = {}  # Those of them that the store has been asked to record.
         self._passed_long: Evidence | None = None  # What the present start showed on long prompts.
         self._unsafe_adapters: dict[str, EngineFailure] = {}
 
-    def on_start(self, loaded_s: float) -> None:
+    def on_start(self, started_s: float) -> None:
         """Forgets what holds only for one start of the engine."""
-        self._loaded_s = loaded_s
+        self._started_s = started_s
         self._digests.clear()
         self._passed_long = None
 
@@ -65,18 +67,31 @@ class IdentityCheck:
         for name in (BASE, *self._spec.adapters):
             if not (folder := self._folder_of(name)) or folder in self._digests:
                 continue
-            # With `weights=fixed`, an adapter may have been added after the start.
-            loaded_s = inf if name and weights_are_fixed(self._url) else self._loaded_s
             try:
-                digests = await self._files.digests(folder, loaded_s)
+                self._digests[folder] = await self._digests_as_loaded(name, folder)
             except Refused as error:
                 if not name:
                     raise
                 log.warning("%s is not asked for the adapter %s: %s", self._client.url, name, error)
-                continue
-            if not name and model_dir_in(self._url) and not any(digests):
-                raise Refused(f"no model can be read in its `model_dir`, {folder}")
-            self._digests[folder] = digests
+
+    async def _digests_as_loaded(self, name: str, folder: Path) -> Digests:
+        """Returns the digests of what the engine has loaded. Files that have changed since say nothing of that."""
+        digests, changed_s = await self._files.digests(folder)
+        if not name and model_dir_in(self._url) and not any(digests):
+            raise Refused(f"no model can be read in its `model_dir`, {folder}")
+        may_be_added = bool(name) and weights_are_fixed(
+            self._url
+        )  # Such an engine loads adapters at any time.
+        if changed_s <= self._started_s + _START_MARGIN_S or not any(digests) or may_be_added:
+            return digests
+        if changed_s > (await self._backend.ready_s() or self._started_s):
+            raise Refused(f"the files in {folder} have changed since it started, so restart it")
+        # A script may have fetched them and then become the engine. Or they were replaced while it read them.
+        problem = f"the files in {folder} were written after its process began, so it may have loaded others"
+        if not name and (self._spec.config_sha256 or self._spec.weights_sha256):
+            raise Refused(f"{problem}. Fetch them before that process starts")
+        log.warning("%s is known only by its answers: %s", self._client.url, problem)
+        return Digests()
 
     async def examine(
         self, sliding_window: str, on_long_prompts: Callable[[], None], *, is_new: bool
@@ -87,10 +102,10 @@ class IdentityCheck:
             why := await self._backend.why_mutable(with_adapters=bool(self._spec.adapters))
         ):
             raise Refused(why)
+        self._check_declared(self._with_digests(BASE, Evidence(source=self._client.model_source)))
         shown = replace(
             self._with_digests(BASE, await self._backend.fingerprint()), sliding_window=sliding_window
         )
-        self._check_declared(shown)
         record = self._records.get(BASE)
         if record and shown.difference_from(record.evidence):
             self._shown[BASE] = shown
@@ -148,7 +163,7 @@ class IdentityCheck:
         return False
 
     async def _has_other_files(self, folder: Path) -> bool:
-        if await self._files.digests(folder, inf) == self._digests.get(folder):
+        if (await self._files.digests(folder))[0] == self._digests.get(folder):
             return False
         self._digests.pop(folder, None)
         return True

@@ -5,18 +5,15 @@ work it out: `LC_ALL=C sh -c 'sha256sum *.safetensors | sha256sum'`.
 """
 
 import asyncio
+import time
 from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
-
-from lanternfall.engine.remote.errors import Refused
 
 _CONFIG_FILES = ("adapter_config.json", "config.json", "generation_config.json")
 _WEIGHT_SUFFIXES = (".safetensors", ".bin", ".pt", ".gguf")  # The first that a folder has counts.
 _READ_BYTES = 2**24
 _FILES_AT_ONCE = 4
-# A process's start time is rounded, and no engine has read its model this soon after it.
-_START_MARGIN_S = 2.0
 
 
 class Digests(NamedTuple):
@@ -41,20 +38,15 @@ class ModelFiles:
         self._digests: dict[_File, str] = {}
         self._readers = asyncio.Semaphore(_FILES_AT_ONCE)
 
-    async def digests(self, folder: Path, loaded_s: float) -> Digests:
-        """Returns the digests of what an engine that started at `loaded_s`, in Unix time, has loaded from there.
-
-        Raises `Refused` if the files have changed since, because they then say nothing of what it holds.
-        """
+    async def digests(self, folder: Path) -> tuple[Digests, float]:
+        """Returns the digests of the files in a folder, and when they last changed, in Unix time."""
         try:
             config, weights, _ = await asyncio.to_thread(_listed, folder)
             digests = Digests(await self._digest_all(config), await self._digest_all(weights))
             *files, changed_s = await asyncio.to_thread(_listed, folder)
         except OSError:
-            return Digests()
-        if files != [config, weights] or changed_s > loaded_s + _START_MARGIN_S:
-            raise Refused(f"the files in {folder} have changed since it started, so restart it")
-        return digests
+            return Digests(), 0.0
+        return digests, changed_s if files == [config, weights] else time.time()
 
     async def _digest_all(self, files: list[_File]) -> str:
         digests = await asyncio.gather(*map(self._digest, files))
@@ -81,7 +73,7 @@ class ModelFiles:
 
 
 def _listed(folder: Path) -> tuple[list[_File], list[_File], float]:
-    """Returns the configuration files, the weight files, and when any of them or a link to them last changed."""
+    """Returns the configuration files, the weight files, and when any of them or the way to them last changed."""
     paths = sorted(folder.iterdir())
     config = [path for path in paths if path.name in _CONFIG_FILES]
     kinds = ([path for path in paths if path.suffix == suffix] for suffix in _WEIGHT_SUFFIXES)
@@ -89,6 +81,10 @@ def _listed(folder: Path) -> tuple[list[_File], list[_File], float]:
     files = {path: _File(path, (stat := path.stat()).st_ino, stat.st_ctime_ns) for path in config + weights}
     links = [path for path in (*files, folder, *folder.parents) if path.is_symlink()]
     changed_ns = [file.changed_ns for file in files.values()] + [link.lstat().st_ctime_ns for link in links]
+    if (
+        own := folder.stat()
+    ).st_ctime_ns != own.st_mtime_ns:  # It was moved here. A new entry would set both.
+        changed_ns.append(own.st_ctime_ns)
     return (
         [files[path] for path in config],
         [files[path] for path in weights],

@@ -21,10 +21,21 @@ from lanternfall.engine.remote.memory import Reservation
 from lanternfall.native.events import digest_of
 from lanternfall.protocol.reply import DIVERGED, Delta, EngineFailure
 from lanternfall.protocol.sampling import Sampling
-from lanternfall.protocol.serving import DeclineReason, Offer, PassthroughDeltas, Reply, passthrough_messages
+from lanternfall.protocol.serving import (
+    CacheHit,
+    DeclineReason,
+    Offer,
+    PassthroughDeltas,
+    Recomputed,
+    Reply,
+    Working,
+    passthrough_messages,
+)
 from lanternfall.protocol.tokens import BLOCK_BYTES, GOES_ON, ROW_TOKENS, TOKEN_BYTES, pack_row
 
 _RUN_BYTES = ROW_TOKENS * TOKEN_BYTES
+
+News = CacheHit | Recomputed | Working | PassthroughDeltas
 
 
 class Export(Struct, frozen=True, array_like=True):
@@ -90,6 +101,14 @@ class RemoteSequence(Sequence):
         made_bytes = len(self.sent) + len(self.unsent) - len(reply.so_far) if reply else 0
         return self.offer.context_tokens + max(made_bytes, 0) // TOKEN_BYTES
 
+    @property
+    def computed(self) -> bytes:
+        """The tokens whose KV cache it has left in the engine. A reply's last token has none."""
+        reply = self.offer.reply
+        if reply is None or not self.outputs or sampling_of(reply).choices > 1:
+            return self.tokens[: self.cached_blocks * BLOCK_BYTES]
+        return self.tokens + self.sent[len(given_in_context(reply)) : -TOKEN_BYTES]
+
     def handoff_of(self, export: Export) -> Handoff:
         """The pod that made it had its offer from this one, so no clocks need agree."""
         return Handoff(export.transfer_params, self.opened_s + export.waited_s, export.lease_s)
@@ -118,8 +137,26 @@ class RemoteSequence(Sequence):
             for start in range(0, len(tokens), _RUN_BYTES) or [0] * (end != GOES_ON)
         )
 
-    def take_passthrough(self) -> list[PassthroughDeltas]:
-        """Call before `take_rows`. A reply that is being made again has no deltas until it has caught up."""
+    def take_news(self, *, is_engine_well: bool) -> list[News]:
+        """Returns what its scheduler must hear ahead of its tokens. Call before `take_rows`."""
+        news: list[News] = []
+        has_ended = self.end != GOES_ON
+        if self.went_without_hand_off and (not self.polled_outputs or has_ended):
+            news.append(Recomputed(self.attempt))
+        if has_ended or self.has_given_up:
+            hit_tokens = self.hit_tokens(len(self.prompt) // TOKEN_BYTES)
+            news += [CacheHit(self.attempt, hit_tokens)] if has_ended and hit_tokens is not None else []
+        elif self.is_compiling:
+            news += [Working(self.attempt, has_started=False)] if is_engine_well else []
+        elif self.is_whole:  # All that can be known is that the engine has its request, and is well.
+            news += [Working(self.attempt)] if is_engine_well and self.outputs else []
+        elif self.outputs > self.polled_outputs and not self.unsent:
+            news.append(Working(self.attempt))
+        self.polled_outputs = self.outputs
+        return [*news, *self._take_passthrough()]
+
+    def _take_passthrough(self) -> list[PassthroughDeltas]:
+        """A reply that is being made again has no deltas until it has caught up."""
         if not self.deltas or not (self.unsent or self.end != GOES_ON):
             return []
         first, self.sent_deltas = self.sent_deltas, len(self.deltas)

@@ -6,7 +6,7 @@ from lanternfall.engine.remote.evidence import Evidence
 from lanternfall.engine.vllm import fingerprint
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.kv_events import BlockIndex, EventSubscriber
-from lanternfall.engine.vllm.metrics import EXPIRED_EXPORTS, PROGRESS_METRICS, STARTED
+from lanternfall.engine.vllm.metrics import EXPIRED_EXPORTS, PROGRESS_METRICS, READY, STARTED
 from lanternfall.engine.vllm.renderer import Renderer
 from lanternfall.protocol.request import RenderedPrompt
 from lanternfall.protocol.serving import Render
@@ -28,6 +28,9 @@ class VllmBackend(Backend):
     async def started_s(self) -> float | None:
         """An engine with several API servers shows none."""
         return (await self.client.some_metrics(STARTED)).total(STARTED)
+
+    async def ready_s(self) -> float | None:
+        return (await self.client.metrics()).total(READY)
 
     async def stats(self, *, is_new: bool) -> Stats:
         metrics = await self.client.metrics()

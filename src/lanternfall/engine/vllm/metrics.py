@@ -9,6 +9,7 @@ from prometheus_client.samples import Sample
 from lanternfall.engine.remote.backend import Stats
 
 STARTED = "process_start_time_seconds"
+READY = "http_request_duration_highr_seconds_created"  # Its HTTP server is built once the model is loaded.
 EXPIRED_EXPORTS = "vllm:nixl_num_kv_expired_reqs_total"
 _CACHE_CONFIG = "vllm:cache_config_info"
 _CACHE_USED = "vllm:kv_cache_usage_perc"
@@ -19,7 +20,7 @@ _ADAPTERS = "vllm:lora_requests_info"
 _HTTP_REQUESTS = "http_requests_total"
 SLOT_METRICS = _ADAPTERS, _HTTP_REQUESTS
 PROGRESS_METRICS = _MADE, _RUNNING, _WAITING
-_WANTED = (STARTED, EXPIRED_EXPORTS, _CACHE_CONFIG, _CACHE_USED, *SLOT_METRICS, *PROGRESS_METRICS)
+_WANTED = (STARTED, READY, EXPIRED_EXPORTS, _CACHE_CONFIG, _CACHE_USED, *SLOT_METRICS, *PROGRESS_METRICS)
 
 
 class Metrics:

@@ -1,0 +1,218 @@
+"""Makes a sequence's requests to its engine: for a chunk of its prefill, for a hand-off, and for its reply."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import aclosing, suppress
+
+from msgspec.structs import replace
+
+from lanternfall.engine.interface import PrefillChunk
+from lanternfall.engine.remote.client import EngineClient, Output
+from lanternfall.engine.remote.errors import (
+    EngineAway,
+    EngineError,
+    EngineFailed,
+    EngineUnreached,
+)
+from lanternfall.engine.remote.health import EngineHealth
+from lanternfall.engine.remote.memory import MemoryAccount
+from lanternfall.engine.remote.sequence import (
+    Continuation,
+    Export,
+    RemoteSequence,
+    StepCounter,
+    given_in_context,
+    sampling_of,
+)
+from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.reply import ENGINE_DIED
+from lanternfall.protocol.sampling import Passthrough
+from lanternfall.protocol.tokens import (
+    BLOCK_BYTES,
+    GOES_ON,
+    TOKEN_BYTES,
+    blocks_for,
+)
+
+log = logging.getLogger(__name__)
+
+AHEAD_TOKENS = 64  # The engine may be this far ahead of the tokens that the pod has read.
+_QUICK_COMPILE_S = 0.1  # A grammar that takes longer gives its lane up.
+
+
+class EngineRequests:
+    def __init__(
+        self,
+        io: NodeIO,
+        client: EngineClient,
+        health: EngineHealth,
+        memory: MemoryAccount,
+        steps: StepCounter,
+        remember: Callable[[RemoteSequence, bytes], None],
+        window_tokens: Callable[[], int],
+    ) -> None:
+        """`remember` is told of the tokens whose KV cache a request has left in the engine."""
+        self._io = io
+        self._client = client
+        self._health = health
+        self._memory = memory
+        self._steps = steps
+        self._remember = remember
+        self._window_tokens = window_tokens
+
+    async def run(self, sequence: RemoteSequence, work: Callable[[], Awaitable[None]]) -> None:
+        """Tells a failure that the engine survived from one that it did not, since the request may be the cause."""
+        try:
+            await work()
+        except EngineError as error:
+            if error.failure.is_permanent:
+                raise
+            self._health.note_failure(error)
+            if not isinstance(error, EngineUnreached) and await self._client.has_died():
+                # An earlier engine came through this part of the reply, so the request is not the cause.
+                failure = error.failure if sequence.is_catching_up else ENGINE_DIED
+                self._health.note_failure(death := EngineAway(f"it died: {error}", failure))
+                raise death from None
+            raise
+
+    async def compute(self, chunk: PrefillChunk[RemoteSequence]) -> None:
+        sequence, offer = chunk.sequence, chunk.sequence.offer
+        if not (chunk.is_last or self._client.caches_prefixes):
+            return  # The next chunk would compute it all again.
+        await self._fetch(sequence)
+        tokens, waited_s = (
+            sequence.tokens[: chunk.end_tokens * TOKEN_BYTES],
+            time.monotonic() - sequence.opened_s,
+        )
+        answer = await self._client.prefill(
+            tokens, offer.root, export=chunk.is_last, adapter=offer.adapter, offloads=sequence.offloads
+        )
+        sequence.note_request(chunk.end_tokens, answer.cached_tokens)
+        self._remember(sequence, tokens)
+        if chunk.is_last:
+            if answer.transfer_params is None:
+                raise EngineError("it gave no hand-off for a prefill")
+            omitted = tokens[: offer.first_block * BLOCK_BYTES]
+            hit_tokens = sequence.hit_tokens(chunk.end_tokens)
+            sequence.outbound = Export(
+                answer.transfer_params,
+                chunk.end_tokens,
+                omitted,
+                hit_tokens,
+                waited_s,
+                self._health.lease.seen_s,
+            )
+
+    async def generate(self, sequence: RemoteSequence) -> None:
+        try:
+            await self._ask_for_reply(sequence)
+        except EngineFailed as error:
+            if sequence.outputs or not sequence.inbound:
+                raise
+            await self._go_without_fetch(error)
+            sequence.inbound, sequence.went_without_hand_off = None, True
+            await self._ask_for_reply(sequence)
+
+    async def _ask_for_reply(self, sequence: RemoteSequence) -> None:
+        offer, reply, export = sequence.offer, sequence.offer.reply, sequence.inbound
+        assert reply is not None
+        sequence.prompt, sequence.sent = sequence.tokens, reply.so_far
+        prompt_tokens, passthrough = len(sequence.prompt) // TOKEN_BYTES, sampling_of(reply).passthrough
+        if passthrough and self._client.may_have_grammar(passthrough):
+            await self._compile(sequence, passthrough)
+        if not (export and export.end_tokens == offer.context_tokens):
+            await self._fetch(sequence)
+            export = None
+        # Only a one-token request can show that a whole reply's fetch was in time, and that needs a cache.
+        elif not sequence.handoff_of(export).is_worth_fetching or (
+            sequence.is_whole and not self._client.caches_prefixes
+        ):
+            export, sequence.inbound, sequence.went_without_hand_off = None, None, True
+        # The engine would count its own cap from here, and not from the reply's start.
+        if given_in_context(reply):
+            reply = replace(reply, max_tokens=min(reply.max_tokens, await self._client.max_reply_tokens()))
+        continuation = Continuation(reply, sequence.prompt, offer.root, self._window_tokens())
+        generation = continuation.generation._replace(
+            handoff=sequence.handoff_of(export) if export else None,
+            adapter=offer.adapter,
+            offloads=sequence.offloads,
+        )
+        length = prompt_tokens
+        self._grow(sequence, length)
+        try:
+            async with aclosing(self._client.generate(generation)) as outputs:
+                async for output in outputs:
+                    sequence.accept()
+                    if output.end != GOES_ON:
+                        # A decode engine counts what it fetched as cached, though another has just computed it.
+                        sequence.note_request(
+                            prompt_tokens, export.hit_tokens if export else output.cached_tokens
+                        )
+                    if output.tokens or output.delta or output.ends_prefill or output.end != GOES_ON:
+                        self._take(sequence, continuation.new_tokens(output), output)
+                        sequence.is_catching_up = continuation.is_catching_up and not sequence.is_whole
+                    if output.end == GOES_ON:
+                        length = prompt_tokens if output.ends_choice else length + len(output.tokens)
+                        self._grow(sequence, length)
+        finally:
+            self._steps.add_streams(-(sequence.outputs > 0 and not sequence.is_whole), self._io.now_s())
+
+    async def _compile(self, sequence: RemoteSequence, passthrough: Passthrough) -> None:
+        """An engine serves others while it compiles a grammar, so a slow one must hold no lane and no turn."""
+        compiling = asyncio.create_task(self._client.compile_grammar(passthrough))
+        try:
+            if (await asyncio.wait([compiling], timeout=_QUICK_COMPILE_S))[0]:
+                with suppress(EngineError):  # The request itself will be told what is wrong.
+                    await compiling
+                return
+            sequence.is_compiling = True
+            sequence.wake()
+            await compiling
+        finally:
+            sequence.is_compiling = False
+            compiling.cancel()
+
+    def _take(self, sequence: RemoteSequence, new_tokens: bytes, output: Output) -> None:
+        sequence.unsent, sequence.end = sequence.unsent + new_tokens, output.end
+        sequence.outputs += 1
+        if output.delta:
+            sequence.deltas.append(output.delta)
+        if sequence.outputs == 1:
+            self._steps.add_streams(not sequence.is_whole, self._io.now_s())
+            self._remember(sequence, sequence.prompt)
+        elif not sequence.is_whole:
+            self._steps.note_tokens(len(output.tokens))
+        sequence.wake()
+
+    async def _fetch(self, sequence: RemoteSequence) -> None:
+        export, sequence.inbound = sequence.inbound, None
+        if export and (handoff := sequence.handoff_of(export)).is_worth_fetching:
+            tokens = sequence.tokens[: export.end_tokens * TOKEN_BYTES]
+            try:
+                answer = await self._client.prefill(
+                    tokens,
+                    sequence.offer.root,
+                    fetch=handoff,
+                    adapter=sequence.offer.adapter,
+                    offloads=sequence.offloads,
+                )
+            except EngineFailed as error:
+                await self._go_without_fetch(error)
+                return
+            sent, found = export.hit_tokens, answer.cached_tokens
+            sequence.note_request(
+                export.end_tokens, None if sent is None or found is None else min(sent, found)
+            )
+            self._remember(sequence, tokens)
+
+    async def _go_without_fetch(self, error: EngineFailed) -> None:
+        """Engines that both serve may be unable to reach each other, and another attempt would fetch again."""
+        if await self._client.has_died():
+            raise error
+        log.warning("the engine could not fetch a hand-off, so it computes the prompt: %s", error)
+
+    def _grow(self, sequence: RemoteSequence, length: int) -> None:
+        """Only a reply that the engine may preempt can outgrow its reservation. It goes on even with no room."""
+        self._memory.grow(sequence.reservation, blocks_for(min(length + AHEAD_TOKENS, self._window_tokens())))
