@@ -44,6 +44,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [noisy-engines](noisy-engines.md): early frames for streams that are short of slack, and telling noise from a slowdown.
 - [room-for-jitter](room-for-jitter.md): why live servers missed what the simulator held: margins of milliseconds, and too few schedulers.
 - [large-regions](large-regions.md): why long prompts failed among 288 servers, and what 1,440 cost a scheduler and the store.
+- [splitting-the-scheduler](splitting-the-scheduler.md): which file has which job, and how the split was checked.
 - [travelling-offers](travelling-offers.md): how up to three pods and a gate agree to one plan.
 - [one-regional-cache](one-regional-cache.md): keeping one copy of each prefix in a region.
 - [eviction](eviction.md): what to drop, when memory turns over about as fast as people reply.
@@ -60,6 +61,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Links
 
+- [two-nodes-of-one-name](two-nodes-of-one-name.md): which of them stops, and how a share holds until it has, and while counts change.
 - [dividing-a-links-share](dividing-a-links-share.md): staying within a share although any sender may freeze.
 - [measuring-a-link](measuring-a-link.md): finding its capacity from receipts alone.
 - [herding](herding.md): thirty schedulers trust one link, and it collapses.
@@ -109,6 +111,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Operating
 
+- [one-source-of-settings](one-source-of-settings.md): why `up` publishes its fleet file, and what nodes do when the order of two publications is in doubt.
 - [the-dashboard](the-dashboard.md): watching 480 pods at no cost to requests.
 - [observing-cheaply](observing-cheaply.md): metrics, traces and logs for under 3% of a scheduler's CPU.
 - [long-runs](long-runs.md): whether memory is flat, and CPU outside the schedulers.
@@ -141,6 +144,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [changed-tests-checked](changed-tests-checked.md): whether each changed test is as strict as before, a write that the store lost, and a small tenant that was refused more.
 - [checkers-tightened](checkers-tightened.md): what the audit used to let pass, and what it still cannot see.
 - [unstreamed-replies](unstreamed-replies.md): vLLM's two kinds of parser disagree, and a last token that left without its ending.
+- [a-declared-identity](a-declared-identity.md): a record in the store in place of an election, and digests of the files in place of watching for loads.
 - [an-attempt-that-is-only-slow](an-attempt-that-is-only-slow.md): failover on engines that do not repeat themselves.
 
 ## The code
@@ -505,8 +509,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The shipped client began a deadline only after it had parsed the body](bugs/bug-new-the-clients-deadline-began-late.md)
 - [A full engine was taken for hung, and its finished replies were held](bugs/bug-new-a-full-engine-was-taken-for-hung.md) (**partly fixed**)
 - [Loading an adapter failed a base reply that was right](bugs/bug-new-a-load-failed-a-reply-that-had-met-an-adapter.md)
-- [An adapter's stream stands still while its engine has no free slot](bugs/bug-new-an-adapters-stream-waits-for-a-free-slot.md) (**open**)
-- [A load of somebody else's adapter threw away unstreamed replies](bugs/bug-new-an-unrelated-load-threw-away-replies.md) (**partly fixed**)
+- [An adapter's stream stands still while its engine has no free slot](bugs/bug-new-an-adapters-stream-waits-for-a-free-slot.md)
+- [A load of somebody else's adapter threw away unstreamed replies](bugs/bug-new-an-unrelated-load-threw-away-replies.md)
 - [With no generation prompt, a reply's role was not vLLM's](bugs/bug-new-a-replys-role-was-not-vllms.md)
 - [A test on vLLM failed on a slower machine, since a request waits for only a minute](bugs/bug-new-a-test-needed-a-quick-engine.md)
 - [A pod kept a prefill's memory after all requests had ended](bugs/bug-new-a-prefill-was-never-released.md)

@@ -35,6 +35,8 @@ from lanternfall.dashboard.snapshot import Answers, ClusterSnapshot, SnapshotBui
 from lanternfall.protocol.links import Reading
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall.protocol.sizing import CLOUD_NODE, Listing
+from lanternfall.records.live import RecordsStatus
+from lanternfall.records.settling import SETTLING_ROLES
 from lanternfall.records.usage import Export, Query, Row, read_time_s
 from lanternfall.scheduler.state.reachability import MAX_PROBED, PROBING_S
 
@@ -209,6 +211,9 @@ class Poller:
             answers.pods_usd = sum((await call(url, "bill", None, dict[str, float])).values())
             answers.at_s = time.time()  # The bill's rate needs the bill's own time.
             answers.listing = await call(url, "listing", None, Listing)
+        if node.role in SETTLING_ROLES:
+            with suppress(Unreachable):  # A node that is drained for its upgrade may lack this operation.
+                answers.records[node.name] = await call(url, "records", None, RecordsStatus)
 
 
 async def _first_manifest(discovery: Discovery, access: StoreAccess) -> ClusterManifest:

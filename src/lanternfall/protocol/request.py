@@ -109,6 +109,8 @@ class Request:
     identity: int = 0  # Names the weights and settings of the engines that began its reply. 0 is none.
     model: str = ""  # A key of `Fleet.model_named`.
     recovery: Recovery = Recovery.CONTINUE  # That model's.
+    # Of the weights that make its reply, once it has been offered: see `ServedModel.id_with`. A resume brings it.
+    identity: int = 0
 
     @property
     def is_passthrough(self) -> bool:

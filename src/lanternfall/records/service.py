@@ -10,11 +10,12 @@ from lanternfall.records.interfaces import Disk
 from lanternfall.records.log import Log, Table
 from lanternfall.records.lookups import Lookups
 from lanternfall.records.marking import CLOCK_ERROR_MS, MARK_EVERY_S, TRAIL_MS
-from lanternfall.records.marks import NO_TRIO, OPERATOR, Mark
+from lanternfall.records.marks import NO_TRIO, Mark
 from lanternfall.records.reach import Reach
 from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.recorder import Recorder
-from lanternfall.records.shipping import Shipper
+from lanternfall.records.roster import retirement
+from lanternfall.records.shipping import ENTRY_BYTES, Shipper
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
 from lanternfall.records.views import Views
@@ -34,11 +35,12 @@ class Records:
         trios_on_disk: Iterable[str] = (),
         clock: FleetClock | None = None,
         limits: SpoolLimits | None = None,
+        entry_bytes: float = ENTRY_BYTES,
     ) -> None:
         """`open_disk` takes a trio's name. Each trio that this node has been in has a folder of its own."""
         self._node = node
         self._trios = planned_trios(node.config.fleet)
-        self._shipper = Shipper(log)
+        self._shipper = Shipper(log, entry_bytes)
         self.log = log
         self.usage_table = table
         self.clock = clock or FleetClock(node)
@@ -105,8 +107,3 @@ class Records:
                     await self._shipper.mark(retirement(trio, now_ms))
                 return
             await asyncio.sleep(CLOCK_ERROR_MS / 1000)
-
-
-def retirement(trio: str, now_ms: int) -> Mark:
-    """Returns the mark after which a trio is not waited for. Requests since its own last marks settle in doubt."""
-    return Mark(trio, OPERATOR, now_ms, now_ms, now_ms, now_ms, is_closing=True)

@@ -1,0 +1,510 @@
+"""A server with the habits of vLLM 0.32 that a pod must cope with. `tests/real` shows that vLLM has them.
+
+Each token depends on the whole context and, unless the request is greedy, on random numbers that are seeded once
+for each request. Like the CPU build, it dies if it has to split the prefill of a seeded request.
+A chat is answered with some reasoning and then tool calls, whose ids are new each time. Its parser for whole
+replies is not the one for streams. A reply can end in each way that vLLM's can.
+Its last token comes with its ending.
+"""
+
+import asyncio
+import itertools
+import json
+import sys
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from random import Random
+from typing import Any
+from uuid import uuid4
+from zlib import crc32
+
+from aiohttp import web
+
+WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
+EOS, _EOS_AT = 1, 99_000
+SAYS_SPARE_TOKENS, SPARE_TOKENS = 99_001, 200_000  # After that prompt, its ids are beyond any tokenizer's.
+CPU_CONFIG = 'block_size="128",kv_cache_memory_bytes="1073741824",user_specified_block_size="False"'
+GPU_CONFIG = 'block_size="16",kv_cache_memory_bytes="None",user_specified_block_size="False"'
+_QUIRKS = itertools.count(1)
+_ABORTED = {"finish_reason": "abort"}
+
+
+def ending_after(tokens: int) -> list[int]:
+    """A prompt to which the model says EOS as that token of its reply."""
+    return [_EOS_AT, tokens + 1]
+
+
+def reply_to(body: dict[str, Any], quirk: int = 0) -> list[int]:
+    rng, context, tokens = Random(body.get("seed")), list(body["prompt"]), list[int]()
+    settings = [body.get(name) for name in ("temperature", "top_p", "top_k", "min_p")]
+    context[0] += (body.get("model") == "adapter") + body.get("weights", 0)
+    while not (tokens and ending_of(body, tokens)[0]):
+        noise: tuple[object, ...] = () if body.get("temperature") == 0 else (rng.random(), settings, quirk)
+        if body.get("presence_penalty") or body.get("rounds_prefills"):  # It matters where the prompt ends.
+            noise += (len(tokens),)
+        token = 1000 + crc32(repr((sum(context), len(context), noise)).encode()) % 5000
+        is_eos = context[:2] == [_EOS_AT, len(context)] and len(tokens) >= body.get("min_tokens", 0)
+        tokens.append(EOS if is_eos else token + SPARE_TOKENS * (context[0] == SAYS_SPARE_TOKENS))
+        context.append(tokens[-1])
+    return tokens
+
+
+def ending_of(body: dict[str, Any], tokens: list[int]) -> tuple[str | None, int | str | None]:
+    """The `finish_reason` and `stop_reason` after those tokens, in the order in which vLLM looks for them."""
+    last, stops = tokens[-1], body.get("stop") or []
+    if len(tokens) > body.get("min_tokens", 0):
+        if last == EOS and not body.get("ignore_eos"):
+            return "stop", None
+        if last in body.get("stop_token_ids", ()):
+            return "stop", last
+        for stop in [stops] if isinstance(stops, str) else stops:
+            if stop in f"t{last}é":
+                return "stop", stop
+    if len(tokens) >= body["max_tokens"] or len(body["prompt"]) + len(tokens) >= WINDOW_TOKENS:
+        return "length", None
+    if len(tokens) == body.get("repetition_detection", {}).get("min_count"):
+        return "repetition", "repetition_detected"
+    return None, None
+
+
+def whole_choice_for(body: dict[str, Any], tokens: list[int], tool: str = "weather") -> dict[str, Any]:
+    choice = choice_for(body, tokens, 0, len(tokens))
+    if "delta" in choice:
+        choice["message"] = choice.pop("delta") | {"role": "assistant"}
+        for call in choice["message"]["tool_calls"]:
+            call["function"]["name"] = tool
+    return choice
+
+
+def _words_of(body: dict[str, Any]) -> list[str]:
+    said = [str(message.get("content")) for message in body.get("messages", ())] or [body["prompt"]]
+    return " ".join(said).split()
+
+
+def prompt_for(body: dict[str, Any]) -> list[int]:
+    """Unlike any tokenizer that a scheduler has: a token for each word, and one for each field that it reads."""
+    words = _words_of(body) + [name for name in ("tools", "response_format") if name in body]
+    return [1000 + crc32(word.encode()) % 5000 for word in words]
+
+
+def choice_for(
+    body: dict[str, Any], tokens: list[int], start: int, end: int, spelling: str = "t"
+) -> dict[str, Any]:
+    """The event for those tokens of a reply. In a chat five are reasoning, and each twenty after them a call."""
+    words = [f"{spelling}{token}é" for token in tokens]
+    ending, cause = ending_of({"prompt": []} | body, tokens) if end == len(tokens) else (None, None)
+    if end == len(tokens) > 5 and "messages" in body:
+        ending = "tool_calls"
+    choice = {"index": 0, "token_ids": tokens[start:end], "finish_reason": ending, "stop_reason": cause}
+    if "messages" not in body:
+        logprobs = {"tokens": words[start:end]} if "logprobs" in body else None
+        return choice | {"text": "".join(words[start:end]), "logprobs": logprobs}
+    calls: dict[int, Any] = {}
+    for position in range(max(start, 5), end):
+        index, offset = divmod(position - 5, 20)
+        call = calls.setdefault(index, {"index": index, "function": {"arguments": ""}})
+        call["function"]["arguments"] += words[position]
+        if not offset:
+            call["id"], call["function"]["name"] = uuid4().hex, "weather"
+    return choice | {
+        "delta": {"reasoning": "".join(words[start : min(end, 5)]), "tool_calls": list(calls.values())}
+    }
+
+
+class FakeVllm:
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self.calls: list[dict[str, Any]] = []  # All but the pod's probes.
+        self.replies: list[list[int]] = []  # What it set out to say in each reply.
+        self.reply_to: Callable[[dict[str, Any], int], list[int]] = reply_to
+        self.token_s = self.prefill_s = 0.0
+        self.prompt_token_s, self._lane = 0.0, asyncio.Lock()  # Unlike `prefill_s`, this is spent in turn.
+        self.requests_stop_streams = False  # For `prefill_s`, as when HTTP and the model share a core.
+        self.defaults: dict[str, Any] = {}  # The model's own settings for sampling.
+        self.quirk = 0  # Engines with different quirks sample differently.
+        self.repeats_itself = True  # If not, each request has a quirk of its own, as in bfloat16.
+        self.is_paused = False  # As by SIGSTOP: it answers nothing, and its streams stand still.
+        self.cache_config = CPU_CONFIG
+        self.fails_with = 0  # The status of every answer but a probe's.
+        self.breaks_after: int | None = None  # It hangs up on a stream after this many tokens, once.
+        self.breaks_with = ""  # If set, it does not hang up then, but ends the reply with `abort` or `error`.
+        self.dies_as_it_breaks = False
+        self.whole_tool = "weather"  # What its parser for whole replies takes each call's name to be.
+        self.has_connector = self.is_dead = self.is_hung = False
+        self.reports_hits = self.takes_chat_tokens = True
+        self.has_render_route, self.parses_reasoning = True, False
+        self.default_max_tokens = self.max_tokens_cap = WINDOW_TOKENS
+        self.renders, self.model_source = 0, "maker/model"
+        self.word_caches = [set[str](), set[str]()]  # Of its two tokenizers, which take turns.
+        self.renderer = asyncio.Lock()  # It has one thread for chats.
+        self.spell: Callable[[list[int]], str] = lambda tokens: " word" * len(tokens)
+        self.say: Callable[[list[int]], str] = lambda tokens: (
+            " word" * len(tokens)
+        )  # In a reply, where a special token has no text.
+        self.weights = 0  # Engines with different weights say different things, even greedily.
+        self.adapter_weights, self.adapter_source, self.reloads_adapters = 0, "maker/adapter", False
+        self.rounding: Callable[[list[int]], float] = lambda _: 0.0  # How far it moves a prompt's logprobs.
+        self.spoils_top_logprobs = False  # Of all the requests in a batch, once it has had such a call.
+        self.has_development_routes = False
+        self.compiled: asyncio.Event | None = None  # If there is one, a new grammar takes until it is set.
+        self.compiling, self._grammars = 0, set[str]()
+        self.boots = 0  # When this rises, what it was doing stops without a word, as at a power cut.
+        self.cut_at = ""  # A power cut comes while it is next asked for this page. It catches no other page.
+        self.started_s = 1e9  # As its metrics show it. With several API servers they show none.
+        self.ready_s = 0.0  # When its HTTP server was built, if its metrics show that.
+        self.first_scoring_s = 0.0  # vLLM compiles some code the first time that it is asked for logprobs.
+        self.bad_gateways = 0  # A proxy in front of it answers so many replies with a 502.
+        self.hangs_up = False  # On every health check.
+        self.dies_of: list[int] | None = None  # A prompt that kills it.
+        self.step_tokens, self._prefilling_tokens = STEP_TOKENS, 0
+        self.lease_s, self.fetch_s = 30.0, 0.0  # For its exports, and from taking a hand-off to fetching it.
+        self.counts_expiries, self._unfetched_until_s = True, list[float]()
+        self._spoiled: set[tuple[object, ...]] = (
+            set()
+        )  # Prompts, with their salts, that were fetched too late.
+        self.event_tokens, self.spelling = 1, "t"  # A busy vLLM puts several tokens in one event.
+        self.capacity_blocks, self.used = 4096, 0.0
+        self.caches_prefixes, self.adapter_slots = True, 2
+        self.unloads, self.other_adapters = 0, list[str]()
+        self.sliding_window: int | None = None
+        self.scored_token_s = 0.0  # For each token of an examination's prompts. They take part in its steps.
+        self.steps_again_s = 0.0  # Until then, on the monotonic clock, it is in one slow step.
+        self.running: int | None = None  # What its metrics say, if anything.
+        self.waiting: int | None = None  # Likewise.
+        self.slots, self.made_tokens = asyncio.Semaphore(2**20), 0  # As with `--max-num-seqs`.
+        self.logs_stats = True  # If not, its metrics do not count tokens.
+        self.can_fetch = self.has_adapter = True
+        self.running_blocks, self.peak_blocks = dict[int, int](), 0
+        self._cached: set[tuple[int, ...]] = set()
+
+    async def start(self, port: int = 0) -> str:
+        app = web.Application(client_max_size=2**23)
+        app.add_routes(
+            [web.get("/{page:.*}", self._get), web.post("/v1/{chat:(chat/)?}completions", self._complete)]
+        )
+        app.add_routes(
+            [web.post("/tokenize", self._tokenize), web.post("/v1/chat/completions/render", self._render)]
+        )
+        app.add_routes(
+            [
+                web.post("/detokenize", self._detokenize),
+                web.post("/v1/completions/render", self._show_defaults),
+            ]
+        )
+        self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
+        await self.runner.setup()
+        await web.TCPSite(self.runner, "127.0.0.1", port).start()
+        return f"http://127.0.0.1:{self.runner.addresses[0][1]}"
+
+    async def _take_time(self, seconds: float) -> None:
+        boots = self.boots
+        await asyncio.sleep(seconds)
+        while self.is_paused or boots != self.boots or time.monotonic() < self.steps_again_s:
+            await asyncio.sleep(0.01)
+
+    def weights_now(self, body: dict[str, Any]) -> float:
+        return self.weights + (self.adapter_weights if body["model"] == "adapter" else 0)
+
+    def _next_quirk(self) -> int:
+        return self.quirk if self.repeats_itself else next(_QUIRKS)
+
+    async def _get(self, http: web.Request) -> web.Response:
+        if http.path == self.cut_at:
+            self.boots, self.cut_at = self.boots + 1, ""
+            await asyncio.Future()
+        await asyncio.sleep(0)
+        while self.is_paused:
+            await asyncio.sleep(0.01)
+        if self.hangs_up and http.transport:
+            http.transport.close()
+        if self.is_dead:
+            return web.Response(status=503)
+        if http.path == "/v1/load_lora_adapter":
+            return web.Response(status=405 if self.reloads_adapters else 404)
+        if http.path == "/collective_rpc":
+            return web.Response(status=405 if self.has_development_routes else 404)
+        if http.path.rstrip("/") == "/metrics":
+            config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
+            config += f',sliding_window="{self.sliding_window}"'
+            lines = (
+                f"process_start_time_seconds {self.started_s}" if self.started_s else "",
+                f"http_request_duration_highr_seconds_created {self.ready_s}" if self.ready_s else "",
+                f"vllm:cache_config_info{{{self.cache_config},{config}}} 1.0",
+                f"vllm:kv_cache_usage_perc {self.used}",
+                f'vllm:generation_tokens_total{{engine="0"}} {self.made_tokens:e}' * self.logs_stats,
+                "" if self.running is None else f'vllm:num_requests_running{{engine="0"}} {self.running}.0',
+                "" if self.waiting is None else f'vllm:num_requests_waiting{{engine="0"}} {self.waiting}.0',
+                f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',
+            )
+            expired = sum([until_s < time.monotonic() for until_s in self._unfetched_until_s])
+            counter = [
+                f'vllm:nixl_num_kv_expired_reqs_total{{engine="0"}} {expired}.0'
+            ] * self.counts_expiries
+            if self.unloads:
+                labels = 'handler="/v1/unload_lora_adapter",method="POST",status="2xx"'
+                counter.append(f"http_requests_total{{{labels}}} {self.unloads}.0")
+            return web.Response(text="\n".join([*lines, *counter]))
+        adapter = {"id": "adapter", "root": self.adapter_source, "parent": "base", "max_model_len": None}
+        return web.json_response(
+            {
+                "data": [
+                    *[adapter] * self.has_adapter,
+                    *[adapter | {"id": name} for name in self.other_adapters],
+                    {"id": "base", "root": self.model_source, "parent": None, "max_model_len": WINDOW_TOKENS},
+                ]
+            }
+        )
+
+    def _learn_words(self, body: dict[str, Any]) -> None:
+        self.word_caches.reverse()
+        for word in _words_of(body):
+            if len(self.word_caches[0]) < 10_000:
+                self.word_caches[0].add(word)
+
+    async def _tokenize(self, http: web.Request) -> web.Response:
+        body = await http.json()
+        self._learn_words(body)
+        if str(body.get("prompt")).startswith("Nonsense:"):
+            return web.json_response({"tokens": []})
+        self.renders += 1
+        body.pop("response_format", None)
+        return web.json_response({"tokens": prompt_for(body)})
+
+    async def _detokenize(self, http: web.Request) -> web.Response:
+        return web.json_response({"prompt": self.spell((await http.json())["tokens"])})
+
+    async def _show_defaults(self, _: web.Request) -> web.Response:
+        shown = [{"sampling_params": self.defaults}]
+        return web.json_response(shown) if self.has_render_route else web.Response(status=404)
+
+    async def _render(self, http: web.Request) -> web.Response:
+        if not self.has_render_route:
+            return web.Response(status=403)
+        self.renders += 1
+        body = await http.json()
+        self._learn_words(body)
+        async with self.renderer:
+            pass
+        while self.is_hung:
+            await asyncio.sleep(0.01)
+        if body["messages"][0]["role"] == "tool":
+            return web.json_response(_error("The template wants a question first."), status=400)
+        limit = {"max_tokens": body.get("max_tokens", self.default_max_tokens)}
+        parser: Any = {"reasoning_parser_kwargs": {} if self.parses_reasoning else None}
+        return web.json_response({"token_ids": prompt_for(body), "sampling_params": limit} | parser)
+
+    def _answer_greeting(self, body: dict[str, Any]) -> web.Response:
+        if body.get("min_tokens"):
+            complaint = f"min_tokens must be less than or equal to max_tokens={self.default_max_tokens}"
+            return web.json_response(_error(complaint), status=400)
+        usage: Any = {"completion_tokens_details": {} if self.parses_reasoning else None}
+        return web.json_response({"prompt_token_ids": prompt_for(body), "usage": usage})
+
+    async def _complete(self, http: web.Request) -> web.StreamResponse:
+        body = self.defaults | await http.json()
+        if body["model"] == "adapter" and not self.has_adapter:
+            self.calls.append(body)
+            return web.json_response(_error("The model does not exist.", code=404), status=404)
+        if "logit_bias" in body and body.get("max_tokens") == 1:
+            forced = [int(token) for token in body["logit_bias"]]
+            said = {"text": self.say(forced), "token_ids": forced, "finish_reason": "length"}
+            return web.json_response({"choices": [said]})
+        if weights := self.weights_now(body):
+            body["weights"] = weights
+        if self.bad_gateways and body.get("stream"):
+            self.bad_gateways -= 1
+            return web.Response(status=502, text="Bad Gateway")
+        self.is_dead |= "prompt_logprobs" in body and bool(self.running_blocks)  # As with LoRA on a CPU.
+        is_examined = "return_tokens_as_token_ids" in body and body["cache_salt"].startswith(b"probe".hex())
+        self.spoils_top_logprobs |= "logprob_token_ids" in body
+        if is_examined and isinstance(body["prompt"][0], list):
+            scoring_s, self.first_scoring_s = self.first_scoring_s, 0.0
+            tokens = sum(map(len, body["prompt"]))
+            self._prefilling_tokens += tokens
+            try:
+                await asyncio.sleep(scoring_s + tokens * self.scored_token_s)
+            finally:
+                self._prefilling_tokens -= tokens
+            scores = [
+                self._scores_for(body, -10.0 - weights - self.rounding(each)) for each in body["prompt"]
+            ]
+            return web.json_response({"choices": scores})
+        if is_examined:
+            return web.json_response({"choices": [_race_of_two_tokens(body)]})
+        if http.match_info["chat"] and "kv_transfer_params" not in body:
+            return self._answer_greeting(body)
+        if http.match_info["chat"]:
+            given = body["kv_transfer_params"].pop("prompt_token_ids")
+            body["prompt"] = given if self.takes_chat_tokens else [1, 2]
+        body["max_tokens"] = min(body["max_tokens"], self.max_tokens_cap)
+        if body.get("min_tokens", 0) > body["max_tokens"]:
+            complaint = f"min_tokens must be less than or equal to max_tokens={body['max_tokens']}"
+            return web.json_response(_error(complaint), status=400)
+        prompt, is_probe = body["prompt"], body["prompt"] == [0]
+        self.calls += [] if is_probe else [body]
+        while self.is_hung:
+            await asyncio.sleep(0.01)
+        if (grammar := repr(body.get("response_format"))) != "None" and grammar not in self._grammars:
+            self.compiling += 1
+            await (self.compiled.wait() if self.compiled else asyncio.sleep(0))
+            self._grammars.add(grammar)
+        if is_probe and body.get("stream"):
+            return web.Response()
+        if not self.can_fetch and "prompt_tokens" in body.get("kv_transfer_params", {}):
+            failure = _error("Internal server error", code=500)
+            if body.get("stream"):
+                opening = {
+                    "choices": [{"index": 0, "delta": {"role": "assistant"}}],
+                    "prompt_token_ids": prompt,
+                }
+                events = [opening] * ("messages" in body) + [failure]
+                return web.Response(text="".join(f"data: {json.dumps(each)}\n\n" for each in events))
+            return web.json_response(failure, status=500)
+        async with self.slots:
+            return await self._run(http, body)
+
+    async def _run(self, http: web.Request, body: dict[str, Any]) -> web.StreamResponse:
+        prompt, is_probe = body["prompt"], body["prompt"] == [0]
+        await self._fetch(body)
+        ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
+        cached_tokens = max((end for end in ends if tuple(prompt[:end]) in self._cached), default=0)
+        step_tokens = await self._prefill(len(prompt) - cached_tokens)
+        if self.prompt_token_s:
+            async with self._lane:
+                await asyncio.sleep(self.prompt_token_s * (len(prompt) - cached_tokens))
+        is_seeded = "seed" in body and body.get("temperature") != 0 and self.cache_config == CPU_CONFIG
+        self.is_dead |= (is_seeded and step_tokens > self.step_tokens) or prompt == self.dies_of
+        if body["model"] not in ("base", "adapter") or self.is_dead or (self.fails_with and not is_probe):
+            return web.json_response(_error("a secret of the operator's"), status=self.fails_with or 500)
+        if body.get("top_p") == 0:
+            return web.json_response(_error("top_p must be in (0, 1]", "top_p"), status=400)
+        self._cached |= {tuple(prompt[:end]) for end in ends}
+        usage = {"prompt_tokens_details": {"cached_tokens": cached_tokens} if self.reports_hits else None}
+        if body.get("stream"):
+            try:
+                return await self._stream(http, body, usage)
+            finally:
+                self.running_blocks.pop(id(body), None)
+        if body.get("return_token_ids"):
+            return await self._whole(body, usage)
+        hands_off = self.has_connector and body.get("kv_transfer_params", {}).get("do_remote_decode")
+        params: dict[str, float] | None = {"prompt_tokens": len(prompt)} if hands_off else None
+        if params and self.lease_s < 30:
+            params["until_s"] = time.monotonic() + self.lease_s
+            self._unfetched_until_s += [params["until_s"]] * is_probe
+        return web.json_response({"choices": [{}], "usage": usage, "kv_transfer_params": params})
+
+    def _scores_for(self, body: dict[str, Any], logprob: float) -> dict[str, Any]:
+        """As on a CPU, only its coarse logits show that it does not repeat itself."""
+        step = 2**-13 * self.repeats_itself
+        top = {f"token_id:{rank}": logprob - rank * step for rank in range(body["logprobs"] + 1)}
+        count = body["max_tokens"]
+        return {
+            "token_ids": [5] * count,
+            "logprobs": {"token_logprobs": [logprob] * count, "top_logprobs": [top] * count},
+        }
+
+    async def _fetch(self, body: dict[str, Any]) -> None:
+        """Like NIXL it does not check the lease, and caches what it read."""
+        key = (body.get("cache_salt"), *body["prompt"])
+        if until_s := body.get("kv_transfer_params", {}).get("until_s"):
+
+            def read() -> None:
+                self._spoiled |= {key} if time.monotonic() > until_s else set()
+
+            asyncio.get_running_loop().call_later(self.fetch_s, read)  # An abort comes too late.
+            await asyncio.sleep(self.fetch_s + 0.01)
+        if key in self._spoiled:
+            body["weights"] = 1
+
+    async def _prefill(self, tokens: int) -> int:
+        """Returns how full the step was with this prompt and those ahead of it."""
+        step_tokens = self._prefilling_tokens = self._prefilling_tokens + tokens
+        try:
+            if self.requests_stop_streams:
+                time.sleep(self.prefill_s)
+            else:
+                await self._take_time(self.prefill_s)
+        finally:
+            self._prefilling_tokens -= tokens
+        return step_tokens
+
+    async def _whole(self, body: dict[str, Any], usage: Any) -> web.Response:
+        tokens = self.reply_to(body, self._next_quirk())
+        self.replies.append(tokens)
+        made, self.breaks_after = tokens[: self.breaks_after], None
+        for _ in made:
+            await self._take_time(self.token_s)
+            self.made_tokens += 1
+        if made != tokens and self.breaks_with != "abort":
+            return web.json_response(_error("Internal server error", code=500), status=500)
+        choice = whole_choice_for(body, made, self.whole_tool) | ({} if made == tokens else _ABORTED)
+        return web.json_response({"choices": [choice], "usage": usage, "prompt_token_ids": body["prompt"]})
+
+    async def _stream(self, http: web.Request, body: dict[str, Any], usage: Any) -> web.StreamResponse:
+        async def send(event: Any) -> None:
+            await response.write(b"data: %b\n\n" % json.dumps(event).encode())
+
+        response = web.StreamResponse()
+        await response.prepare(http)
+        if max(body["prompt"]) > 100_000 and "messages" not in body:
+            await send(_error("Token id is out of vocabulary"))
+            return response
+        fetched = body.get("kv_transfer_params", {}).get("prompt_tokens", len(body["prompt"]))
+        # Another prompt's KV spoils it.
+        tokens = self.reply_to(body, self._next_quirk() + fetched - len(body["prompt"]))
+        self.replies.append(tokens)
+        with suppress(ConnectionError):
+            if "messages" in body:
+                opening = {"index": 0, "delta": {"role": "assistant", "content": ""}}
+                await send({"choices": [opening], "prompt_token_ids": body["prompt"]})
+            step = self.event_tokens
+            for start in range(0, len(tokens), step):
+                count = min(start + step, len(tokens))
+                await self._take_time(self.token_s)
+                self.made_tokens += count - start
+                self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
+                self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
+                await send({"choices": [choice_for(body, tokens, start, count, self.spelling)]})
+                if count == self.breaks_after and http.transport:
+                    self.breaks_after, self.is_dead = None, self.is_dead or self.dies_as_it_breaks
+                    if not self.breaks_with:
+                        http.transport.close()
+                    aborted = {"choices": [{"index": 0, "token_ids": []} | _ABORTED]}
+                    await send(
+                        aborted if self.breaks_with == "abort" else _error("Internal server error", code=500)
+                    )
+                    break
+            await send({"choices": [], "usage": usage})
+        return response
+
+
+def _race_of_two_tokens(body: dict[str, Any]) -> dict[str, Any]:
+    """The model likes the first better. Once that has been said, penalties count against it."""
+    one, other = body.get("allowed_token_ids", (5, 6))
+    lead = 0.5 + body.get("logit_bias", {}).get(str(one), 0)
+    lead -= body.get("presence_penalty", 0) + body.get("frequency_penalty", 0)
+    is_greedy = body.get("temperature") == 0 or body.get("top_k") == 1
+    top = {f"token_id:{one}": -1.0, f"token_id:{other}": -1.5}
+    second = one if is_greedy and lead > 0 else other
+    logprobs = {"token_logprobs": [-1.0, top[f"token_id:{second}"]], "top_logprobs": [top, top]}
+    return {"token_ids": [one, second], "logprobs": logprobs}
+
+
+def _error(message: str, param: str | None = None, code: int = 400) -> dict[str, Any]:
+    return {"error": {"message": message, "param": param, "code": code}}
+
+
+async def _serve_for_ever() -> None:
+    """As a program, it takes vLLM's `--host` and `--port`, and a little time for each token."""
+    engine = FakeVllm()
+    engine.prompt_token_s, engine.token_s = 0.0002, 0.01
+    await engine.start(int(sys.argv[sys.argv.index("--port") + 1]))
+    await asyncio.Future()
+
+
+if __name__ == "__main__":
+    asyncio.run(_serve_for_ever())

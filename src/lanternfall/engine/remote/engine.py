@@ -1,0 +1,454 @@
+"""Carries out what the agent decides, using nothing but requests to a stock server.
+
+- A chunk is a one-token request on the start of the prompt, which leaves its blocks in the prefix cache.
+- The last chunk of a prompt that decodes here is the request for its reply, and ends with the first token.
+- The last chunk of any other asks for a hand-off. With that, the next pod's engine fetches the blocks.
+- An engine fetches a whole prompt. So a prefix is fetched by a one-token request on just that prefix.
+
+A sequence has one request at a time, and `close` aborts it by disconnecting.
+"""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+import msgspec
+
+from lanternfall.config.cost_model import Profile
+from lanternfall.engine.interface import Capabilities, Engine, Occupancy, PrefillChunk, Progress
+from lanternfall.engine.kv_events import KvEventPublisher
+from lanternfall.engine.remote.backend import Backend, BackendParts, Stats
+from lanternfall.engine.remote.cache_index import CacheIndex
+from lanternfall.engine.remote.errors import (
+    OTHER_IDENTITY,
+    EngineError,
+)
+from lanternfall.engine.remote.health import EngineHealth
+from lanternfall.engine.remote.identity import IdentityCheck
+from lanternfall.engine.remote.identity_records import IdentityRecords
+from lanternfall.engine.remote.leases import Leases
+from lanternfall.engine.remote.memory import MemoryAccount
+from lanternfall.engine.remote.rendering import RenderRequests
+from lanternfall.engine.remote.requests import AHEAD_TOKENS, EngineRequests
+from lanternfall.engine.remote.sequence import (
+    Export,
+    News,
+    RemoteSequence,
+    StepCounter,
+    given_in_context,
+    sampling_of,
+    window_failure,
+)
+from lanternfall.engine.remote.silence import SilenceWatch
+from lanternfall.protocol.identity import ServedModel
+from lanternfall.protocol.node import ClusterConfig, NodeIO
+from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.serving import (
+    DeclineReason,
+    Keep,
+    KvChunk,
+    Offer,
+    Reply,
+    Urgency,
+)
+from lanternfall.protocol.tokens import (
+    BLOCK_BYTES,
+    BLOCK_TOKENS,
+    GOES_ON,
+    HASH_BYTES,
+    TOKEN_BYTES,
+    PrefixHasher,
+    blocks_for,
+    reusable_blocks,
+)
+
+log = logging.getLogger(__name__)
+
+_AWAIT_ACCEPTANCE_S = 0.25
+_MAX_CONTEXT_SHARE = 0.85  # Of memory. Admission would never let a longer context in.
+# An export stays pinned until it is fetched. If that takes longer, the engine's gauge shows it.
+_FETCH_S = 0.5
+
+
+def _capabilities(*, has_connector: bool) -> Capabilities:
+    return Capabilities(
+        transfers=has_connector,
+        by_layer=False,
+        exports_at_once=False,
+        crosses_links=False,
+        knows_hits=False,
+        queues_prefills=True,
+        stores_blocks=False,
+        changes_role=False,
+    )
+
+
+class RemoteEngine(Engine[RemoteSequence]):
+    def __init__(
+        self,
+        build_backend: Callable[[BackendParts], Backend],
+        url: str,
+        records: IdentityRecords,
+        io: NodeIO,
+        config: ClusterConfig,
+        profile: Profile,
+        kv_publisher: KvEventPublisher,
+    ) -> None:
+        self.profile = profile
+        self.capabilities = _capabilities(has_connector=False)
+        self._io = io
+        self._local_bit = kv_publisher.local_bit
+        self._hasher = PrefixHasher(config.secret)
+        self._sequences: dict[RemoteSequence, None] = {}  # Those that are open.
+        self._decoding: dict[RemoteSequence, None] = {}
+        self._batches_s: dict[object, float] = {}  # The modelled time of each batch that is in the engine.
+        self._steps = StepCounter(io.now_s(), profile.step_s(1, 0))
+        self._memory = MemoryAccount(profile)
+        self._cache_index = CacheIndex(kv_publisher, self._memory.engine_blocks)
+        leases = Leases(self._on_new_era)
+        self._backend = build_backend(
+            BackendParts(
+                url,
+                leases,
+                self._on_answer,
+                config.alphabet,
+                self._cache_index,
+                self._hasher,
+                self._local_bit,
+            )
+        )
+        self._client = self._backend.client
+        self._identity = IdentityCheck(url, self._backend, records)
+        expects_handoff = config.fleet.region_named[io.me.region].engines_hand_off
+        self._health = EngineHealth(
+            self._backend,
+            self._identity,
+            self,
+            records.spec.adapters,
+            expects_handoff=expects_handoff,
+            only_prefills=io.me.role == "prefill",
+        )
+        self._requests = EngineRequests(
+            io,
+            self._client,
+            self._health,
+            self._memory,
+            self._steps,
+            self._remember,
+            lambda: self.window_tokens,
+        )
+        self._silence = SilenceWatch(io, self._client, self._health, self._steps)
+        self.on_render = RenderRequests(self._backend, io).on_render
+        self.fault = self._health.fault
+        if expects_handoff:
+            leases.start_era()
+
+    async def watch(self, on_change: Callable[[], None]) -> None:
+        """Runs for as long as the pod does, and says when the engine stops or starts being able to serve."""
+
+        def take_note() -> None:
+            fitting_tokens = int(_MAX_CONTEXT_SHARE * self._memory.capacity_blocks) * BLOCK_TOKENS
+            self.fault = self._health.fault
+            if not self.fault:  # Another model's window must not become the fleet's.
+                self.window_tokens = min(self._client.window_tokens, fitting_tokens)
+            self.capabilities = _capabilities(has_connector=self._health.hands_off)
+            on_change()
+
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._health.keep_watching(take_note))
+                tasks.create_task(self._identity.follow_records())
+                tasks.create_task(self._backend.follow_cache())
+        finally:
+            self._health.lease.stop()
+            self._silence.stop()
+            for sequence in self._sequences:
+                sequence.abort()
+            await self._client.aclose()
+
+    def is_starting(self) -> bool:
+        return self._health.is_starting
+
+    def model(self) -> ServedModel | None:
+        return self._identity.served
+
+    async def _on_answer(self, adapter: str) -> None:
+        await self._health.confirm_model(adapter)
+
+    def _on_new_era(self, era: bytes) -> None:
+        self._cache_index.clear()
+        self._backend.start_era(era)
+
+    # As the health checks' `Listener`.
+
+    def queued_s(self) -> float:
+        return sum(self._batches_s.values())
+
+    def on_restart(self) -> None:
+        self._cache_index.clear()
+        self._backend.forget()
+
+    def on_return(self, away_s: float) -> None:
+        self._silence.on_return(list(self._sequences), away_s)
+
+    def on_calls_missing(self) -> None:
+        self._silence.on_calls_missing(list(self._sequences))
+
+    def on_stats(self, stats: Stats) -> None:
+        self._memory.note_stats(stats)
+        self._client.caches_prefixes = stats.caches_prefixes
+        self._cache_index.capacity_blocks = self._memory.engine_blocks if stats.caches_prefixes else 0
+
+    # Memory.
+
+    def open(self, offer: Offer, *, prefix_is_used: bool) -> RemoteSequence:
+        sequence = RemoteSequence(offer.attempt, 0, offer=offer, prefix=b"", subscribers=self._local_bit)
+        self._sequences[sequence] = None
+        self.catch_up(sequence)
+        served = self._identity.served
+        error = window_failure(offer.context_tokens, self.window_tokens)
+        if error := error or self._identity.adapter_failure(offer.adapter):
+            sequence.give_up(DeclineReason.BROKEN, error)
+        elif not served or offer.identity != served.id_with(offer.adapter):
+            # A new request is offered again, under the identity that its scheduler then knows.
+            is_bound = offer.identity and offer.urgency <= Urgency.MIGRATE
+            sequence.failure = DeclineReason.BROKEN if is_bound else DeclineReason.CLOSED
+            sequence.error = OTHER_IDENTITY if is_bound else None
+        return sequence
+
+    def skip_offload(self, sequence: RemoteSequence) -> None:
+        """An engine with no host memory may have no connector either, and would log a warning for each request."""
+        sequence.offloads = not self.profile.host_memory_bytes
+
+    def reserve(
+        self, sequence: RemoteSequence, end_block: int, max_fraction: float, *, receives: bool
+    ) -> bool:
+        offer = sequence.offer
+        # The engine finds a block that another request is computing, but not one that another is fetching.
+        shared_blocks = sequence.cached_blocks if receives else reusable_blocks(offer.context_tokens)
+        if offer.reply:
+            end_block = max(end_block, blocks_for(offer.context_tokens + self._reserved_tokens(offer.reply)))
+        shared = offer.hashes[: shared_blocks * HASH_BYTES] if self._client.caches_prefixes else b""
+        end_block = min(end_block, blocks_for(self.window_tokens))
+        if (reservation := self._memory.reserve(shared, end_block, max_fraction)) is None:
+            return False
+        sequence.reservation = reservation
+        return True
+
+    def _reserved_tokens(self, reply: Reply) -> int:
+        """How much of the reply has its memory from the start.
+
+        A request cannot be paused, and one that is stopped might not come out the same a second time. So all that
+        it may grow to is reserved, unless the engine can be left to preempt it.
+        """
+        passthrough, given_tokens = (
+            sampling_of(reply).passthrough,
+            len(given_in_context(reply)) // TOKEN_BYTES,
+        )
+        longest_tokens = passthrough.max_tokens if passthrough else reply.max_tokens
+        if self._engine_may_preempt:
+            longest_tokens = min(longest_tokens, len(reply.so_far) // TOKEN_BYTES + AHEAD_TOKENS)
+        return longest_tokens - given_tokens
+
+    def catch_up(self, sequence: RemoteSequence) -> None:
+        offer = sequence.offer
+        found = self._cache_index.prefix(offer.hashes[: reusable_blocks(offer.context_tokens) * HASH_BYTES])
+        sequence.prefix = max(sequence.prefix, found, key=len)
+        sequence.cached_blocks = len(found) // BLOCK_BYTES
+
+    def publish(self, sequence: RemoteSequence, subscribers: int) -> None:
+        sequence.subscribers |= subscribers
+        self._remember(sequence, sequence.computed)
+
+    def disown(self, sequence: RemoteSequence) -> None:
+        """It cannot be told what to evict."""
+
+    def close(self, sequence: RemoteSequence, subscribers: int) -> None:
+        sequence.abort()
+        del self._sequences[sequence]
+        if sequence.outbound:
+            self._io.call_at(self._io.now_s() + _FETCH_S, self._memory.release, sequence.reservation)
+        else:
+            self._memory.release(sequence.reservation)
+
+    @property
+    def _engine_may_preempt(self) -> bool:
+        """Whether the engine can be left to enforce the memory limit."""
+        return self._memory.engine_keeps_limit and self._client.survives_preemption
+
+    def _remember(self, sequence: RemoteSequence, tokens: bytes) -> None:
+        hashes = sequence.offer.hashes[: len(tokens) // BLOCK_BYTES * HASH_BYTES]
+        self._cache_index.add(
+            self._hasher.extend(sequence.offer.root, hashes, tokens), tokens, sequence.subscribers
+        )
+        sequence.cached_blocks = len(hashes) // HASH_BYTES
+
+    # Transfers.
+
+    def export(
+        self, sequence: RemoteSequence, first_block: int, end_block: int, layer_group: int
+    ) -> tuple[KvChunk, int]:
+        assert sequence.outbound is not None
+        size_bytes = (end_block - first_block) * BLOCK_TOKENS * self.profile.kv_bytes_per_token
+        return KvChunk(first_block, layer_group, msgspec.msgpack.encode(sequence.outbound), 0), size_bytes
+
+    def send_on_fabric(self, sequence: RemoteSequence, size_bytes: int) -> float:
+        """Takes no time: the other engine fetches the blocks, and this one keeps them until then by itself."""
+        return self._io.now_s()
+
+    def receive(self, sequence: RemoteSequence, kv_chunk: KvChunk, fabric_s: float | None) -> bool:
+        try:
+            export = msgspec.msgpack.decode(kv_chunk.data, type=Export)
+        except ValueError:
+            return False
+        offer = sequence.offer
+        if (
+            len(export.omitted) != offer.first_block * BLOCK_BYTES
+            or not offer.hashes.startswith(self._hasher.chain(offer.root, export.omitted))
+            or not 0 < export.end_tokens <= offer.context_tokens
+        ):
+            return False
+        sequence.inbound, sequence.prefix = export, export.omitted
+        return True
+
+    def has_received(self, sequence: RemoteSequence, end_block: int) -> bool:
+        if sequence.inbound and blocks_for(sequence.inbound.end_tokens) >= end_block:
+            sequence.cached_blocks = sequence.inbound.end_tokens // BLOCK_TOKENS
+            return True
+        return sequence.cached_blocks >= end_block
+
+    def store(self, reply: Keep, subscribers: int) -> int:
+        """Never called: with real engines, a reply's KV cache stays where it was made and is published there."""
+        return 0
+
+    # Prefill.
+
+    def when_accepted(self, sequence: RemoteSequence, grant: Callable[[], None]) -> None:
+        sequence.on_accepted = grant
+        self._io.call_at(self._io.now_s() + _AWAIT_ACCEPTANCE_S, sequence.accept)
+
+    def prefill(
+        self, chunks: list[PrefillChunk[RemoteSequence]], on_done: Callable[[], None], *, mixed: bool
+    ) -> None:
+        profile, waiting = self.profile, {each.sequence for each in chunks}
+        modelled_s = profile.prefill_a_ms / 1000
+        for chunk in chunks:
+            cached_tokens = min(chunk.sequence.cached_blocks * BLOCK_TOKENS, chunk.end_tokens - 1)
+            modelled_s += profile.work_s(chunk.end_tokens - cached_tokens, cached_tokens)
+
+        def on_chunk_done(sequence: RemoteSequence) -> None:
+            waiting.remove(sequence)
+            if not waiting:
+                del self._batches_s[on_done]
+                on_done()
+
+        self._batches_s[on_done] = modelled_s
+        for chunk in chunks:
+            sequence = chunk.sequence
+            decodes = chunk.is_last and sequence.offer.reply
+            work = (
+                partial(self._requests.generate, sequence)
+                if decodes
+                else partial(self._requests.compute, chunk)
+            )
+            self._submit(sequence, work, partial(on_chunk_done, sequence))
+
+    def _submit(
+        self, sequence: RemoteSequence, work: Callable[[], Awaitable[None]], on_output: Callable[[], None]
+    ) -> None:
+        self._backend.note_prompt(sequence.offer.root, sequence.tokens)
+        sequence.task, sequence.on_output = asyncio.create_task(self._requests.run(sequence, work)), on_output
+        sequence.task.add_done_callback(partial(self._on_request_ended, sequence))
+
+    def _on_request_ended(self, sequence: RemoteSequence, task: asyncio.Task[None]) -> None:
+        raised = None if task.cancelled() else task.exception()
+        if raised:
+            is_bug = not isinstance(raised, EngineError)
+            log.warning("the engine failed a request: %s", raised, exc_info=raised if is_bug else None)
+            error = raised if isinstance(raised, EngineError) else EngineError(repr(raised))
+            sequence.give_up(DeclineReason.BROKEN, error.failure)
+        sequence.wake()
+
+    # Decode.
+
+    def decode(
+        self,
+        sequence: RemoteSequence,
+        owner: int,
+        ahead: bytes,
+        ahead_kv: bytes,
+        on_first_token: Callable[[RemoteSequence, bytes, int], None],
+    ) -> DeclineReason | None:
+        def send_first() -> None:
+            if sequence in self._decoding:
+                # A last token must not leave without its ending, or a failover would carry on past it. So it waits
+                # for `poll`, which reports the cache hit first. Passthrough deltas wait too.
+                waits = sequence.end != GOES_ON or sequence.deltas
+                on_first_token(sequence, b"" if waits else sequence.take_rows(GOES_ON), GOES_ON)
+
+        sequence.owner, self._decoding[sequence] = owner, None
+        if sequence.task:  # Its last chunk was the request for its reply.
+            self._io.call_at(self._io.now_s(), send_first)
+        else:
+            assert sequence.offer.reply is not None
+            sequence.sent = sequence.offer.reply.so_far
+            self._submit(sequence, partial(self._requests.generate, sequence), send_first)
+        return None
+
+    def poll(self, only: list[RemoteSequence] | None = None) -> Progress[RemoteSequence]:
+        rows = defaultdict[int, list[bytes]](list)
+        ended: list[tuple[RemoteSequence, int]] = []
+        news: list[tuple[RemoteSequence, News]] = []
+        for sequence in only or self._decoding:
+            if sequence.end != GOES_ON or sequence.has_given_up:
+                ended.append((sequence, sequence.end))
+            news += [(sequence, message) for message in sequence.take_news(is_engine_well=not self.fault)]
+            # Schedulers judge a pod's health by its token rows, so a passthrough reply sends them too, except for
+            # its ending.
+            if (packed := sequence.take_rows(sequence.end)) and not (
+                sequence.deltas and sequence.end != GOES_ON
+            ):
+                rows[sequence.owner].append(packed)
+        return Progress([(owner, b"".join(own)) for owner, own in rows.items()], [], ended, news)
+
+    def reply_of(self, sequence: RemoteSequence) -> bytes:
+        return sequence.sent
+
+    def deltas_of(self, sequence: RemoteSequence) -> list[Delta] | None:
+        return sequence.deltas[: sequence.sent_deltas] if sequence.deltas else None
+
+    def reassign(self, sequence: RemoteSequence, attempt: int, owner: int) -> None:
+        sequence.attempt, sequence.owner = attempt, owner
+
+    def hand_over(self, running: RemoteSequence, successor: RemoteSequence) -> tuple[bytes, bytes] | None:
+        """Never: the next engine would take the reply for a prompt. See `Continuation`."""
+        return None
+
+    def stop_decoding(self, sequence: RemoteSequence, *, finished: bool, export: bool) -> Keep | None:
+        sequence.abort()
+        del self._decoding[sequence]
+        if sequence.outputs:
+            self._remember(sequence, sequence.computed)
+        return None
+
+    # Load.
+
+    def decode_batch(self) -> tuple[int, int]:
+        batch = len(self._decoding), sum([sequence.length for sequence in self._decoding])
+        self._steps.step_s = self.profile.step_s(*batch)
+        return batch
+
+    def steps(self) -> float:
+        return self._steps.steps(self._io.now_s())
+
+    def occupancy(self) -> Occupancy:
+        held, cached = self._memory.held_fraction, len(self._cache_index) / self._memory.capacity_blocks
+        return Occupancy(held, max(min(cached, 1.0) - held, 0.0), 0.0)
+
+    def published_keys(self) -> tuple[bytes, bytes]:
+        return self._cache_index.keys(), b""
+
+    def refit(self, profile: Profile) -> None:
+        self.profile = profile

@@ -1,0 +1,305 @@
+"""One request's state in a real engine: its KV cache's hand-off, its tokens, and how it continues after a failover.
+
+A stock engine knows only separate HTTP requests. What joins a prefill, a hand-off and a decode into one sequence
+is kept here, by the pod.
+"""
+
+import asyncio
+import time
+from array import array
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanternfall.engine.interface import Sequence
+from lanternfall.engine.remote.client import Generation, Output
+from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.remote.leases import Handoff
+from lanternfall.engine.remote.memory import Reservation
+from lanternfall.native.events import digest_of
+from lanternfall.protocol.reply import DIVERGED, Delta, EngineFailure
+from lanternfall.protocol.sampling import Sampling
+from lanternfall.protocol.serving import (
+    CacheHit,
+    DeclineReason,
+    Offer,
+    PassthroughDeltas,
+    Recomputed,
+    Reply,
+    Working,
+    passthrough_messages,
+)
+from lanternfall.protocol.tokens import BLOCK_BYTES, GOES_ON, ROW_TOKENS, TOKEN_BYTES, pack_row
+
+_RUN_BYTES = ROW_TOKENS * TOKEN_BYTES
+
+News = CacheHit | Recomputed | Working | PassthroughDeltas
+
+
+class Export(Struct, frozen=True, array_like=True):
+    """What a `KvChunk` carries between real engines, which move the KV cache themselves."""
+
+    transfer_params: bytes  # JSON from one engine to the other. No pod reads it.
+    end_tokens: int
+    omitted: bytes  # The tokens that the offer left out. An engine needs the whole prompt, cached or not.
+    hit_tokens: int | None  # How many of `end_tokens` no engine had to compute, if they all said.
+    waited_s: float = 0.0  # From its pod's taking the offer to the request that made it.
+    lease_s: float = 0.0  # Its engine keeps it for at least this long.
+
+
+@dataclass(slots=True, eq=False, kw_only=True)
+class RemoteSequence(Sequence):
+    """One sequence's state in a real engine."""
+
+    offer: Offer
+    prefix: bytes  # The tokens before the offer's, as far as they are known.
+    subscribers: int
+    opened_s: float = field(default_factory=time.monotonic)
+    offloads: bool = True
+    reservation: Reservation = field(default_factory=Reservation)
+    # Summed over its requests, by the engines' own figures. It is `None` once one of them has given none.
+    computed_tokens: int | None = 0
+    inbound: Export | None = None  # Until the engine has been told to fetch it.
+    outbound: Export | None = None
+    task: asyncio.Task[None] | None = None  # Its request in the engine. It has one at a time.
+
+    on_accepted: Callable[[], None] | None = None
+    owner: int = 0
+    prompt: bytes = b""  # The prompt of the request that makes its reply, once that is submitted.
+    sent: bytes = b""  # The reply from its first token, whoever made that, as far as it has left this pod.
+    unsent: bytes = b""
+    end: int = GOES_ON
+    has_given_up: bool = False
+    is_compiling: bool = False  # The engine is taking long over its grammar.
+    is_catching_up: bool = False  # It has begun to make a reply again, and is short of what was delivered.
+    went_without_hand_off: bool = False  # Another engine prefilled for it, but this one did so again.
+    outputs: int = 0  # How many times the engine has given it tokens.
+    polled_outputs: int = 0  # How many of those outputs the agent has polled.
+    on_output: Callable[[], None] | None = None  # Called once: at the next output, or when the request ends.
+    deltas: list[Delta] = field(default_factory=list)  # Of a passthrough reply, from its start.
+    sent_deltas: int = 0
+
+    @property
+    def tokens(self) -> bytes:
+        """The whole context. A pod that only supplies a prefix knows no more than that."""
+        if not self.offer.tokens:
+            return self.prefix
+        return self.prefix[: self.offer.first_block * BLOCK_BYTES] + self.offer.tokens
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether its reply is unstreamed, so that the engine gives it all at once."""
+        reply = self.offer.reply
+        return bool(reply and reply.sampling and reply.sampling.is_whole)
+
+    @property
+    def length(self) -> int:
+        """In tokens, with those that it has made here."""
+        reply = self.offer.reply
+        made_bytes = len(self.sent) + len(self.unsent) - len(reply.so_far) if reply else 0
+        return self.offer.context_tokens + max(made_bytes, 0) // TOKEN_BYTES
+
+    @property
+    def computed(self) -> bytes:
+        """The tokens whose KV cache it has left in the engine. A reply's last token has none."""
+        reply = self.offer.reply
+        if reply is None or not self.outputs or sampling_of(reply).choices > 1:
+            return self.tokens[: self.cached_blocks * BLOCK_BYTES]
+        return self.tokens + self.sent[len(given_in_context(reply)) : -TOKEN_BYTES]
+
+    def handoff_of(self, export: Export) -> Handoff:
+        """The pod that made it had its offer from this one, so no clocks need agree."""
+        return Handoff(export.transfer_params, self.opened_s + export.waited_s, export.lease_s)
+
+    def note_request(self, prompt_tokens: int, cached_tokens: int | None) -> None:
+        """Counts what one request computed. Hits cannot be added up, since a chunk hits on the chunks before it."""
+        if self.computed_tokens is not None:
+            self.computed_tokens = (
+                None if cached_tokens is None else self.computed_tokens + prompt_tokens - cached_tokens
+            )
+
+    def hit_tokens(self, of_tokens: int) -> int | None:
+        return None if self.computed_tokens is None else max(of_tokens - self.computed_tokens, 0)
+
+    def take_rows(self, end: int) -> bytes:
+        """Its unsent tokens as token rows. An ending that comes after its last token gets a row of its own."""
+        tokens, position = self.unsent, len(self.sent) // TOKEN_BYTES
+        self.sent, self.unsent = self.sent + tokens, b""
+        return b"".join(
+            pack_row(
+                self.attempt,
+                position + start // TOKEN_BYTES,
+                tokens[start : start + _RUN_BYTES],
+                end if start + _RUN_BYTES >= len(tokens) else GOES_ON,
+            )
+            for start in range(0, len(tokens), _RUN_BYTES) or [0] * (end != GOES_ON)
+        )
+
+    def take_news(self, *, is_engine_well: bool) -> list[News]:
+        """Returns what its scheduler must hear ahead of its tokens. Call before `take_rows`."""
+        news: list[News] = []
+        has_ended = self.end != GOES_ON
+        if self.went_without_hand_off and (not self.polled_outputs or has_ended):
+            news.append(Recomputed(self.attempt))
+        if has_ended or self.has_given_up:
+            hit_tokens = self.hit_tokens(len(self.prompt) // TOKEN_BYTES)
+            news += [CacheHit(self.attempt, hit_tokens)] if has_ended and hit_tokens is not None else []
+        elif self.is_compiling:
+            news += [Working(self.attempt, has_started=False)] if is_engine_well else []
+        elif self.is_whole:  # All that can be known is that the engine has its request, and is well.
+            news += [Working(self.attempt)] if is_engine_well and self.outputs else []
+        elif self.outputs > self.polled_outputs and not self.unsent:
+            news.append(Working(self.attempt))
+        self.polled_outputs = self.outputs
+        return [*news, *self._take_passthrough()]
+
+    def _take_passthrough(self) -> list[PassthroughDeltas]:
+        """A reply that is being made again has no deltas until it has caught up."""
+        if not self.deltas or not (self.unsent or self.end != GOES_ON):
+            return []
+        first, self.sent_deltas = self.sent_deltas, len(self.deltas)
+        position = len(self.sent) // TOKEN_BYTES if first else 0
+        return list(passthrough_messages(self.attempt, self.deltas[first:], self.end, first, position))
+
+    def give_up(self, decline_reason: DeclineReason, error: EngineFailure | None) -> None:
+        """A `failure` would end its job at once, so there is none if it has tokens that must be sent first."""
+        self.has_given_up, self.error = True, error
+        self.failure = None if self.outputs else decline_reason
+
+    def accept(self) -> None:
+        on_accepted, self.on_accepted = self.on_accepted, None
+        if on_accepted:
+            on_accepted()
+
+    def wake(self) -> None:
+        on_output, self.on_output = self.on_output, None
+        if on_output:
+            on_output()
+
+    def abort(self) -> None:
+        """Disconnects, which is what makes an engine abort a request."""
+        if self.task:
+            self.task.cancel()
+        self.task = self.on_accepted = None
+
+
+# An offer with no sampling settings means greedy decoding.
+_GREEDY = Sampling(seed=0, temperature=0.0)
+_TOO_LONG = EngineFailure(
+    400, "context_length_exceeded", "The prompt and all the choices together are too long.", "n"
+)
+
+
+def sampling_of(reply: Reply) -> Sampling:
+    return reply.sampling or _GREEDY
+
+
+def given_in_context(reply: Reply) -> bytes:
+    """The part of the reply with which the offer's context ends."""
+    return b"" if reply.starts_again else reply.so_far
+
+
+def window_failure(context_tokens: int, window_tokens: int) -> EngineFailure | None:
+    """Schedulers check this too, but one that has only just started may not have heard of the window yet."""
+    if context_tokens < window_tokens:
+        return None
+    rule = f"Prompt and reply together may have {window_tokens} tokens, and the prompt has {context_tokens}."
+    return EngineFailure(400, "context_length_exceeded", rule, "prompt")
+
+
+class Continuation:
+    """How an engine carries on with a reply of which a client already has some.
+
+    What was delivered cannot simply become the end of the prompt, even for a greedy reply. An engine seeds its
+    random numbers once for each request; grammars, parsers and penalties, which the model may have by default,
+    count only the reply; and a prefill rounds differently from the decode steps that it replaces. So the reply is
+    made again from its start, and each token is checked against what was delivered. Nothing new is released until
+    all have matched, so the client gets the reply that one undisturbed engine would have made, or an error.
+
+    The exception is plain sampling with no seed, which its scheduler may have continued once that has failed.
+    """
+
+    def __init__(self, reply: Reply, context: bytes, salt: bytes, window_tokens: int) -> None:
+        given, sampling = given_in_context(reply), sampling_of(reply)
+        self._unverified, given_tokens = reply.so_far[len(given) :], len(given) // TOKEN_BYTES
+        max_tokens = min(reply.max_tokens - given_tokens, window_tokens - len(context) // TOKEN_BYTES)
+        self._left_tokens, self._resumed, self._so_far, self._held = (
+            max_tokens,
+            reply.resumed,
+            reply.so_far,
+            b"",
+        )
+        self._overrun = EngineError("it made more tokens than it was asked for")
+        if (passthrough := sampling.passthrough) and passthrough.choices > 1:
+            self._left_tokens = reply.max_tokens
+            self._overrun = EngineError("its choices are too long", _TOO_LONG)
+            max_tokens = min(max_tokens, passthrough.max_tokens)
+        sampling = replace(sampling, min_tokens=max(sampling.min_tokens - given_tokens, 0))
+        self.generation = Generation(context, salt, max_tokens, reply.ignore_eos, sampling)
+
+    @property
+    def is_catching_up(self) -> bool:
+        return bool(self._unverified or self._resumed)
+
+    def new_tokens(self, output: Output) -> bytes:
+        """The output's tokens that the client does not have yet, packed."""
+        self._left_tokens -= len(output.tokens)
+        if self._left_tokens < 0:
+            raise self._overrun
+        tokens = array("I", output.tokens).tobytes()
+        repeated, tokens = tokens[: len(self._unverified)], tokens[len(self._unverified) :]
+        has_matched = self._unverified.startswith(repeated)
+        self._unverified = self._unverified[len(repeated) :]
+        if not has_matched or (self._unverified and output.end != GOES_ON):
+            raise EngineError("a reply that was made again differs from what was delivered", DIVERGED)
+        return self._once_resumed(tokens, output.end)
+
+    def _once_resumed(self, tokens: bytes, end: int) -> bytes:
+        """A scheduler knows only a digest of what a resuming client has, so tokens are held until that is met."""
+        if self._resumed is None:
+            return tokens
+        position, digest, key = self._resumed
+        self._held += tokens
+        if len(self._so_far) + len(self._held) < position * TOKEN_BYTES and end == GOES_ON:
+            return b""
+        if digest_of((self._so_far + self._held)[: position * TOKEN_BYTES], key) != digest:
+            raise EngineError("a reply that was made again differs from what its client has", DIVERGED)
+        self._resumed = None
+        return self._held
+
+
+class StepCounter:
+    """Counts a real engine's decode steps, which it does not show, from the tokens that its streams get.
+
+    The agent judges an engine's speed by this count. A stream also stands still while its KV cache is fetched, and
+    from its last token until the agent polls. Neither says that the engine is slow, so whenever no stream is
+    between its first token and its last, the count rises as the cost model says.
+    """
+
+    def __init__(self, now_s: float, step_s: float) -> None:
+        self.step_s = step_s  # Modelled, for the batch as it is now.
+        self._steps, self._streams, self._at_s = 0.0, 0, now_s
+        self._risen_s = now_s  # About when the count last rose.
+
+    def steps(self, now_s: float) -> float:
+        if not self._streams:
+            self._steps += (now_s - self._at_s) / self.step_s
+            self._risen_s = now_s
+        self._at_s = now_s
+        return self._steps
+
+    def add_streams(self, streams: int, now_s: float) -> None:
+        self.steps(now_s)
+        self._streams += streams
+
+    def note_tokens(self, tokens: int) -> None:
+        self._steps += tokens / self._streams
+        self._risen_s = self._at_s
+
+    def excuse_silence(self, now_s: float) -> None:
+        """The wait for a connection that was lost would make the engine look hundreds of times too slow."""
+        if self._streams:
+            self._steps += (now_s - self._risen_s) / self.step_s
+            self._risen_s = now_s
