@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import tarfile
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -89,8 +90,6 @@ class FrozenState:
     def check_answers(self) -> None:
         for number, request in enumerate(self.requests):
             path, url = f"/v1/requests/{request['id']}", self.urls[number % len(self.urls)]
-            if not request["after"]["final"]:
-                continue
 
             def final_answer(path=path, url=url, tenant=request["tenant"]) -> dict | None:
                 answer = self.get(path, tenant, url).json()
@@ -98,6 +97,24 @@ class FrozenState:
 
             self.check_answer(request, eventually(final_answer, within_s=60))
             assert self.get(path, "search" if request["tenant"] != "search" else "batch").status_code == 404
+
+    def check_usage(self) -> None:
+        """Each old request is billed once, to its tenant, in the hour in which it came."""
+        expected = Counter[tuple[str, str]]()
+        for request in self.requests:
+            usage = request["after"]["usage"] or request["after"]["last_known"]["usage"]
+            expected[request["tenant"], "requests"] += 1
+            for name in ("prompt_tokens", "completion_tokens"):
+                expected[request["tenant"], name] += usage[name]
+
+        def is_billed() -> bool:
+            billed = Counter[tuple[str, str]]()
+            for row in json.loads(self.run("usage", "--json", *self.access)):
+                billed += {(tenant, name): row[name] for tenant, name in expected if tenant == row["tenant"]}
+            assert billed <= expected
+            return billed == expected
+
+        eventually(is_billed, within_s=60)
 
     def check_answer(self, request: dict, answer: dict) -> None:
         """An answer that had been given as final keeps every field. Only new fields may be added.
@@ -148,6 +165,8 @@ class FrozenState:
         self.access = [f"--store=127.0.0.1:{free_port_pair(2000)}", f"--secret-file={self.state / 'secret'}"]
         self._spawn("store", "--name=store", f"--state={self.disks[0]}", *self.access)
         where = "--region=home", f"--state={self.state}", *self.access
+        if (self.state / "disks").exists():  # Otherwise it has been restored.
+            self.run("migrate", f"--state={self.state}", *self.access)
         self._spawn("node", "decode", "--name=home-decode-0", *where)
         ports = [self._ports.take(), self._ports.take()]
         for number, port in enumerate(ports):

@@ -106,7 +106,6 @@ class Request:
         True  # Whether its client chose the seed. If not, any fair sample is a right reply.
     )
     may_defer: bool = False  # Its call had a long enough deadline for that, before earlier tries used some.
-    identity: int = 0  # Names the weights and settings of the engines that began its reply. 0 is none.
     model: str = ""  # A key of `Fleet.model_named`.
     recovery: Recovery = Recovery.CONTINUE  # That model's.
     # Of the weights that make its reply, once it has been offered: see `ServedModel.id_with`. A resume brings it.

@@ -65,6 +65,7 @@ from lanternfall.cluster.store.server import store_admin, stores_served_by
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import FileVersion, Settings
+from lanternfall.migrations import entry as migrations
 from lanternfall.native import describe_missing
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
 from lanternfall.providers.commands import is_rented_name
@@ -281,7 +282,9 @@ class Machine:
         for spec in reversed(mine):  # Each store dials those after it.
             if spec.role == "store":
                 supervisor.start(spec)
-        async with self._publishing(mine[0].region if mine else setup.layout.world.region):
+        region = mine[0].region if mine else setup.layout.world.region
+        await self._migrate(region)
+        async with self._publishing(region):
             if any(spec.role == "scheduler" for spec in mine):
                 # Built while the store holds its election, and then shared by every scheduler that is forked.
                 load_tokenizer(setup.layout.fleet.tokenizer).warm(setup.layout.fleet)
@@ -291,6 +294,20 @@ class Machine:
         await self._until_ready()
         await asyncio.sleep(_SETTLE_S)
         await self._manifest.run()
+
+    async def _migrate(self, region: str) -> None:
+        """Copies what an earlier release stored, before any scheduler could answer a look-up without it."""
+        setup = self._setup
+        if not migrations.is_pending(setup.state):
+            return
+        print("Migrating the request log of an earlier release.", flush=True)
+        access = StoreAccess(setup.layout.stores_from(region), setup.secret, setup.tls)
+        migrate = partial(migrations.run_for_up, access.connection, setup.secret, setup.state)
+        async with in_a_child(migrate, setup.directory("logs") / "supervisor.stderr") as result:
+            await self._until_ready(result)
+            for warning in result.result().decode().splitlines():
+                log.warning(warning)
+                print(f"lanternfall: {warning}", file=sys.stderr, flush=True)
 
     @asynccontextmanager
     async def _publishing(self, region: str) -> AsyncIterator[None]:
