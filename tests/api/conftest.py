@@ -10,7 +10,8 @@ def pytest_asyncio_loop_factories(config, item):
 
 
 @pytest.fixture
-async def rig():
+async def rig(monkeypatch):
+    monkeypatch.setattr("lanternfall.records.marking.MARK_EVERY_S", 0.1)  # So that verdicts come sooner.
     rig = Rig()
     yield rig
     await rig.close()

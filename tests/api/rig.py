@@ -310,6 +310,10 @@ class Rig:
         """Two neighbours, and one that is far away."""
         return [await self.start("a"), await self.start("b"), await self.start("c", region=FAR)]
 
+    @property
+    def sites(self) -> list[Site]:
+        return list(self._sites.values())
+
     def connects(self, sender: RigNode, receiver: RigNode) -> bool:
         sides = [self.cut_off & {node.me.name, node.me.region} for node in (sender, receiver)]
         return self.nodes.get(sender.me.name) is sender and sides[0] == sides[1]

@@ -91,8 +91,14 @@ async def test_the_token_that_a_real_engine_stops_on_has_no_text(rig, monkeypatc
     if is_listed:
         monkeypatch.setitem(TOKENIZER.stop_tokens, WONDERFUL, WONDERFUL)
     site = await rig.start(stepping=True)
+    begin = site.api_server.streams.begin
+
+    def begin_sampled(connection, parsed):
+        parsed.request.sampling = Sampling(seed=1)
+        begin(connection, parsed)
+
+    site.api_server.streams.begin, site.core.engines_repeat_themselves = begin_sampled, lambda: True
     heard = await site.open(completion(100, stop=stop))
-    site.core.last.sampling = Sampling(seed=1)
     job = site.core.jobs[site.core.last]
     job.left, job.ending = [TOKENIZER.texts.index("a"), WONDERFUL], Ending.STOP
     site.core.emit(2)

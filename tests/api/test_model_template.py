@@ -10,6 +10,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.dialects.base import Frame
 from lanternfall.api.dialects.chat import CHAT
 from lanternfall.api.dialects.completions import COMPLETIONS
 from lanternfall.api.dialects.openai import ChatMessage
@@ -18,12 +19,10 @@ from lanternfall.api.http.connection import HttpRequest
 from lanternfall.api.intake import Preprocessor
 from lanternfall.api.prompt.template import DEFAULT_TEMPLATE, ChatTemplate, ModelTemplate, template_for
 from lanternfall.api.prompt.tokenizer import load_tokenizer
-from lanternfall.api.reply.writer import ResponseFormatter
-from lanternfall.api.request_log.records import Outline
-from lanternfall.api.resume.ids import IdSigner, event_stem
+from lanternfall.api.reply.writer import EventWriter
+from lanternfall.api.resume.ids import Dating, IdSigner, Outline, Stem
 from lanternfall.api.tenants.quotas import Keyring, Quotas
 from lanternfall.config.errors import InputError
-from lanternfall.native.events import SseEncoder
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import RenderedPrompt
 from tests.api.rig import FLEET, TENANTS, TOKENIZER, completion
@@ -108,13 +107,9 @@ class FurtherEast(datetime):
 
 
 def opening_id(id_signer, parsed):
-    stem = event_stem(parsed.signed_id.id, 0, None, Outline("", "", "", ""))
-    sse_encoder = SseEncoder(0, 0, 0, time.monotonic() + 600)
-    sse_encoder.key, sse_encoder.pattern = (
-        id_signer.event_key(parsed.fingerprint, stem),
-        ResponseFormatter(parsed, "m").event_pattern(stem),
-    )
-    return sse_encoder.event(array("I"), b"", 0, time.monotonic()).split()[1]
+    writer = EventWriter(None, parsed, id_signer)
+    writer.sign(Stem(0, 0, 0, None, Dating.WAITING, 0, "", "", Outline("", "", "", "")))
+    return writer.event(Frame(b"", b""), array("I"), 0).split()[1]
 
 
 def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(fleet, monkeypatch):

@@ -8,17 +8,15 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
-from types import SimpleNamespace
 
 import httpx2
 import openai
 import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
-from lanternfall.protocol.peers import AskCall
 from lanternfall.protocol.reply import EngineFailure, Refusal
 from lanternfall.protocol.tokens import TOKEN_BYTES
-from tests.api.rig import FLEET, TOKENIZER, completion, eventually, expected
+from tests.api.rig import TOKENIZER, completion, eventually, expected
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
@@ -416,162 +414,6 @@ async def test_a_resume_that_is_always_slow_to_be_answered_is_still_waited_for(p
     assert text_of(await call([proxy.url], ASK | {"stream": True}, timeouts)) == REPLY
 
 
-async def test_the_key_of_a_call_finds_nothing_of_another_tenant(site):
-    ours = await site.run(completion(), "ada", x_call_key="same")
-    theirs = await site.run(completion(), "bob", x_call_key="same", x_sent_before="1")
-    assert theirs.id != ours.id and theirs.tokens == ours.tokens
-
-
-async def test_the_key_of_a_long_call_is_kept_until_the_usual_deadline(site, monkeypatch):
-    """A gateway may hold a whole answer back, and lose it minutes later."""
-    first = await site.run(completion(), x_call_key="long")
-    monkeypatch.setattr(
-        "lanternfall.api.resume.calls.time", SimpleNamespace(monotonic=lambda: time.monotonic() + 500)
-    )
-    await site.run(completion(), x_call_key="other")
-    assert (await site.run(completion(), x_call_key="long", x_sent_before="1")).id == first.id
-
-
-async def test_a_key_is_known_until_its_calls_deadline_however_far_that_is(site, monkeypatch):
-    first = await site.run(completion(), x_call_key="long", x_deadline_ms="3600000")
-    await site.run(completion(), x_call_key="usual")
-    later = SimpleNamespace(monotonic=lambda: time.monotonic() + 3000)
-    monkeypatch.setattr("lanternfall.api.resume.calls.time", later)
-    await site.run(completion(), x_call_key="another")
-    assert (await site.run(completion(), x_call_key="long", x_sent_before="1")).id == first.id
-    assert len(site.api_server._writer.calls._accepted) == 2
-
-
-async def test_a_flood_of_keys_takes_bounded_memory(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.resume.calls._MAX_KEPT", 3)
-    sites = [await rig.start(name) for name in "ab"]
-    for number in range(10):
-        await sites[0].run(completion(), x_call_key=f"{number:09000}")
-    await eventually(lambda: [len(site.api_server._writer.calls._accepted) for site in sites] == [3, 3])
-
-
-@pytest.mark.parametrize(
-    "lost",
-    [
-        "a",
-        pytest.param(
-            "ab", marks=pytest.mark.xfail(strict=True, reason="all who know the key of the call are away")
-        ),
-    ],
-)
-async def test_a_call_is_one_request_though_its_scheduler_is_lost_with_its_answer(
-    rig, proxy, lost, monkeypatch
-):
-    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_S", 30 if lost == "a" else 0.1)
-    monkeypatch.setattr("lanternfall.api.request_log.copies._ANSWER_S", 30)
-    sites = {"a": proxy.site, "b": await rig.start("b"), "c": await rig.start("c")}
-    copied = proxy.site.api_server.streams.request_log._copies.copied
-
-    async def swallow_and_kill(head, far, near):
-        await swallow(head, far, near)
-        await eventually(lambda: copied.through_s > began_s)
-        for name in lost:
-            rig.kill(sites[name])
-
-    proxy.answer, began_s = swallow_and_kill, time.monotonic()
-    chunks = await call_async([proxy.url, sites["c"].url], ASK | {"stream": True})
-    assert {chunks[-1].id.encode()} == proxy.request_ids
-
-
-async def test_so_it_is_though_that_whole_region_is_lost(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_S", 30)
-    for name in ("copies._ANSWER_S", "writer.HOLD_S", "wal.HOLD_S"):
-        monkeypatch.setattr(f"lanternfall.api.request_log.{name}", 30)
-    site, neighbour, far = await rig.start_in_two_regions()
-    unheard = await site.run(completion(), x_call_key="same")
-    rig.kill(site)
-    rig.kill(neighbour)
-    assert (await far.run(completion(), x_call_key="same", x_sent_before="1")).id == unheard.id
-
-
-@pytest.mark.parametrize("waits", ["at admission", "to be read"])
-@pytest.mark.parametrize("goes_to", "ab")
-async def test_a_try_that_a_proxy_keeps_waiting_is_not_accepted_after_the_next(
-    rig, monkeypatch, waits, goes_to
-):
-    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_S", 30)
-    sites, held, go_on = {name: await rig.start(name) for name in "ab"}, [], asyncio.Event()
-    core, pool = sites["a"].core, sites["a"].api_server._task_pool
-
-    def read_later(connection, size_bytes, parse, begin):
-        async def parsed():
-            await go_on.wait()
-            return parse()
-
-        held.append(pool.finish(connection, size_bytes, parsed, begin))
-
-    with monkeypatch.context() as slow:
-        slow.setattr(
-            *((core, "submit", held.append) if waits == "at admission" else (pool, "read", read_later))
-        )
-        first = asyncio.ensure_future(sites["a"].open(completion(), x_call_key="same"))
-        await eventually(lambda: held)
-    await asyncio.sleep(0.02)
-    assert (await sites[goes_to].run(completion(), x_call_key="same", x_sent_before="1")).ending == "length"
-    go_on.set()
-    if held[0] and held[0].client:
-        core.submit(held[0])
-    assert (await first).response.status_code == 429
-    assert not any(site.api_server.streams._streams_by_call for site in sites.values())
-
-
-async def test_a_try_with_little_time_left_still_waits_for_an_answer_from_far_away(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_SHARE", 0)
-    monkeypatch.setattr(type(FLEET), "rtt_s", lambda *_: 30)  # So that a busy machine has time.
-    near, far = await rig.start("a"), await rig.start("b", region=FLEET.regions[1].name)
-    far.api_server._writer._others_copies._note_call = lambda *_: None
-    answer, loop = near.core.handlers[AskCall], asyncio.get_running_loop()
-    near.core.handlers[AskCall] = lambda *question: loop.call_later(0.2, answer, *question)
-    first = await near.run(completion(), x_call_key="same")
-    assert (await far.run(completion(), x_call_key="same", x_sent_before="1")).id == first.id
-
-
-async def test_a_try_that_was_accepted_before_a_late_question_is_heard_does_not_complete(rig):
-    """As when its scheduler wakes from a pause, and reads its pod's grant first."""
-    paused, other = await rig.start("a", stepping=True), await rig.start("b")
-    other.api_server._writer._others_copies._note_call = lambda *_: None
-    hear, unread = paused.core.handlers[AskCall], []
-    paused.core.handlers[AskCall] = lambda *question: unread.append(question)
-    first = await paused.open(completion(), x_call_key="same")
-    assert (await other.run(completion(), x_call_key="same", x_sent_before="1")).id != first.id
-    hear(*unread[0])
-    assert not paused.core.jobs and not paused.api_server.streams.open
-
-
-@pytest.mark.parametrize("late", [{}, {"x_sent_before": "1"}], ids=["the first", "the second"])
-@pytest.mark.parametrize("goes_to", "ab")
-async def test_a_try_that_arrives_late_does_not_end_a_later_one_that_waits(rig, monkeypatch, late, goes_to):
-    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_S", 30)
-    sites, held = {name: await rig.start(name) for name in "ab"}, []
-    with monkeypatch.context() as slow:
-        slow.setattr(sites["a"].core, "submit", held.append)
-        live = asyncio.ensure_future(
-            sites["a"].run(completion(), x_call_key="same", x_sent_before=str(len(late) + 1))
-        )
-        await eventually(lambda: held)
-    await asyncio.sleep(0.02)
-    assert (await sites[goes_to].open(completion(), x_call_key="same", **late)).response.status_code == 429
-    sites["a"].core.submit(held[0])
-    assert (await live).ending == "length"
-
-
-async def test_nor_does_the_question_of_an_earlier_try_that_is_heard_late(rig):
-    paused, other = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
-    hear, unread = paused.core.handlers[AskCall], []
-    paused.core.handlers[AskCall] = lambda *question: unread.append(question)
-    other.core.refusal = Refusal.BUSY
-    await other.open(completion(), x_call_key="same", x_sent_before="1")
-    live = await paused.open(completion(), x_call_key="same", x_sent_before="2")
-    hear(*unread[0])
-    paused.core.emit(7)
-    assert (await live.until(lambda heard: heard.tokens)).tokens
-
-
 @both_clients
 async def test_each_try_says_how_many_went_unanswered(proxy, call):
     async def swallow_twice(head, far, near):
@@ -583,12 +425,6 @@ async def test_each_try_says_how_many_went_unanswered(proxy, call):
     )
     await call([proxy.url], ASK | {"stream": True})
     assert counts == [b"1", b"2"]
-
-
-async def test_a_try_that_is_overtaken_by_the_next_is_not_a_second_request(site):
-    later = await site.run(completion(), x_call_key="same", x_sent_before="1")
-    earlier = await site.run(completion(), x_call_key="same")
-    assert earlier.id == later.id
 
 
 @both_clients

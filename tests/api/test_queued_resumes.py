@@ -71,17 +71,6 @@ async def test_a_resume_that_cannot_get_cpu_time_ends_in_time(rig, send, is_whol
     await asyncio.wait_for(reader.readuntil(b"resume_timed_out"), deadline_s - time.monotonic())
 
 
-async def test_so_does_a_call_that_turns_out_to_have_been_accepted(rig, block_thread):
-    site, call = await rig.start(stepping=True), {"x_call_key": "one", "x_deadline_ms": f"{DEADLINE_S}000"}
-    first = await (await site.open(LARGE, **call)).until(lambda heard: heard.marks)
-    await first.response.aclose()
-    (blocker,), turns = await block_thread(site, 1)
-    again = await asyncio.wait_for(site.run(LARGE, x_sent_before="1", **call), DEADLINE_S)
-    assert again.ending == "resume_timed_out"
-    turns.release()
-    await blocker
-
-
 async def test_work_that_was_given_up_still_earns_its_thread_a_rest():
     """Otherwise resumes that time out would keep a tenant's thread busy, with their bodies queued for free."""
     worker, connection = task_pool._Worker(), SimpleNamespace(last_call=True, closing=False)

@@ -147,12 +147,12 @@ async def test_one_tenant_cannot_take_every_connection_or_all_memory_for_prompts
 
 async def test_one_tenants_look_ups_leave_room_for_anothers(site, send, monkeypatch):
     ids = {key: (await site.run(completion(), key)).id for key in ("ada", "bob")}
-    describe = site.api_server._reader.describe
+    describe = site.records.lookups.describe
 
     async def never_for_bob(signed_id, *more):
         return await (asyncio.Future() if signed_id.id == ids["bob"] else describe(signed_id, *more))
 
-    monkeypatch.setattr(site.api_server._reader, "describe", never_for_bob)
+    monkeypatch.setattr(site.records.lookups, "describe", never_for_bob)
     site.api_server.quotas.of_tenant["bob"].lookups.pool.capacity = 4
     for _ in range(2):
         await send(site, head(f"/v1/requests/{ids['bob']}", "bob"))
@@ -218,12 +218,14 @@ async def test_nor_one_on_a_connection_that_a_proxy_keeps_open(site, send):
     assert answers.count(b"HTTP/1.1 200") == 1 and b"Connection: close" in answers
 
 
-async def test_one_request_cannot_be_resumed_into_endless_records(site, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.request_log.resumes.MAX_RECORDED_BYTES", 4096)
+async def test_one_request_cannot_be_resumed_into_a_flood_of_records(rig, site, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.resume.resolver._UNPACED_RESUMES", 3)
     heard = await site.run(completion())
-    replays = [await site.run(completion(), last_event_id=heard.marks[-1][0]) for _ in range(30)]
-    assert {replay.ending for replay in replays} == {"length"}
-    assert len(site.api_server.streams.request_log.recall(heard.id)) < 5000
+    began_s = time.monotonic()
+    for _ in range(30):
+        await (await site.open(completion(), last_event_id=heard.marks[-1][0])).response.aclose()
+    assert (await site.run(completion(), last_event_id=heard.marks[-1][0])).ending == "length"
+    assert len(await rig.legs(site, heard.id)) <= 1 + 3 + 2 * (time.monotonic() - began_s)
 
 
 async def test_an_idle_connection_makes_way_for_a_resume(rig, send):

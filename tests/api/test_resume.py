@@ -12,15 +12,13 @@ import openai
 import pytest
 from msgspec.structs import replace as with_fields
 
-from lanternfall.api.reply.writer import ResponseStream
-from lanternfall.api.request_log.records import unpack
+from lanternfall.api.reply.outcome import Outcome
 from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.client.endpoints import delivered_text_header
 from lanternfall.protocol.peers import KeepReply
 from lanternfall.protocol.reply import Ending, Refusal
 from lanternfall.protocol.request import Resume
-from tests.api.rig import FLEET, PLACEMENT, TOKENIZER, completion, eventually, expected, tenant
-from tests.api.test_two_completions import partition
+from tests.api.rig import FAR, FLEET, PLACEMENT, TOKENIZER, completion, eventually, expected, tenant
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
@@ -42,7 +40,8 @@ async def test_a_stream_resumes_from_every_event_at_a_full_scheduler(rig, fields
         rest = await second.run(dict(reversed(body.items())), last_event_id=event_id)
         assert (rest.id, rest.tokens, rest.ending) == (whole.id, whole.tokens[position:], whole.ending)
         assert rest.events[-3]["choices"] == whole.events[-3]["choices"]  # With its `stop_reason`.
-        assert rest.events[-2]["usage"] == whole.events[-2]["usage"]
+        unknown_hit = {} if position else {"prompt_tokens_details": {"cached_tokens": None}}
+        assert rest.events[-2]["usage"] == whole.events[-2]["usage"] | unknown_hit
         assert whole.text.endswith(rest.text)
     assert second.core.last.resume.decode_pod == PLACEMENT.decode_pod
     assert second.core.last.deadline_s == pytest.approx(first.core.last.deadline_s, abs=0.02)
@@ -119,7 +118,7 @@ async def test_a_resume_adds_nothing_to_a_reply_that_was_given_up(rig, monkeypat
 async def test_the_end_of_a_reply_that_completed_can_be_fetched_until_its_deadline(rig, monkeypatch):
     monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
     monkeypatch.setattr(
-        "lanternfall.api.reply.delivery._WORLD_TRIP_S", 5.0
+        "lanternfall.api.resume.resolver._WORLD_TRIP_S", 5.0
     )  # So that a busy machine has time.
     first, other = await rig.start("a"), await rig.start("b")
     whole = await first.run(completion(), x_deadline_ms="60000")
@@ -129,32 +128,21 @@ async def test_the_end_of_a_reply_that_completed_can_be_fetched_until_its_deadli
     assert (late.tokens, late.ending) == (whole.tokens[position:], "length")
 
 
-@pytest.mark.parametrize(
-    ("silent", "asked"),
-    [
-        ("a", "c"),
-        ("b", "a"),
-        pytest.param(
-            "bc", "a", marks=pytest.mark.xfail(strict=True, reason="nobody else knows of the completion")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("silent", "asked"), [("a", "c"), ("b", "a"), ("bc", "a")])
 async def test_so_can_it_while_a_scheduler_is_silent(rig, monkeypatch, silent, asked):
-    """`a` accepts it, `b` completes it, `c` has the copy of that, and the store is away."""
+    """`a` accepts it, `b` completes it, `c` has the copy of that reply, and the store is away."""
     monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
     monkeypatch.setattr(
-        "lanternfall.api.reply.delivery._WORLD_TRIP_S", 2.0
+        "lanternfall.api.resume.resolver._WORLD_TRIP_S", 2.0
     )  # So that a busy machine has time.
-    for name in ("reader.ASK_S", "copies.ADOPT_S", "copies._ANSWER_S"):
-        monkeypatch.setattr(f"lanternfall.api.request_log.{name}", 60)
     sites = {name: await rig.start(name, stepping=name == "a") for name in "abc"}
+    rig.is_store_away = True
     heard = await (await sites["a"].open(completion(), x_deadline_ms="60000")).until(
         lambda heard: heard.marks
     )
     await heard.response.aclose()
     await eventually(lambda: not sites["a"].core.jobs)
     whole = await sites["b"].run(completion(), last_event_id=heard.marks[0][0])
-    await eventually(lambda: not sites["b"].api_server._writer._copies._unsent)
     for name in silent:
         rig.kill(sites[name])
     set_clock(sites[asked], monkeypatch, sites["a"].core.last, 0.2)
@@ -174,8 +162,9 @@ async def test_so_can_it_by_a_resume_that_comes_just_before_it_would_be_given_up
     await heard.until(lambda heard: heard.marks and not has_completed)
     set_clock(other, monkeypatch, first.core.last, -2)
     await other.open(completion(), last_event_id=heard.marks[0][0])
-    await asyncio.sleep(0.01)  # For its timer, which is already due.
-    await eventually(lambda: not other.api_server.streams._inquiries)
+    await eventually(
+        lambda: sum(not task.done() for task in other.core.last.client._tasks) == 1
+    )  # The last try.
     assert other.core.last.deadline_s - other.core.last.give_up_s == pytest.approx(
         0.6 if has_completed else 20
     )
@@ -185,7 +174,7 @@ async def test_so_can_it_by_a_resume_that_comes_just_before_it_would_be_given_up
 def wide_margins(monkeypatch):
     """So that a busy machine has time."""
     monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
-    for name in ("output._WORLD_TRIP_S", "replies._ASK_S"):
+    for name in ("resume.resolver._WORLD_TRIP_S", "resume.kept._ASK_S"):
         monkeypatch.setattr(f"lanternfall.api.{name}", 10.0)
 
 
@@ -205,15 +194,14 @@ async def test_a_late_resume_of_a_completed_reply_needs_neither_a_pod_nor_its_sc
         assert whole.text.endswith(late.text) and not far.core.jobs
 
 
-async def test_a_reply_that_completes_just_in_time_can_be_fetched_where_nobody_else_answers(
+async def test_a_late_resume_is_served_by_a_pod_if_both_schedulers_that_kept_the_reply_are_lost(
     rig, monkeypatch, wide_margins
 ):
-    monkeypatch.setattr("lanternfall.api.resume.kept._JUST_IN_TIME_S", 40)
+    monkeypatch.setattr("lanternfall.api.resume.kept._ASK_S", 0.05)
     first, neighbour, far = await rig.start_in_two_regions()
     whole = await first.run(completion(), x_deadline_ms="60000")
     rig.kill(first)
     rig.kill(neighbour)
-    far.core.stepping = True
     set_clock(far, monkeypatch, first.core.last, 0.2)
     assert (await far.run(completion(), last_event_id=whole.marks[0][0])).tokens == whole.tokens
 
@@ -224,7 +212,7 @@ async def test_a_late_resume_of_a_whole_reply_needs_no_pod(rig, monkeypatch, wid
     whole = await first.run(body, **headers)
     set_clock(other, monkeypatch, first.core.last, 0.2)
     late = await other.run(body, last_event_id=whole.marks[0][0], **headers)
-    assert late.events[-2] == whole.events[-2]
+    assert late.events[-2]["choices"] == whole.events[-2]["choices"]
 
 
 async def test_a_late_resume_of_a_completed_reply_needs_no_place_under_its_tenants_limit(
@@ -238,6 +226,10 @@ async def test_a_late_resume_of_a_completed_reply_needs_no_place_under_its_tenan
     assert (late.tokens, late.ending, other.core.last.id) == (whole.tokens, "length", occupant.id)
 
 
+async def make_last_try(site):
+    await site.api_server.streams._resolvers[site.core.last.client]._finish_if_kept()
+
+
 @pytest.mark.parametrize("fields", ENDINGS.values(), ids=ENDINGS)
 async def test_a_kept_reply_takes_over_from_a_slow_pod_just_where_that_has_got_to(rig, fields):
     first, other = await rig.start("a"), await rig.start("b", stepping=True)
@@ -246,7 +238,7 @@ async def test_a_kept_reply_takes_over_from_a_slow_pod_just_where_that_has_got_t
         late = await other.open(completion(**fields), last_event_id=whole.marks[0][0])
         for _ in range(made):
             other.core.emit(1)
-        other.api_server.streams._make_last_try(other.core.last.client)
+        await make_last_try(other)
         await late.until()
         assert (late.tokens, late.text, late.ending) == (whole.tokens, whole.text, whole.ending)
 
@@ -256,8 +248,10 @@ async def test_a_kept_reply_that_differs_from_what_was_delivered_is_not_used(rig
     whole = await first.run(completion())
     await other.open(completion(), last_event_id=whole.marks[1][0])
     stream = other.core.last.client
-    stream.finish_from(KeepReply(whole.id, array("I", expected([9], 20)).tobytes(), 2, ("", "", "", ""), 0))
-    assert not stream.end and other.core.jobs
+    stream.finish_from(
+        KeepReply(whole.id, array("I", expected([9], 20)).tobytes(), 2, ("", "", "", ""), 0, 0)
+    )
+    assert not stream.is_over and other.core.jobs
 
 
 async def test_a_resume_that_a_kept_reply_ends_is_recorded_with_the_pods_that_made_it(rig):
@@ -269,10 +263,11 @@ async def test_a_resume_that_a_kept_reply_ends_is_recorded_with_the_pods_that_ma
     first.core.emit(10)
     first.core.emit(10)
     late = await other.open(completion(), last_event_id=(await heard.until()).marks[0][0])
-    other.api_server.streams._make_last_try(other.core.last.client)
+    await make_last_try(other)
     await late.until()
-    ending = unpack(other.api_server.streams.request_log.recall(heard.id))[-1]
-    assert (ending.event, ending.inherited.decode_pod, ending.cached_tokens) == ("completed", "other", 1)
+    _, leg = await rig.legs(other, heard.id)
+    assert (leg.ending, leg.plans[-1].decode_pod) == ("completed", "other")
+    assert (await rig.final(other, heard.id))["usage"]["prompt_tokens_details"]["cached_tokens"] == 1
 
 
 async def test_a_reply_is_kept_until_its_deadline_and_no_longer(site, monkeypatch):
@@ -280,8 +275,7 @@ async def test_a_reply_is_kept_until_its_deadline_and_no_longer(site, monkeypatc
     later = SimpleNamespace(monotonic=lambda: time.monotonic() + 590)
     monkeypatch.setattr("lanternfall.api.resume.kept.time", later)
     await site.run(completion())
-    replies = site.api_server.streams.request_log.replies
-    assert [bool(await replies.find(each.id)) for each in (short, long)] == [False, True]
+    assert [keeps(site, each) for each in (short, long)] == [False, True]
 
 
 async def test_a_late_resume_of_a_long_reply_needs_no_pod_in_its_own_region(rig, monkeypatch, wide_margins):
@@ -294,11 +288,11 @@ async def test_a_late_resume_of_a_long_reply_needs_no_pod_in_its_own_region(rig,
     async with asyncio.timeout(10):
         late = await neighbour.run(completion(17_000), last_event_id=event_id)
     assert (late.tokens, late.ending) == (whole.tokens[position:], "length")
-    assert not await far.api_server.streams.request_log.replies.find(whole.id)
+    assert not await far.api_server.kept.fetch(whole.id, "ab", bool)
 
 
 def keeps(site, heard):
-    return heard.id in site.api_server.streams.request_log.replies._kept
+    return site.api_server.kept.recall(heard.id) is not None
 
 
 @pytest.mark.parametrize("order", ["ab", "ba"])
@@ -311,32 +305,39 @@ async def test_a_kept_reply_outlasts_a_restart_of_each_scheduler_in_turn(rig, or
         await eventually(lambda: all(keeps(site, whole) for site in sites.values()))
 
 
-async def test_a_regions_only_scheduler_hands_its_short_replies_over_when_it_drains(rig):
-    only, far = await rig.start("a"), await rig.start("b", region=FLEET.regions[1].name)
+async def test_a_regions_only_scheduler_keeps_its_short_replies_in_another_region_too(rig):
+    only, far = await rig.start("a"), await rig.start("b", region=FAR)
     short, long = await only.run(completion()), await only.run(completion(17_000))
-    assert not keeps(far, short)
-    await only.api_server.drain(0)
     assert (keeps(far, short), keeps(far, long)) == (True, False)
+
+
+async def test_a_scheduler_that_drains_hands_on_the_replies_that_it_kept_for_another(rig):
+    first, keeper, third = [await rig.start(name) for name in "abc"]
+    whole = await first.run(completion())
+    assert (keeps(keeper, whole), keeps(third, whole)) == (True, False)
+    await keeper.api_server.drain(0)
+    assert keeps(third, whole)
 
 
 async def test_kept_replies_take_bounded_memory(site, monkeypatch):
     monkeypatch.setattr("lanternfall.api.resume.kept._MAX_KEPT_BYTES", 1000)
     for _ in range(5):
         await site.run(completion())
-    assert len(site.api_server.streams.request_log.replies._kept) == 2
+    assert len(site.api_server.kept._kept) == 2
 
 
-async def test_a_reply_that_completes_on_a_merged_connection_is_counted(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.request_log.resumes.MAX_RECORDED_BYTES", 0)
+async def test_a_request_that_is_resumed_again_and_again_is_paced_and_counted_once(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.resume.resolver._UNPACED_RESUMES", 2)
     site, resume = await rig.start(stepping=True), {}
     for _ in range(3):
         heard = await (await site.open(completion(), **resume)).until(lambda heard: heard.marks)
         resume = {"last_event_id": heard.marks[0][0]}
         await heard.response.aclose()
         await eventually(lambda: not site.core.jobs)
-    site.core.stepping = False
+    site.core.stepping, began_s = False, time.monotonic()
     await site.run(completion(), **resume)
-    await eventually(lambda: not site.api_server.streams._inquiries)
+    assert time.monotonic() - began_s > 0.1
+    await site.counted()
     totals = site.api_server._keyring.accounts["ada"].totals
     assert (totals.completed, totals.output_tokens) == (1, 20)
 
@@ -353,7 +354,7 @@ async def test_a_reply_that_is_resumed_is_counted_once(rig, lost):
     else:
         await heard.until()
     await other.run(completion(), last_event_id=heard.marks[-2 if lost == "the last tokens" else -1][0])
-    await eventually(lambda: not other.api_server.streams._inquiries)
+    await other.counted()
     totals = [site.api_server._keyring.accounts["ada"].totals for site in sites]
     assert (sum(each.completed for each in totals), sum(each.output_tokens for each in totals)) == (1, 20)
     pages = "".join(site.api_server._metrics.render().decode() for site in sites)
@@ -361,14 +362,14 @@ async def test_a_reply_that_is_resumed_is_counted_once(rig, lost):
         assert sum(map(float, re.findall(rf"^vllm:{name}_total.* (.*)$", pages, re.MULTILINE))) == count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="silence passes for no earlier completion")
 async def test_a_reply_whose_end_is_fetched_again_across_a_partition_is_counted_once(rig):
-    sites = first, other = await rig.start("a"), await rig.start("b")
-    heal = partition(rig, other)
+    sites = first, other = await rig.start("a"), await rig.start("b", region=FAR)
+    rig.cut_off = {FAR}
     heard = await first.run(completion())
     await other.run(completion(), last_event_id=heard.marks[-2][0])
-    await eventually(lambda: not other.api_server.streams._inquiries)
-    heal()
+    await asyncio.sleep(1)
+    rig.cut_off = set()
+    await other.counted()
     assert sum(site.api_server._keyring.accounts["ada"].totals.completed for site in sites) == 1
 
 
@@ -384,7 +385,7 @@ async def test_of_two_resumes_that_complete_together_one_is_counted(rig):
         site.core.emit(10)
     for twin, site in zip(twins, sites, strict=True):
         await twin.until()
-        await eventually(lambda site=site: not site.api_server.streams._inquiries)
+        await site.counted()
     assert sum(site.api_server._keyring.accounts["ada"].totals.completed for site in sites) == 1
 
 
@@ -397,14 +398,13 @@ async def test_of_two_resumes_that_complete_in_one_millisecond_at_one_scheduler_
     await eventually(lambda: not site.core.jobs)
     twins = [await site.open(completion(), last_event_id=heard.marks[0][0]) for _ in range(2)]
     await eventually(lambda: len(site.core.jobs) == 2)
-    record = ResponseStream.record
-    at_ms = next(iter(site.api_server.streams.open.values())).record("progress", "").at_ms
-    monkeypatch.setattr(ResponseStream, "record", lambda *given: with_fields(record(*given), at_ms=at_ms))
+    so_far, at_ms = Outcome.so_far, rig.clock.now_ms()
+    monkeypatch.setattr(Outcome, "so_far", lambda outcome: with_fields(so_far(outcome), at_ms=at_ms))
     site.core.emit(10)
     site.core.emit(10)
     for twin in twins:
         await twin.until()
-    await eventually(lambda: not site.api_server.streams._inquiries)
+    await site.counted()
     assert site.api_server._keyring.accounts["ada"].totals.completed == 1
 
 
@@ -618,10 +618,11 @@ async def test_a_stream_that_did_not_ask_has_no_ids_and_no_event_before_its_firs
 
 async def test_only_a_stream_that_could_be_resumed_leaves_its_outcome_open(rig):
     site = await rig.start(stepping=True)
-    for asks, verdict in (("0", "cancelled"), ("1", None)):
-        heard = await site.open(completion(), x_resumable=asks)
-        await heard.response.aclose()
-        await eventually(lambda: not site.core.jobs)
-        assert unpack(site.api_server.streams.request_log.recall(heard.id))[-1].verdict == verdict
+    resumable, heard = [await site.open(completion(), x_resumable=asks) for asks in "10"]
+    for each in resumable, heard:
+        await each.response.aclose()
+    assert (await rig.final(site, heard.id))["status"] == "cancelled"
+    answer = (await site.look_up(resumable.id)).json()
+    assert (answer["status"], answer["final"]) == ("cancelled", False)
     refusal = (await site.open(completion(), x_resumable="yes")).response
     assert (refusal.status_code, refusal.json()["error"]["param"]) == (400, "X-Resumable")

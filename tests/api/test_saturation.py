@@ -71,7 +71,7 @@ async def test_a_saturated_scheduler_refuses_only_its_largest_tenants_new_reques
     site.core.emit(7)
     await running.until(lambda heard: heard.tokens)
     with monkeypatch.context() as every_sweep_is_late:
-        every_sweep_is_late.setattr(server, "_LATE_SWEEP_S", 0.01)
+        every_sweep_is_late.setattr("lanternfall.api.liveness.LATE_SWEEP_S", 0.01)
         every_sweep_is_late.setattr(server, "_MIN_BUSY_CPU_S", -1)
         await eventually(lambda: site.api_server._saturation.is_saturated(time.thread_time()))
         refused = (await site.open(completion())).response

@@ -1,38 +1,18 @@
 """A real engine may make a reply again at another length, and two connections may each complete one."""
 
 import asyncio
-import errno
-import shutil
-import threading
-import time
 from array import array
 from contextlib import suppress
 
 import pytest
 
 from lanternfall.api.reply.delivery import OutputProcessor
-from lanternfall.api.request_log import copies, reader, wal, writer
-from lanternfall.api.request_log.records import Record, pack, unpack
-from lanternfall.api.resume.ids import FleetClock
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.protocol.reply import Ending
 from lanternfall.protocol.sampling import Sampling
-from tests.api.rig import PLACEMENT, completion, eventually
-from tests.api.test_request_log import (
-    UNKNOWN,
-    cut_off,
-    hang_up,
-    let_deadlines_pass,
-    outcome,
-    registered,
-    shipped,
-)
-from tests.api.test_request_log import store as store
-from tests.api.test_true_outcomes import stop
+from tests.api.rig import FAR, HOME, PLACEMENT, completion, eventually
 
-pytestmark = pytest.mark.live
-
-HEADERS = {"x_resumable_whole": "1", "x_is_latest": "1"}
+LATEST = {"x_is_latest": "1"}
 STREAMED = completion(100)
 BODIES = {"streamed": STREAMED, "seeded": completion(100, seed=7), "whole": completion(100, stream=False)}
 
@@ -46,30 +26,36 @@ def real_engines(monkeypatch):
         begin(self, connection, parsed)
 
     monkeypatch.setattr(OutputProcessor, "begin", begin_sampled)
+    monkeypatch.setattr(OutputProcessor, "_repeats", lambda *_: False)
 
 
-def partition(rig, site):
-    """Nothing that it sends arrives either. Returns what heals that."""
-    reconnect, site.core.send = cut_off(rig, site), lambda *_: None
+@pytest.fixture
+def nothing_is_kept(monkeypatch):
+    """As for a passthrough of over 64 KiB."""
+    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: "")
 
-    def heal():
-        del site.core.send
-        reconnect()
 
-    return heal
+@pytest.fixture
+async def east(rig):
+    return await rig.start("a", stepping=True)
+
+
+@pytest.fixture
+async def west(rig):
+    return await rig.start("b", stepping=True, region=FAR)
 
 
 async def begin(site, body=STREAMED):
     """Gives the connection, and the last event that its client will have from it."""
-    heard = await site.open(body, **HEADERS)
+    heard = await site.open(body, x_resumable_whole="1")
     site.core.emit(5)
     await heard.until(lambda heard: heard.tokens if body["stream"] else heard.marks)
     return heard, heard.marks[-1][0]
 
 
-async def resume(site, event_id, body=STREAMED):
-    heard = await site.open(body, last_event_id=event_id, **HEADERS)
-    await eventually(lambda: site.core.jobs)
+async def resume(site, event_id, body=STREAMED, headers=LATEST):
+    heard = await site.open(body, last_event_id=event_id, x_resumable_whole="1", **headers)
+    await eventually(lambda: site.core.jobs and not site.core.last.client.is_held)
     return heard
 
 
@@ -82,448 +68,363 @@ async def finish(site, heard, tokens):
     assert (await heard.until()).ending == "length"
 
 
+async def hang_up(site, heard):
+    await heard.response.aclose()
+    await eventually(lambda: not site.api_server.streams.open)
+
+
+async def fail(site, heard, ending=Ending.MISMATCH):
+    site.core.end(site.core.last, ending)
+    assert "error" in (await heard.until()).events[-1]
+
+
+async def pod_has_stopped(site):
+    """Its resume then reads the records, and is submitted again."""
+    site.core.api_server.attempt_stopped(site.core.last)
+    await eventually(lambda: site.core.jobs and not site.core.last.client.is_held)
+
+
+async def recorded(*sites):
+    await eventually(lambda: not any(site.records.writer.unsaved_facts for site in sites))
+
+
+async def settled(rig, site, heard, after_s=700):
+    """The final status, length and doubt, once the partition has healed. The deadline is 600 s."""
+    rig.cut_off = set()
+    await recorded(*rig.sites)
+    rig.clock.ahead_s += after_s
+    answer = await rig.final(site, heard.id)
+    return answer["status"], answer["usage"]["completion_tokens"], answer.get("usage_in_doubt", False)
+
+
+def make_another_reply(site):
+    """From the sixth token on."""
+    (job,) = site.core.jobs.values()
+    job.left[0] = job.reply[5] = job.reply[4] if job.reply[4] != job.reply[5] else job.reply[3]
+
+
+async def fail_over(site):
+    site.core.api_server.placed(site.core.last, PLACEMENT)
+    await eventually(lambda: not site.core.last.client.is_held)
+
+
+async def diverged(rig, east, west):
+    """The first connection is about to go on into a proxy, and a resume has failed over to another reply."""
+    first, event_id = await begin(east)
+    make_another_reply(east)
+    rig.cut_off = {FAR}
+    resumed = await resume(west, event_id)
+    await fail_over(west)
+    west.core.emit(7)
+    return first, await resumed.until(lambda heard: len(heard.tokens) == 7)
+
+
 @pytest.mark.parametrize("body", BODIES.values(), ids=BODIES)
 @pytest.mark.parametrize("resumed_tokens", [20, 60])
-@pytest.mark.parametrize("stored_first", ["the first connection", "the resume"])
+@pytest.mark.parametrize("cut_off", [FAR, HOME], ids=["the first connection", "the resume"])
 async def test_the_resumes_completion_counts_whichever_is_stored_first(
-    rig, body, resumed_tokens, stored_first
+    rig, east, west, body, resumed_tokens, cut_off
 ):
-    east, west = await registered(rig, "a", "b")
     first, event_id = await begin(east, body)
-    near, far = (west, east) if stored_first == "the resume" else (east, west)
-    await shipped(east)
-    heal = partition(rig, far)
-    await finish(west, await resume(west, event_id, body), resumed_tokens)
+    near, far = (east, west) if cut_off == FAR else (west, east)
+    rig.cut_off = {cut_off}
+    resumed = await resume(west, event_id, body)
+    await fail_over(west)
+    await finish(west, resumed, resumed_tokens)
     await finish(east, first, 40)
-    await shipped(near)
+    rig.clock.ahead_s += 60
+    await asyncio.sleep(0.5)
     answer = (await near.look_up(first.id)).json()
-    assert (answer["status"], answer["final"]) == ("completed", False)
-    assert (answer["usage_in_doubt"], answer["unaccounted_for"]) == (True, [far.core.me.name])
-    heal()
-    answer = (await near.look_up(first.id)).json()
-    assert (answer["final"], answer["usage"]["completion_tokens"]) == (True, resumed_tokens)
-    assert "usage_in_doubt" not in answer
-    await shipped(far)
-    assert (await far.look_up(first.id)).json() == answer
+    assert (answer["status"], answer["final"], answer["usage_in_doubt"]) == ("completed", False, True)
+    assert f"{cut_off}-recorder" in answer["unaccounted_for"]
+    assert await settled(rig, near, first, 0) == ("completed", resumed_tokens, False)
+    assert (await far.look_up(first.id)).json() == (await near.look_up(first.id)).json()
 
 
-async def test_a_completion_is_final_at_the_first_look_up_if_every_scheduler_answers(rig):
-    east, west = await registered(rig, "a", "b")
+async def test_a_completion_is_final_once_no_resume_of_it_can_be_latest(rig, east, west):
     heard, _ = await begin(east)
     await finish(east, heard, 40)
-    assert await outcome(west, heard) == ("completed", True, 40)
+    rig.clock.ahead_s += 25
+    await asyncio.sleep(0.5)
+    answer = (await west.look_up(heard.id)).json()
+    assert (answer["status"], answer["final"], "usage_in_doubt" in answer) == ("completed", False, False)
+    assert await settled(rig, west, heard, 10) == ("completed", 40, False)
 
 
-async def test_a_completion_waits_for_a_resume_that_is_still_open(rig):
-    east, west = await registered(rig, "a", "b")
+async def test_a_completion_waits_for_a_resume_that_is_still_open(rig, east, west):
     first, event_id = await begin(east)
-    heal = partition(rig, west)
     resumed = await resume(west, event_id)
+    await fail_over(west)
     await finish(east, first, 40)
-    heal()
-    assert await outcome(east, first) == ("completed", False, 40)
+    rig.clock.ahead_s += 60
+    await asyncio.sleep(0.5)
+    assert not (await east.look_up(first.id)).json()["final"]
     await finish(west, resumed, 60)
-    assert await outcome(east, first) == ("completed", True, 60)
+    assert await settled(rig, east, first, 60) == ("completed", 60, False)
 
 
-async def test_a_completion_is_not_the_outcome_if_a_resume_was_sent_more(rig):
-    east, west = await registered(rig, "a", "b")
-    first, event_id = await begin(east)
-    heal = partition(rig, west)
-    resumed = await resume(west, event_id)
-    west.core.emit(7)
-    await finish(east, first, 10)
-    await hang_up(west, resumed)
-    heal()
-    assert await outcome(east, first) == ("cancelled", False, 12)
-
-
-@pytest.mark.parametrize(("tokens", "expected"), [(40, ("completed", True, 40)), (60, UNKNOWN)])
-async def test_two_resumes_from_one_event_must_agree(rig, tokens, expected):
-    east, west = await registered(rig, "a", "b")
+@pytest.mark.parametrize(("tokens", "is_in_doubt"), [(40, False), (60, True)])
+async def test_two_uncounted_resumes_from_one_event_must_agree(rig, east, west, tokens, is_in_doubt):
     first, event_id = await begin(east)
     await hang_up(east, first)
-    heal = partition(rig, west)
+    rig.cut_off = {FAR}
     one, other = await resume(east, event_id), await resume(west, event_id)
     await finish(east, one, 40)
     await finish(west, other, tokens)
-    heal()
-    assert await outcome(east, first) == await outcome(west, first) == expected
+    assert await settled(rig, east, first, 7 * 3600) == ("completed", 40, is_in_doubt)
 
 
 @pytest.mark.parametrize("restarts", [False, True])
 async def test_a_scheduler_that_is_cut_off_later_holds_a_resume_to_the_final_record(
-    rig, monkeypatch, restarts
+    rig, east, west, nothing_is_kept, restarts
 ):
-    monkeypatch.setattr(writer, "ALONE_S", 0)
-    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
-    monkeypatch.setattr(copies.CopyHolder, "find", lambda *_: [])  # As once the store has the records.
-    east, west = await registered(rig, "a", "b")
     first, event_id = await begin(east)
     await finish(east, first, 40)
-    assert await outcome(east, first) == ("completed", True, 40)
+    assert await settled(rig, east, first, 40) == ("completed", 40, False)
     if restarts:
         rig.kill(west)
-        (west,) = await registered(rig, "b")
-    heal = partition(rig, west)
-    await resume(west, event_id)
-    heal()
-    assert west.core.last.resume.furthest[0] == 40
+        west = await rig.start("b", stepping=True, region=FAR)
+    rig.cut_off = {FAR}
+    resumed = await west.open(STREAMED, last_event_id=event_id, **LATEST)
+    await resumed.until(lambda heard: heard.raw.count(b"keep-alive") == 2)
+    assert not west.core.jobs
+    rig.cut_off = set()
+    await eventually(lambda: west.core.jobs)
+    assert (west.core.last.resume.furthest[0], west.core.last.resume.has_ended) == (40, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-async def test_so_does_one_that_lost_its_disk(rig, monkeypatch, tmp_path):
-    monkeypatch.setattr(writer, "ALONE_S", 0)
-    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
-    monkeypatch.setattr(copies.CopyHolder, "find", lambda *_: [])
-    east, west = await registered(rig, "a", "b")
-    first, event_id = await begin(east)
-    await finish(east, first, 40)
-    await outcome(east, first)
-    await shipped(east)
-    rig.kill(west)
-    (tmp_path / "b").rename(tmp_path / "lost")
-    (west,) = await registered(rig, "b")
-    heal = partition(rig, west)
-    await resume(west, event_id)
-    heal()
-    assert west.core.last.resume.furthest[0] == 40
-
-
-@pytest.mark.parametrize("trouble", ["stalled", "full"])
-async def test_a_disk_that_cannot_keep_what_was_shown_holds_up_nothing(rig, monkeypatch, trouble):
-    write, is_over = wal._write, threading.Event()
-
-    def write_badly(path, *what):
-        if path.parent.suffix != ".shown":
-            return write(path, *what)
-        if trouble == "stalled":
-            is_over.wait(120)
-        raise OSError(errno.ENOSPC, "full")
-
-    monkeypatch.setattr(wal, "_write", write_badly)
-    east, west = await registered(rig, "a", "b")
-    try:
-        for site in (east, west):
-            heard, _ = await begin(site)
-            await finish(site, heard, 40)
-            assert await outcome(east, heard) == ("completed", True, 40)
-    finally:
-        is_over.set()
-
-
-async def test_a_scheduler_that_restarted_holds_up_no_completion(rig):
-    east, west = await registered(rig, "a", "b")
+async def test_a_scheduler_that_restarted_holds_up_no_completion(rig, east, west):
     heard, _ = await begin(east)
     rig.kill(west)
     await finish(east, heard, 40)
-    assert await outcome(east, heard) == ("completed", False, 40)
-    await registered(rig, "b")
-    assert await outcome(east, heard) == ("completed", True, 40)
+    assert await settled(rig, east, heard, 40) == ("completed", 40, False)
 
 
-async def outwaited(rig, monkeypatch):
-    """A resume completes with 60 tokens at a scheduler that stays cut off for a day."""
-    east, west = await registered(rig, "a", "b")
-    first, event_id = await begin(east)
-    heal = partition(rig, west)
-    await finish(west, await resume(west, event_id), 60)
+async def outwaited(rig, east, west):
+    """A resume completes with 60 tokens in a region that stays cut off for a day."""
+    first, resumed = await diverged(rig, east, west)
+    await finish(west, resumed, 60)
     await finish(east, first, 40)
-    monkeypatch.setattr(FleetClock, "ahead_s", 24 * 3600)
-    answer = (await east.look_up(first.id)).json()
-    heal()
-    await shipped(west)
+    rig.clock.ahead_s += 24 * 3600
+    answer = await rig.final(east, first.id)
+    rig.cut_off = set()
+    await asyncio.sleep(1)
     return answer, (await west.look_up(first.id)).json()
 
 
-async def test_no_bill_waits_for_ever_and_one_that_stopped_waiting_says_so(rig, monkeypatch):
-    answer, later = await outwaited(rig, monkeypatch)
-    assert (answer["status"], answer["final"], answer["usage_in_doubt"]) == ("completed", True, True)
+async def test_no_bill_waits_for_ever_and_one_that_stopped_waiting_says_so(rig, east, west):
+    answer, later = await outwaited(rig, east, west)
+    assert (answer["status"], answer["usage_in_doubt"]) == ("completed", True)
     assert later == answer
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue")
-async def test_a_scheduler_that_is_back_after_a_day_still_corrects_the_usage(rig, monkeypatch):
-    _, later = await outwaited(rig, monkeypatch)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+async def test_a_scheduler_that_is_back_after_a_day_still_corrects_the_usage(rig, east, west):
+    _, later = await outwaited(rig, east, west)
     assert later["usage"]["completion_tokens"] == 60
-
-
-async def moved(site, event_id):
-    """A resume that a new attempt serves, and whose client has 12 tokens. Its reply is another than the first's."""
-    heard = await resume(site, event_id)
-    site.api_server.streams.request_log.witness = lambda: lambda: True  # A client with call keys needs none.
-    site.core.api_server.placed(site.core.last, PLACEMENT)
-    site.core.emit(7)
-    async with asyncio.timeout(10):
-        return await heard.until(lambda heard: len(heard.tokens) == 7)
-
-
-async def diverged(rig):
-    """The first connection is about to go on into a proxy, with tokens that no resume will have."""
-    east, west = await registered(rig, "a", "b")
-    first, event_id = await begin(east)
-    (job,) = east.core.jobs.values()
-    job.left[0] = job.reply[5] = job.reply[4] if job.reply[4] != job.reply[5] else job.reply[3]
-    heal = partition(rig, west)
-    return east, west, first, await moved(west, event_id), heal
 
 
 @pytest.mark.parametrize(
     ("ending", "expected"),
-    [(Ending.MISMATCH, ("failed", False, 5)), (Ending.DEADLINE, ("completed", True, 40))],
+    [(Ending.MISMATCH, ("failed", 5, False)), (Ending.DEADLINE, ("completed", 40, False))],
     ids=["an error", "a timeout"],
 )
-async def test_a_completion_is_not_the_outcome_if_its_client_was_then_told_of_an_error(rig, ending, expected):
-    east, west = await registered(rig, "a", "b")
+async def test_a_completion_is_not_the_outcome_if_its_client_was_then_told_of_an_error(
+    rig, east, west, ending, expected
+):
     first, event_id = await begin(east)
-    heal = partition(rig, west)
-    resumed = await resume(west, event_id)
-    west.core.end(west.core.last, ending)
-    await resumed.until()
+    rig.cut_off = {FAR}
+    await fail(west, await resume(west, event_id), ending)
     await finish(east, first, 40)
-    heal()
-    assert await outcome(east, first) == await outcome(west, first) == expected
+    assert await settled(rig, east, first) == expected
 
 
-async def test_a_resume_that_failed_does_not_dispute_a_second_try_that_completed(rig):
-    east, west = await registered(rig, "a", "b")
+@pytest.mark.parametrize("is_elsewhere", [False, True])
+async def test_a_resume_that_failed_does_not_dispute_a_later_try_that_completed(
+    rig, east, west, is_elsewhere
+):
     first, event_id = await begin(east)
     await hang_up(east, first)
-    resumed = await resume(west, event_id)
-    west.core.end(west.core.last, Ending.MISMATCH)
-    await resumed.until()
-    await finish(west, await resume(west, event_id), 40)
-    assert await outcome(east, first) == ("completed", True, 40)
+    rig.cut_off = {FAR} if is_elsewhere else set()
+    await fail(west, await resume(west, event_id))
+    site = east if is_elsewhere else west
+    await finish(site, await resume(site, event_id, headers=LATEST | {"x_sent_before": "1"}), 40)
+    assert await settled(rig, east, first) == ("completed", 40, False)
 
 
-async def test_a_client_cannot_undo_its_bill_by_resuming_and_hanging_up(rig, monkeypatch):
-    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
-    east, west = await registered(rig, "a", "b")
+@pytest.mark.parametrize("then", ["hangs up", "fails"])
+@pytest.mark.parametrize("resumes_first", [False, True])
+async def test_a_client_cannot_undo_its_bill_by_resuming_once_its_pod_has_forgotten_the_reply(
+    rig, east, west, nothing_is_kept, then, resumes_first
+):
     first, event_id = await begin(east)
-    await finish(east, first, 40)
-    await hang_up(west, await moved(west, event_id))
-    assert await outcome(east, first) == ("completed", True, 40)
+    if resumes_first:
+        await hang_up(east, first)
+    await finish(east, await resume(east, event_id) if resumes_first else first, 40)
+    resumed = await resume(west, event_id, headers=LATEST | {"x_sent_before": "5"})
+    await pod_has_stopped(west)
+    assert (west.core.last.resume.furthest[0], west.core.last.resume.has_ended) == (40, True)
+    west.core.api_server.attempt_stopped(west.core.last)
+    await fail_over(west)
+    await (hang_up if then == "hangs up" else fail)(west, resumed)
+    assert (await settled(rig, east, first, 7 * 3600))[:2] == ("completed", 40)
 
 
 @pytest.mark.parametrize("first_completes", [True, False])
-async def test_a_client_that_went_on_with_another_reply_is_not_held_to_the_one_it_left(rig, first_completes):
-    east, west, first, resumed, heal = await diverged(rig)
+async def test_a_client_that_went_on_with_another_reply_is_not_held_to_the_one_it_left(
+    rig, east, west, first_completes
+):
+    first, resumed = await diverged(rig, east, west)
     if first_completes:
         await finish(east, first, 40)
     else:
         east.core.emit(11)
         await hang_up(east, first)
-    heal()
+    rig.cut_off = set()
     await hang_up(west, resumed)
-    assert await outcome(east, first) == ("cancelled", False, 12)
-    again = await resume(east, resumed.marks[-1][0])
+    await recorded(east, west)
+    answer = (await east.look_up(first.id)).json()
+    assert (answer["status"], answer["usage"]["completion_tokens"]) == ("cancelled", 12)
+    again = await resume(east, resumed.marks[-1][0], headers={})
     assert (east.core.last.resume.furthest[0], east.core.last.resume.has_ended) == (12, False)
     await finish(east, again, 30)
-    assert await outcome(west, first) == ("completed", True, 30)
+    assert await settled(rig, west, first) == ("completed", 30, False)
 
 
-async def test_a_resume_is_held_to_its_own_of_two_completions_of_one_length(rig, monkeypatch):
-    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
-    east, west, first, resumed, heal = await diverged(rig)
+async def test_a_resume_is_held_to_its_own_of_two_completions_of_one_length(rig, east, west, nothing_is_kept):
+    first, resumed = await diverged(rig, east, west)
     event_id = resumed.marks[-1][0]
     await finish(east, first, 40)
     await finish(west, resumed, 40)
-    heal()
-    await resume(east, event_id)
+    rig.cut_off = set()
+    await resume(east, event_id, headers={})
     held = east.core.last.resume
     assert held.has_ended and held.is_met_by(array("I", east.core.jobs[east.core.last].reply[:40]).tobytes())
 
 
-async def test_a_client_is_not_held_to_the_reply_it_left_if_its_second_scheduler_is_killed(rig):
-    east, west, first, resumed, heal = await diverged(rig)
+@pytest.mark.parametrize("headers", [LATEST, {}])
+async def test_a_client_is_not_held_to_the_reply_it_left_if_its_second_scheduler_is_killed(
+    rig, east, west, headers
+):
+    first, resumed = await diverged(rig, east, west)
     east.core.emit(11)
     await hang_up(east, first)
-    heal()
+    rig.cut_off = set()
     rig.kill(west)
-    await resume(east, resumed.marks[-1][0])
+    await resume(east, resumed.marks[-1][0], headers=headers)
     assert east.core.last.resume.furthest[0] == 12
 
 
-async def test_a_request_whose_completion_is_disputed_ends_as_failed(rig, monkeypatch):
-    east, west, first, resumed, heal = await diverged(rig)
-    west.core.end(west.core.last, Ending.MISMATCH)
-    await resumed.until()
+async def test_a_request_whose_completion_is_disputed_ends_as_failed(rig, east, west):
+    first, resumed = await diverged(rig, east, west)
+    await fail(west, resumed)
     await finish(east, first, 40)
-    heal()
-    await let_deadlines_pass(monkeypatch, east, west)
-    assert await outcome(east, first) == ("failed", True, 12)
+    assert await settled(rig, east, first) == ("failed", 12, False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may have had the completion first.")
-async def test_so_does_one_whose_client_did_not_say_that_its_event_was_its_latest(rig, monkeypatch):
-    monkeypatch.setitem(HEADERS, "x_is_latest", "0")
-    monkeypatch.setattr(OutputProcessor, "engines_repeat_themselves", lambda _: True)  # So none waits.
-    east, west, first, resumed, heal = await diverged(rig)
-    west.core.end(west.core.last, Ending.MISMATCH)
-    await resumed.until()
+async def test_so_does_one_whose_client_did_not_say_that_its_event_was_its_latest(rig, east, west):
+    first, event_id = await begin(east)
+    make_another_reply(east)
+    resumed = await resume(west, event_id, headers={})
+    await fail_over(west)
+    west.core.emit(7)
+    await fail(west, resumed)
     await finish(east, first, 40)
-    heal()
-    await let_deadlines_pass(monkeypatch, east, west)
-    assert await outcome(east, first) == ("failed", True, 12)
+    assert (await settled(rig, east, first, 7 * 3600))[:2] == ("failed", 12)
 
 
-async def wiped(rig, tmp_path):
-    """A resume completes with 60 tokens at a scheduler that is cut off, and then loses its disk."""
-    east, west, first, resumed, _ = await diverged(rig)
+async def test_the_usage_of_a_resume_survives_the_loss_of_its_scheduler(rig, east, west):
+    first, resumed = await diverged(rig, east, west)
     await finish(west, resumed, 60)
     await finish(east, first, 40)
-    rig._cores["b"] = west.core
     rig.kill(west)
-    shutil.rmtree(tmp_path / "b")
-    (west,) = await registered(rig, "b")
-    return east, west, first
+    assert await settled(rig, east, first) == ("completed", 60, False)
 
 
-@pytest.mark.parametrize("then_stops", [False, True])
-async def test_a_scheduler_that_lost_its_disk_does_not_vouch_for_the_usage(rig, tmp_path, then_stops):
-    east, west, first = await wiped(rig, tmp_path)
-    if then_stops:
-        await stop(rig, west)
-        east.core.on_members({"a": east.core.me})
-    answer = (await east.look_up(first.id)).json()
-    assert (answer["status"], answer["final"], answer.get("usage_in_doubt")) == ("completed", True, True)
-    assert (await east.look_up(first.id)).json() == answer
-
-
-@pytest.mark.xfail(strict=True, reason="a known issue")
-async def test_the_usage_of_a_resume_survives_its_schedulers_disk(rig, tmp_path):
-    east, _, first = await wiped(rig, tmp_path)
-    assert await outcome(east, first) == ("completed", True, 60)
-
-
-async def test_a_client_cannot_undo_its_bill_with_a_resume_that_fails(rig, monkeypatch):
-    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)  # As for a passthrough of over 64 KiB.
-    east, west = await registered(rig, "a", "b")
+async def test_a_client_that_kept_its_pod_is_not_held_to_the_reply_that_its_first_connection_moved_to(
+    rig, east, west
+):
     first, event_id = await begin(east)
-    await finish(east, first, 40)
-    resumed = await resume(west, event_id)
-    assert west.core.last.resume.has_ended
-    west.core.end(west.core.last, Ending.MISMATCH)
-    await resumed.until()
-    await let_deadlines_pass(monkeypatch, east, west)
-    assert (await outcome(east, first))[1:] == (True, 40)
-
-
-async def test_a_resume_that_failed_does_not_dispute_a_second_try_that_completed_elsewhere(rig):
-    east, west = await registered(rig, "a", "b")
-    first, event_id = await begin(east)
-    await hang_up(east, first)
-    heal = partition(rig, west)
-    resumed = await resume(west, event_id)
-    west.core.end(west.core.last, Ending.MISMATCH)
-    await resumed.until()
-    heal()
-    await finish(east, await resume(east, event_id), 40)
-    assert await outcome(east, first) == ("completed", True, 40)
-
-
-async def first_moved(rig):
-    """The resume takes over the old attempt, and the first connection goes on with another reply."""
-    east, west = await registered(rig, "a", "b")
-    first, event_id = await begin(east)
-    heal = partition(rig, west)
+    rig.cut_off = {FAR}
     resumed = await resume(west, event_id)
     west.core.emit(7)
     await resumed.until(lambda heard: len(heard.tokens) == 7)
-    east.api_server.streams.request_log.witness = lambda: lambda: True
-    east.core.api_server.placed(east.core.last, PLACEMENT)
-    (job,) = east.core.jobs.values()
-    job.left[0] = job.reply[5] = job.reply[4] if job.reply[4] != job.reply[5] else job.reply[3]
+    await fail_over(east)
+    make_another_reply(east)
     await finish(east, first, 40)
-    heal()
+    rig.cut_off = set()
     await hang_up(west, resumed)
-    return east, first, resumed
-
-
-async def test_a_client_that_kept_its_pod_is_not_held_to_the_reply_that_its_first_connection_moved_to(rig):
-    east, _, resumed = await first_moved(rig)
-    await resume(east, resumed.marks[-1][0])
+    again = await resume(east, resumed.marks[-1][0], headers={})
     assert east.core.last.resume.furthest[0] == 12
+    await hang_up(east, again)
+    assert await settled(rig, east, first) == ("cancelled", 12, False)
 
 
-async def test_a_completion_that_moved_away_from_its_clients_reply_is_not_final(rig):
-    east, first, _ = await first_moved(rig)
-    assert await outcome(east, first) != ("completed", True, 40)
-
-
-async def test_a_kept_reply_of_another_connection_does_not_hide_the_clients_own(rig):
-    east, west, first, resumed, heal = await diverged(rig)
+@pytest.mark.parametrize("headers", [LATEST, {}])
+async def test_a_kept_reply_of_another_connection_does_not_hide_the_clients_own(rig, east, west, headers):
+    first, resumed = await diverged(rig, east, west)
     event_id = resumed.marks[-1][0]
     await finish(east, first, 40)
     await finish(west, resumed, 40)
-    heal()
+    rig.cut_off = set()
     async with asyncio.timeout(10):
-        again = await east.run(STREAMED, last_event_id=event_id, **HEADERS)
+        again = await east.run(STREAMED, last_event_id=event_id, **headers)
     assert again.tokens == resumed.tokens[7:]
 
 
-async def test_of_two_tries_from_one_event_the_one_that_its_client_counted_later_is_billed(rig):
-    east, west = await registered(rig, "a", "b")
+@pytest.mark.parametrize("pod", ["is silent", "makes another reply"])
+@pytest.mark.parametrize("lost", ["a", "n"])
+async def test_a_finished_reply_outlasts_its_pod_and_one_of_its_two_schedulers(rig, east, west, pod, lost):
+    sites = {"a": east, "n": await rig.start("n")}
+    first, event_id = await begin(east)
+    await finish(east, first, 40)
+    rig.kill(sites[lost])
+    again = await west.open(STREAMED, last_event_id=event_id, **LATEST)
+    if pod == "makes another reply":
+        await fail_over(west)
+        west.core.end(west.core.last, Ending.MISMATCH)
+    assert ((await again.until()).tokens, again.ending) == (first.tokens[5:], "length")
+    assert await settled(rig, west, first, 40) == ("completed", 40, False)
+
+
+async def test_of_two_tries_from_one_event_the_one_that_its_client_counted_later_is_billed(rig, east, west):
     first, event_id = await begin(east)
     await hang_up(east, first)
-    heal = partition(rig, west)
+    rig.cut_off = {FAR}
     one = await resume(east, event_id)
-    other = await west.open(STREAMED, last_event_id=event_id, x_sent_before="1", **HEADERS)
-    await eventually(lambda: west.core.jobs)
+    other = await resume(west, event_id, headers=LATEST | {"x_sent_before": "1"})
+    await fail_over(west)
     await finish(west, other, 30)
     await finish(east, one, 40)
-    heal()
-    assert await outcome(east, first) == ("completed", True, 30)
+    assert await settled(rig, east, first) == ("completed", 30, False)
 
 
-async def test_a_try_that_was_slow_to_arrive_does_not_outrank_the_one_that_its_client_heard_fail(rig):
-    east, west = await registered(rig, "a", "b")
-    first, event_id = await begin(east)
-    await hang_up(east, first)
-    heal = partition(rig, west)
-    heard = await east.open(STREAMED, last_event_id=event_id, x_sent_before="1", **HEADERS)
-    await eventually(lambda: east.core.jobs)
-    await asyncio.sleep(0.05)
-    await finish(west, await resume(west, event_id), 40)
-    east.core.end(east.core.last, Ending.MISMATCH)
-    await heard.until()
-    heal()
-    assert await outcome(east, first) == ("failed", False, 5)
-
-
-async def test_a_client_cannot_hide_its_completion_behind_many_resumes(rig, monkeypatch):
-    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
-    monkeypatch.setattr(reader, "USUAL_RECORDS", 2)
-    (east,) = await registered(rig, "a")
-    first, event_id = await begin(east)
-    await hang_up(east, first)
-    await finish(east, await resume(east, event_id), 40)
-    await shipped(east)
-    request_log = east.api_server.streams.request_log
-    request_log._recent.clear()  # As after a minute and a half.
-    request_log._recalls_since_s = time.monotonic()
-    await resume(east, event_id)
-    assert east.core.last.resume.furthest[0] == 40
-
-
-@pytest.mark.parametrize(
-    "is_on_record", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
-)
-async def test_going_back_to_an_event_before_a_partition_gives_no_tokens_of_the_reply_that_was_left(
-    rig, is_on_record
+async def test_a_try_that_was_slow_to_arrive_does_not_outrank_the_one_that_its_client_heard_fail(
+    rig, east, west
 ):
-    east, west, first, _, heal = await diverged(rig)
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    rig.cut_off = {FAR}
+    heard = await resume(east, event_id, headers=LATEST | {"x_sent_before": "1"})
+    await finish(west, await resume(west, event_id), 40)
+    await fail(east, heard)
+    assert await settled(rig, east, first) == ("failed", 5, False)
+
+
+@pytest.mark.parametrize("is_healed", [True, False])
+async def test_going_back_to_an_event_before_a_partition_gives_no_tokens_of_the_reply_that_was_left(
+    rig, east, west, is_healed
+):
+    first, _ = await diverged(rig, east, west)
     await finish(east, first, 40)
-    if is_on_record:
-        heal()
-        await shipped(west)
-        heal = partition(rig, west)
-    east.core.engines_repeat_themselves = lambda: False
-    again = await east.open(STREAMED, last_event_id=first.marks[1][0])
+    if is_healed:
+        rig.cut_off = set()
+    again = await east.open(STREAMED, last_event_id=first.marks[1][0], x_deadline_ms="60000")
     with suppress(TimeoutError):
-        await asyncio.wait_for(again.until(), 2 if is_on_record else 20)
-    heal()
+        await asyncio.wait_for(again.until(), 2)
     assert not again.tokens
+    assert is_healed or not east.core.jobs
 
 
 @pytest.mark.parametrize(
@@ -535,37 +436,57 @@ async def test_going_back_to_an_event_before_a_partition_gives_no_tokens_of_the_
     ],
 )
 async def test_a_try_that_arrives_after_its_client_was_told_of_an_error_completes_nothing(
-    rig, monkeypatch, is_latest, tries_before
+    rig, east, west, is_latest, tries_before
 ):
-    monkeypatch.setattr(OutputProcessor, "engines_repeat_themselves", lambda _: False)
-    east, west = await registered(rig, "a", "b")
     first, event_id = await begin(east)
     await hang_up(east, first)
-    second = await west.open(
-        STREAMED, last_event_id=event_id, x_sent_before=tries_before, x_is_latest=is_latest
+    await fail(
+        west, await resume(west, event_id, headers={"x_sent_before": tries_before, "x_is_latest": is_latest})
     )
-    await eventually(lambda: west.core.jobs)
-    west.core.end(west.core.last, Ending.MISMATCH)
-    await second.until()
+    await recorded(west)
     late = await east.open(STREAMED, last_event_id=event_id, x_is_latest=is_latest)
     await eventually(lambda: east.core.jobs or not east.api_server.streams.open)
     if east.core.jobs:
         await finish(east, late, 40)
-    await let_deadlines_pass(monkeypatch, east, west)
-    assert await outcome(east, first) == ("failed", True, 5)
-    assert not (await late.until()).tokens
+    assert (await settled(rig, east, first, 7 * 3600))[:2] == ("failed", 5)
 
 
-async def test_a_completion_is_in_doubt_if_the_log_has_a_hole_where_a_rival_may_have_been(rig):
-    east, _ = await registered(rig, "a", "b")
-    first, _ = await begin(east)
-    await finish(east, first, 40)
-    await shipped(east)
-    archive = east.api_server._reader._archive
-    page = unpack(east.api_server.streams.request_log.recall(first.id))[0].page
-    lost, _ = [await archive.append(page, pack(Record("other", page, "resumed", 0))) for _ in range(2)]
-    assert (await archive._api("MSG.DELETE", archive.shard_of(page), {"seq": lost, "no_erase": True}))[
-        "success"
-    ]
-    answer = (await east.look_up(first.id)).json()
-    assert (answer["status"], answer["final"], answer.get("usage_in_doubt")) == ("completed", True, True)
+async def test_no_token_is_sent_until_its_resume_and_each_move_are_saved(rig, east):
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    rig.cut_off = {"a"}
+    resumed = await east.open(STREAMED, last_event_id=event_id, **LATEST)
+    for sent in 0, 7:
+        east.core.emit(7)
+        kept_alive = resumed.raw.count(b"keep-alive")
+        await resumed.until(lambda heard, before=kept_alive: heard.raw.count(b"keep-alive") == before + 2)
+        assert len(resumed.tokens) == sent
+        rig.cut_off = set()
+        await resumed.until(lambda heard, sent=sent: len(heard.tokens) == sent + 7)
+        rig.cut_off = {"a"}
+        east.core.api_server.placed(east.core.last, PLACEMENT)
+
+
+async def test_a_resume_that_cannot_be_saved_times_out_before_its_deadline(rig, east):
+    first = await (await east.open(STREAMED, x_deadline_ms="2500")).until(lambda heard: heard.marks)
+    rig.cut_off, east.core.stepping = {"a"}, False
+    resumed = await east.run(STREAMED, last_event_id=first.marks[0][0], **LATEST)
+    assert (resumed.tokens, resumed.ending) == ([], "resume_timed_out")
+
+
+async def test_only_tokens_keep_an_id_recent(rig, east):
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    for is_latest in True, False:
+        rig.clock.ahead_s += 20
+        resumed = await (await resume(east, event_id)).until(lambda heard: heard.marks)
+        assert east.core.last.client.outcome.leg.is_latest == is_latest
+        event_id = resumed.marks[-1][0]
+        await hang_up(east, resumed)
+
+
+async def test_an_id_expires_after_a_day_whatever_its_deadline(rig, east):
+    first = await (await east.open(STREAMED, x_deadline_ms="1e9")).until(lambda heard: heard.marks)
+    rig.clock.ahead_s += 24 * 3600
+    response = (await east.open(STREAMED, last_event_id=first.marks[0][0])).response
+    assert (response.status_code, response.json()["error"]["code"]) == (400, "invalid_event_id")

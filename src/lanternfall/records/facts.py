@@ -131,6 +131,11 @@ class Fact(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
     keeper: str = ""  # Of a completion: the second scheduler that was given the reply, if any.
 
     @property
+    def is_last_word(self) -> bool:
+        """Whether it told its client that the request failed. A resume's timeout leaves that open."""
+        return self.ending == "failed" and self.reason != "deadline_exceeded"
+
+    @property
     def kind(self) -> Literal["open", "move", "end"]:
         return "end" if self.ending else "move" if self.step else "open"
 

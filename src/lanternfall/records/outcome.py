@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from lanternfall.records.facts import Fact, Resumes
 
 Status = Literal["completed", "failed", "cancelled", "unknown"]
-_TIMED_OUT = "deadline_exceeded"  # A resume's client is then told that the request may have completed.
 
 
 class Outcome(Struct, frozen=True, gc=False):
@@ -90,8 +89,7 @@ def outcome(facts: Iterable[Fact]) -> Outcome:
 def _has_rival(winner: Fact, legs: list[Fact]) -> bool:
     """Whether the client may have had more tokens, another reply or an error in place of this completion."""
     return any(leg.position > winner.position for leg in legs) or any(
-        leg.branch not in (winner.branch, None)
-        or (leg.is_latest and leg.ending == "failed" and leg.reason != _TIMED_OUT)
+        leg.branch not in (winner.branch, None) or (leg.is_latest and leg.is_last_word)
         for leg in legs
         if leg.rank >= winner.rank
     )

@@ -13,7 +13,7 @@ from lanternfall.records.outcome import latest_rank, legs_of, standing, with_fir
 
 
 class Refusal(Enum):
-    OVERTAKEN = auto()  # Its client has since resumed from a later event, and said that it had no more.
+    OVERTAKEN = auto()  # Its client has since sent another try, which was latest or was told of a failure.
     UNSETTLED = auto()  # Open legs may be sending tokens that no one pod can hand over. They may yet end.
 
 
@@ -45,6 +45,8 @@ def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: boo
     # A first leg that is not on record has not moved, or its move would be.
     open_attempts = {leg.attempt if leg.leg else leg.attempt or 0 for leg in open_legs} - {None}
     completion = _completion_among(others)
+    if not completion and any(leg.rank > own.rank and leg.is_last_word for leg in others):
+        return Refusal.OVERTAKEN
     source = token.stem.attempt
     candidates = [(source.number if source else 0, source.branch if source else 0, token.stem.plan)]
     for leg in sorted(others, key=lambda leg: (leg is completion, leg.position, leg.rank)):
