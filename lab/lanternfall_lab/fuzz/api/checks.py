@@ -3,7 +3,9 @@
 Each breach begins with the name of its check.
 """
 
+from collections import Counter
 from collections.abc import Iterator
+from datetime import datetime
 from typing import Any, NamedTuple
 
 from lanternfall.protocol import reference
@@ -14,6 +16,14 @@ Answer = dict[str, Any]
 _TIMED_OUT = ("deadline_exceeded", "resume_timed_out")
 _NO_ERROR = ("completed", "left", "refused", "lost")
 _RECOVERY_S = 12.0
+_TOTALS = (
+    "requests",
+    "prompt_tokens",
+    "cached_tokens",
+    "completion_tokens",
+    "requests_in_doubt",
+    "waived_requests",
+)
 
 
 class Trouble(NamedTuple):
@@ -34,8 +44,53 @@ def replies_to(client: Client) -> list[list[int]]:
     return [text[len(prompt) :] for text in world.texts[prompt[0]]]
 
 
-def judge(client: Client, trouble: Trouble) -> list[str]:
-    return [*_tokens(client), *_ending(client, trouble), *_look_ups(client), *_final(client, trouble)]
+def judge(client: Client, trouble: Trouble, *, is_late: bool = False) -> list[str]:
+    """`is_late` says that the request had no final answer some seconds after its deadline."""
+    breaches = [*_tokens(client), *_ending(client, trouble), *_look_ups(client), *_final(client, trouble)]
+    if is_late and not _may_be_in_doubt(client, trouble):
+        breaches.append("unsettled: it had no final answer soon after its deadline, though nothing was lost")
+    return breaches
+
+
+def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
+    """The exported totals are the sums of the final answers, by hour of arrival, tenant and model."""
+    expected: Counter[tuple[float, str, str, str]] = Counter()
+    for final in finals:
+        counts = {"waived_requests": 1}
+        if not final.get("waived"):
+            counts = {name: final["usage"][name] for name in ("prompt_tokens", "completion_tokens")}
+            counts["cached_tokens"] = final["usage"]["prompt_tokens_details"]["cached_tokens"] or 0
+            counts |= {"requests": 1, "requests_in_doubt": bool(final.get("usage_in_doubt"))}
+        hour_s = final["created"] // 3600 * 3600
+        expected.update({(hour_s, final["tenant"], final["model"], name): counts[name] for name in counts})
+    exported: Counter[tuple[float, str, str, str]] = Counter()
+    for row in rows:
+        hour_s = datetime.fromisoformat(row["hour"]).timestamp()
+        exported.update({(hour_s, row["tenant"], row["model"], name): row[name] for name in _TOTALS})
+    for key in sorted((exported - expected) + (expected - exported)):
+        yield f"usage: {key} is exported as {exported[key]}, and its final answers add up to {expected[key]}"
+
+
+def calls(clients: list[Client], finals: list[Answer]) -> Iterator[str]:
+    """Of a client's tries, one completion is billed. No two clients have prompts of one length."""
+    for client in clients:
+        tries = [final for final in finals if final["usage"]["prompt_tokens"] == len(client.body["prompt"])]
+        completed = [final for final in tries if final["status"] == "completed"]
+        billed = [final["id"] for final in completed if not final.get("waived")]
+        if len(billed) != min(len(completed), 1):
+            yield f"billed: of {len(completed)} completed tries of one call, these are billed: {billed}"
+        if any(final.get("waived") for final in tries) and not billed:
+            yield f"billed: {client.id} has a try that is waived, and none that completed"
+        if any(final["tenant"] != client.tenant for final in tries):
+            yield f"billed: {client.id} is on another tenant's bill"
+        if client.ending == "completed" and client.id not in {final["id"] for final in tries}:
+            yield f"billed: {client.id} was received whole, and is on no bill"
+
+
+def _may_be_in_doubt(client: Client, trouble: Trouble) -> bool:
+    # Without a count of its tries, nobody can tell which of two resumes a client went on to read.
+    may_have_rivals = trouble.calm_from_s and client.habit is not Habit.OURS and client.habit.resumes
+    return bool(trouble.has_lost_facts or may_have_rivals or client.ending in _TIMED_OUT)
 
 
 def _tokens(client: Client) -> Iterator[str]:
@@ -93,9 +148,7 @@ def _final(client: Client, trouble: Trouble) -> Iterator[str]:
     if final["usage"] and final["usage"]["prompt_tokens"] != len(client.body["prompt"]):
         yield "untrue: the record has another prompt"
     if final.get("usage_in_doubt"):
-        # Without a count of its tries, nobody can tell which of two resumes a client went on to read.
-        may_have_rivals = trouble.calm_from_s and client.habit is not Habit.OURS and client.habit.resumes
-        if not (trouble.has_lost_facts or may_have_rivals or client.ending in _TIMED_OUT):
+        if not _may_be_in_doubt(client, trouble):
             yield "doubt: the final answer is in doubt, though nothing was lost"
         if client.ending == "completed" and status in ("failed", "cancelled"):
             yield f"untrue: a reply that was received whole is on record as {status}"

@@ -77,6 +77,10 @@ class Client:
     def answers(self) -> list[dict[str, Any]]:
         return [each.answer for each in self.look_ups if each.status == 200]
 
+    @property
+    def is_final(self) -> bool:
+        return any(answer["final"] for answer in self.answers)
+
     def lose_path(self, *, only_if_cut_off: bool) -> None:
         if self._reading and not self._reading[1].expired():
             scheduler, timeout = self._reading
@@ -213,8 +217,7 @@ class Client:
 
     async def keep_looking_up(self) -> None:
         while True:
-            is_final = any(answer["final"] for answer in self.answers)
-            await asyncio.sleep(self.rng.uniform(0, 30 if is_final else 4))
+            await asyncio.sleep(self.rng.uniform(0, 30 if self.is_final else 4))
             await self.look_up()
 
 

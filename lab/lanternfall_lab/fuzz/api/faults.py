@@ -5,6 +5,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from random import Random
 
+from lanternfall.records.trios import planned_trios
 from lanternfall_lab.emulation.events import Kill, Partition, Pause
 from lanternfall_lab.fuzz.api.checks import Trouble
 from lanternfall_lab.fuzz.api.clients import Client
@@ -12,6 +13,7 @@ from lanternfall_lab.fuzz.api.world import STORE, World
 from lanternfall_lab.sim.network import Mischief
 
 _MAX_LATE_S = 3.0
+_DRAIN_S = 3.0  # Beyond the time that streams are given.
 _RESTART_S = 3.0  # From the end of a fault to its node serving again.
 
 Fault = Callable[[float], Awaitable[None]]  # Given how long it lasts.
@@ -24,11 +26,14 @@ class Faults:
         self._world = world
         self._clients = clients
         self._rng = rng
+        self._recorders = [name for trio in planned_trios(world.fleet) for name in trio.recorders]
         self._has_wrong_clock = False
+        self._bad_disk = ""
 
     def kinds(self) -> list[Fault]:
         kinds: list[Fault] = [self._split, self._split, self._crash, self._crash, self._pause, self._cut]
         kinds += [self._garble, self._stop_store, self._set_clock, self._lose_pod, self._lose_disk]
+        kinds += [self._stall_disk, self._drain]
         return kinds + [self._partition] * 2 * bool(self._world.fleet.links)
 
     async def run(self, seconds: float) -> None:
@@ -107,9 +112,35 @@ class Faults:
         self._world.faults.strike(name, Kill(for_s=for_s))
 
     async def _lose_disk(self, for_s: float) -> None:
-        for name in self._pick("scheduler")[:1]:
-            self._kill(name, for_s)
-            self._world.wipe(name)
+        """Only one recorder's disk goes bad in a run, and never a lone recorder's: that is all that is promised."""
+        world, rng = self._world, self._rng
+        name = self._bad_disk = self._bad_disk or rng.choice(self._recorders)
+        is_old = rng.random() < 0.5
+        files = dict(world.disks[name].files) if is_old else {}
+        await asyncio.sleep(age_s := is_old * rng.uniform(0, for_s))
+        if len(self._recorders) > 1 and world.host(name).alive:
+            self._kill(name, for_s - age_s)
+            self._note(f"gives it a disk from {age_s:.2f} s ago" if is_old else "gives it an empty disk", 0)
+            world.disks[name].files = files
+
+    async def _stall_disk(self, for_s: float) -> None:
+        name, state = self._rng.choice(self._recorders), self._rng.choice(("is_full", "is_stalled"))
+        self._note(f"the disk of {name} {state}", for_s)
+        setattr(self._world.disks[name], state, True)
+        await asyncio.sleep(for_s)
+        setattr(self._world.disks[name], state, False)
+
+    async def _drain(self, for_s: float) -> None:
+        world = self._world
+        if for_s > _DRAIN_S and (
+            names := [name for name in self._pick("scheduler") if name in world.servers]
+        ):
+            self._note(f"drains {names[0]}", for_s)
+            self.trouble = self.trouble._replace(has_lost_facts=True)  # It may be cut off as it stops.
+            host = world.host(names[0])
+            await world.drain(names[0], self._rng.uniform(0, for_s - _DRAIN_S))
+            if world.host(names[0]) is host:
+                await world.restart(names[0])
 
     async def _pause(self, for_s: float) -> None:
         names = self._pick("scheduler", "link", "controller", "decode")

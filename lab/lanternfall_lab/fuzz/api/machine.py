@@ -3,7 +3,6 @@
 The replacements hold for the whole process, so one world runs at a time.
 """
 
-import asyncio
 import os
 import random
 import sys
@@ -12,6 +11,7 @@ from base64 import b64decode
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import cache
+from types import SimpleNamespace
 from typing import Any
 from unittest.mock import patch
 
@@ -24,10 +24,8 @@ from lanternfall.api.http.orphans import Orphans
 from lanternfall.api.intake import Preprocessor
 from lanternfall.api.prompt import tokenizer
 from lanternfall.api.reply import delivery
-from lanternfall.api.request_log import wal, writer
 from lanternfall.engine.remote import leases
 from lanternfall.engine.remote.lease_meter import LeaseMeter
-from lanternfall.runtime.process import DiskThread
 from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
 
 _escape_vocabulary = cache(vars(delivery)["escape_vocabulary"])
@@ -64,10 +62,6 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         (connection, "_unsent_bytes", lambda _: 0),
         (Orphans, "adopt", lambda *_: None),
         (server, "listen", _listen_nowhere),
-        (DiskThread, "__init__", lambda _: None),
-        (DiskThread, "run", _on_disk),
-        (wal, "_sync", lambda _: None),
-        (writer, "_write_time", lambda *_: None),
         (aiohttp, "TCPConnector", lambda **_: Connector(limit=0, force_close=True)),
         (web.TCPSite, "start", _listen_nowhere),
         (web.AppRunner, "addresses", [("engine", 0)]),
@@ -88,13 +82,8 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         yield
 
 
-async def _listen_nowhere(*_: Any) -> tuple[None, int]:
-    return None, 0
-
-
-async def _on_disk(_: DiskThread, function: Callable[..., Any], *args: Any) -> Any:
-    await asyncio.sleep(0.002)
-    return function(*args)
+async def _listen_nowhere(*_: Any) -> tuple[Any, int]:
+    return SimpleNamespace(close=lambda: None), 0
 
 
 async def _see_the_whole_lease(meter: LeaseMeter) -> None:

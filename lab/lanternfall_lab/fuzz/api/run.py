@@ -12,8 +12,10 @@ from msgspec.structs import replace
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Link, Region
 from lanternfall.config.objectives import Objectives
+from lanternfall.records.facts import decode_facts
+from lanternfall.records.log import Kind
 from lanternfall_lab.fuzz.api import checks
-from lanternfall_lab.fuzz.api.clients import Client, Habit
+from lanternfall_lab.fuzz.api.clients import Client, Habit, look_up
 from lanternfall_lab.fuzz.api.faults import Faults
 from lanternfall_lab.fuzz.api.world import TENANTS, World, engine_url
 from lanternfall_lab.fuzz.run import HUNG_CPU_S, SeedReport, cpu_limit
@@ -26,7 +28,11 @@ _ALLOWED_S = 40.0
 _TOKEN_S = 0.25
 _MAX_TOKENS = 40
 _CALM_SHARE = 0.1  # Of seeds have no fault, so that nothing excuses an error or a doubt.
-_SETTLES_WITHIN_S = 10.0
+_SETTLES_WITHIN_S = 12.0  # Of a request's deadline, unless something about it is lost.
+# A doubt is settled after six hours, and recorders then get ten minutes to ship.
+_SKIPS_S = (7 * 3600, 15 * 60)
+_SKIP_TAKES_S = 5.0
+_COUNTED_WITHIN_S = 12
 
 
 def draw_fleet(rng: Random, *, has_real_engines: bool) -> Fleet:
@@ -103,14 +109,56 @@ async def _story(report: SeedReport, world: World) -> None:
             group.create_task(faults.run(_FAULTS_S))
         for client in clients:
             group.create_task(client.run(rng.uniform(0, _FAULTS_S / 2)))
-    await asyncio.sleep(max(client.deadline_s for client in clients) + _SETTLES_WITHIN_S - time.monotonic())
+    await _settle(world, clients)
     for task in looking:
         task.cancel()
+    late = [client for client in clients if client.id and not client.is_final]
+    finals = await _read_all_finals(world, rng)
     await asyncio.gather(*(client.look_up() for client in clients))
     for client in clients:
-        _note(report, client, checks.judge(client, faults.trouble))
+        _note(report, client, checks.judge(client, faults.trouble, is_late=client in late))
+    report.breaches += await _check_bills(world, clients, finals)
+    report.seen["waived"] += sum(bool(final.get("waived")) for final in finals)
     if over := world.emulation.limit_violations:
         report.breaches.append(f"over: a memory or link limit, {over} times")
+
+
+async def _settle(world: World, clients: list[Client]) -> None:
+    """Waits until each client has a final answer, or should have."""
+    until_s = max(client.deadline_s for client in clients) + _SETTLES_WITHIN_S
+    while (
+        waiting := [each for each in clients if each.id and not each.is_final]
+    ) and time.monotonic() < until_s:
+        await asyncio.sleep(min(4, until_s - time.monotonic()))
+        await asyncio.gather(*(client.look_up() for client in waiting))
+
+
+async def _read_all_finals(world: World, rng: Random) -> list[checks.Answer]:
+    """Lets hours pass if it must. It returns every request's answer, since a client never hears of some tries."""
+    answers: dict[str, checks.Answer] = {}
+    for skip_s in (0, *_SKIPS_S):
+        if skip_s:
+            world.skip_time(skip_s)
+            await asyncio.sleep(_SKIP_TAKES_S)
+        pages = [entries for (kind, _), entries in world.store.pages.items() if kind is Kind.FACTS]
+        facts = (fact for entries in pages for entry in entries for fact in decode_facts(entry.body))
+        tenants = {fact.request.id: fact.tenant for fact in facts if fact.request.id not in answers}
+        found = await asyncio.gather(*(look_up(world, rng, *each) for each in tenants.items()))
+        finals = {each.answer["id"]: each.answer for each in found if each and each.answer.get("final")}
+        answers |= finals
+        if len(finals) == len(tenants):
+            return list(answers.values())
+    raise AssertionError(f"unsettled: {sorted(tenants.keys() - answers.keys())} never became final")
+
+
+async def _check_bills(world: World, clients: list[Client], finals: list[checks.Answer]) -> list[str]:
+    for _ in range(_COUNTED_WITHIN_S):
+        calls = [world.call(world.schedulers[0], "GET /v1/usage", {}, key=tenant.name) for tenant in TENANTS]
+        rows = [row for call in calls for row in (await call.json())["data"]]
+        if not (breaches := list(checks.usage(rows, finals))):
+            break
+        await asyncio.sleep(1)
+    return [*breaches, *checks.calls(clients, finals)]
 
 
 def _note(report: SeedReport, client: Client, breaches: list[str]) -> None:

@@ -7,15 +7,11 @@ a coroutine that runs outside the cluster, beside the engines, and plays its cli
 import asyncio
 import logging
 import random
-import shutil
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import ExitStack
 from functools import partial
 from hashlib import sha256
-from itertools import count
-from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Any, TypeVar, cast
 
 from lanternfall.api.http.connection import HttpConnection
@@ -28,14 +24,17 @@ from lanternfall.config.tenants import Tenant
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO, Role, engine_urls
+from lanternfall.records.memory import MemoryLog, MemoryStore, MemoryTable
+from lanternfall.records.service import Records
+from lanternfall.records.settling import SETTLING_ROLES, Progress, settle_own_share
 from lanternfall.runtime.cores import Cores
-from lanternfall.runtime.process import CrashNote
+from lanternfall.runtime.store import StoreAway
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.emulation import fake_vllm
 from lanternfall_lab.emulation.fake_vllm import FakeVllm
+from lanternfall_lab.emulation.memory_disk import MemoryDisk, Platter
 from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
 from lanternfall_lab.fuzz.api.machine import virtual_machine
-from lanternfall_lab.fuzz.api.old_log import StoreStandIn
 from lanternfall_lab.fuzz.api.pipes import Exchange, Pipe
 from lanternfall_lab.fuzz.stage import off_the_wire
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
@@ -49,6 +48,8 @@ STORE = "store"  # Its name in a partition.
 TENANTS = tuple(Tenant(name=name, key_sha256=(sha256(name.encode()).hexdigest(),)) for name in ("ada", "bob"))
 _READY_S = 5.0
 _AUDIT_S = 5.0
+_STORE_TIMEOUT_S = 1.0
+_DRAIN_RECORDS_S = 2.0
 
 
 def fleet_of_engines(profile: Profile | None = None) -> Fleet:
@@ -82,15 +83,15 @@ class World:
         self.outside = LoopHost(Member("outside", "world", "", 0), self.clock, self._send, random.Random(0))
         self.far_side: set[str] = set()  # The nodes, and perhaps the store, that are cut off from the rest.
         self.wall_errors_s: dict[str, float] = {}  # By node. They outlast a restart.
-        self.store_trip_s = 0.002
+        self.store_delay_s = 0.0  # Each way, on top of the links'.
         self.servers: dict[str, ApiServer] = {}
         self.engines = [FakeVllm() for _ in engine_urls(fleet)]
         # Each prompt with the whole reply that an engine set out to make, by its first token.
         self.texts: dict[int, list[list[int]]] = defaultdict(list)
         self.errors: list[str] = []  # Exceptions that a node survived.
-        self.stored: dict[str, list[tuple[int, bytes]]] = defaultdict(list)
-        self.sequence = count(1)
-        self._crash_notes = defaultdict[str, CrashNote](CrashNote)
+        self.store = MemoryStore()
+        self.records: dict[str, Records] = {}
+        self.disks = defaultdict[str, Platter](Platter)
         self._seed = seed
         self._hosts = [self.outside]  # Dead ones too.
         self._pipes = defaultdict[str, list[Pipe]](list)
@@ -130,7 +131,6 @@ class World:
             return await story(self)
 
         with ExitStack() as stack:
-            self._folder = Path(stack.enter_context(TemporaryDirectory()))
             stack.enter_context(virtual_machine(self._seed, self.outside, self._dial_engine))
             logging.root.addHandler(handler := _ExceptionLog(self.errors))
             stack.callback(self._close, handler)
@@ -156,9 +156,12 @@ class World:
         url = engine_urls(self.fleet).get(host.me.name)
         build = cast(Build, partial(vllm_pod, url=url) if url else Cores().for_role(role))
         node: Node = host.enter(build, io, config)
-        jobs: list[Callable[[], Any]] = []
+        records = self.records[host.me.name] = host.enter(self._records_of, host, node)
+        jobs: list[Callable[[], Any]] = [records.run]
+        if role in SETTLING_ROLES:
+            jobs.append(partial(settle_own_share, node, records.log, records.usage_table, Progress()))
         if isinstance(node, Scheduler):
-            jobs.append(partial(self._serve, host, host.enter(self._api_server, host, node)))
+            jobs.append(partial(self._serve, host, host.enter(ApiServer, node, records)))
         elif url:
             pod: Any = node
             jobs.append(partial(pod.engine.watch, pod.reporter.send_status))
@@ -167,7 +170,7 @@ class World:
         def start() -> None:
             start_core()
             for job in jobs:
-                host.loop.create_task(job())
+                host.loop.create_task(job()).add_done_callback(asyncio.Task.result)
 
         # The simulator calls these directly.
         vars(node).update(
@@ -177,10 +180,16 @@ class World:
         )
         return node
 
-    def _api_server(self, host: LoopHost, scheduler: Scheduler) -> ApiServer:
-        name = host.me.name
-        store: Any = StoreStandIn(self, host)
-        return ApiServer(scheduler, store, self._folder / name, self._crash_notes[name])
+    def _records_of(self, host: LoopHost, node: Node) -> Records:
+        async def trip() -> None:
+            round_trip_s = self.cluster.store.round_trip_s(host.me.region)
+            if round_trip_s is None or not self.can_reach(host.me.name, STORE):
+                await asyncio.sleep(_STORE_TIMEOUT_S * host.rng.random())
+                raise StoreAway
+            await asyncio.sleep(self.store_delay_s + round_trip_s * host.rng.uniform(0.5, 0.7))
+
+        disk = MemoryDisk(self.disks[host.me.name], lambda: host.alive)
+        return Records(node, MemoryLog(self.store, trip), MemoryTable(self.store, trip), lambda _: disk)
 
     async def _serve(self, host: LoopHost, server: ApiServer) -> None:
         await server.wait_until_connected()
@@ -215,12 +224,6 @@ class World:
     def can_reach(self, one: str, other: str) -> bool:
         return (one in self.far_side) == (other in self.far_side)
 
-    def reaches_store(self, host: Host) -> bool:
-        return (
-            self.can_reach(host.me.name, STORE)
-            and self.cluster.store.round_trip_s(host.me.region) is not None
-        )
-
     def break_cut_links(self) -> None:
         """Tells schedulers of the pods that they cannot reach, as when connections time out for good."""
         for name in self.servers:
@@ -243,7 +246,27 @@ class World:
             pipe.abort()
 
     def wipe(self, name: str) -> None:
-        shutil.rmtree(self._folder / name, ignore_errors=True)
+        self.disks[name].files = {}
+
+    def skip_time(self, seconds: float) -> None:
+        """Puts every node's clocks forward, as if all the machines had been suspended for that long."""
+        for name in self.cluster.hosts:
+            self.host(name).skew_s += seconds
+            self.host(name).wall_error_s += seconds
+
+    async def drain(self, name: str, within_s: float) -> None:
+        """Stops a scheduler as SIGTERM does. It returns once the process has ended, in that way or another."""
+
+        async def stop(server: ApiServer, records: Records) -> None:
+            await server.drain(within_s)
+            await records.drain(_DRAIN_RECORDS_S)
+            self.kill(name)
+
+        host = self.host(name)
+        stopping = host.loop.create_task(stop(self.servers.pop(name), self.records[name]))
+        stopping.add_done_callback(asyncio.Task.result)
+        while host.alive and not stopping.done():
+            await asyncio.sleep(0.05)
 
     async def restart(self, name: str) -> None:
         """Starts a node that was killed. For a scheduler, it returns once that serves."""
