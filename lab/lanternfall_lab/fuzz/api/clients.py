@@ -124,7 +124,7 @@ class Client:
         self.tried_s = time.monotonic()
         if not self.id:
             self.deadline_s = self.tried_s + self.allowed_s
-        in_reach = [each for each in self.world.schedulers if self.world.can_reach(self.name, each)]
+        in_reach = [each for each in sorted(self.world.servers) if self.world.can_reach(self.name, each)]
         scheduler = rng.choice(in_reach or self.world.schedulers)
         send = partial(self.world.call, scheduler, "POST /v1/completions", headers, self.body, self.tenant)
         self._note(f"asks {scheduler} from {position}, {is_latest=}")
@@ -191,7 +191,8 @@ class Client:
 
     def _take(self, event: dict[str, Any], position: int) -> int:
         if "error" in event:
-            self.ending = event["error"]["code"]
+            code = event["error"]["code"]
+            self.ending = "" if code == "scheduler_draining" else code
             return position
         if self.id not in ("", event["id"]):
             self.wrongs.append("a resume came under another id")

@@ -110,7 +110,7 @@ class HostLoop(asyncio.BaseEventLoop):
             for task in list(self._tasks):
                 task.cancel()
             while self._unwinding:
-                with suppress(Exception):
+                with suppress(Exception, asyncio.CancelledError):
                     self.host.enter(self._unwinding.popleft().fire)
 
     def __del__(self) -> None:
