@@ -13,6 +13,8 @@ import pytest
 
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.protocol.tokens import GOES_ON
+from lanternfall.records.shipping import Shipper
+from lanternfall.runtime.store import StoreAway
 from lanternfall_lab.fuzz.api import checks
 from lanternfall_lab.fuzz.api.checks import Trouble
 from lanternfall_lab.fuzz.api.clients import Client, Habit
@@ -21,7 +23,7 @@ from lanternfall_lab.fuzz.api.world import STORE, run_in_virtual_time
 CLIENTS, DEADLINE_S, FAULTS_S, TOKEN_S = 24, 50, 20, 0.2
 BODY = {"max_tokens": 80, "stream": True, "return_token_ids": True}
 AFTER_PARTITIONS = Trouble(calm_from_s=1.0)
-HABITS = [Habit.OURS, Habit.OURS, Habit.LATEST, Habit.SILENT, Habit.REWINDS, Habit.MIXES]
+HABITS = [Habit.OURS, Habit.OURS, Habit.LATEST, Habit.SILENT, Habit.REWINDS, Habit.CARELESS]
 
 
 async def cause_faults(world, clients, kinds, story):
@@ -32,7 +34,7 @@ async def cause_faults(world, clients, kinds, story):
         if kind == "partition":
             pods = rng.sample(world.pods, rng.choice([1, 2]))
             world.far_side = {name, *pods, *[STORE] * (rng.random() < 0.4)}
-            story.append(f"{time.monotonic():.2f} cuts off {sorted(world.far_side)}")
+            story.append(f"{world.clock.now_s:7.3f} s  cuts off {sorted(world.far_side)}")
             world.far_side |= {client.name for client in clients if rng.random() < 0.5}
             for client in clients:
                 client.lose_path(only_if_cut_off=rng.random() < 0.9)
@@ -43,7 +45,7 @@ async def cause_faults(world, clients, kinds, story):
             if len(kinds) > 1 and rng.random() < 0.3 and (kind := kinds[-1]) in ("kill", "wipe"):
                 await restart(world, name, kind, story)
             world.far_side = set()
-            story.append(f"{time.monotonic():.2f} heals")
+            story.append(f"{world.clock.now_s:7.3f} s  heals")
             for client in rng.sample(clients, len(clients) // 2):
                 client.lose_path(only_if_cut_off=False)
         elif kind == "engine":
@@ -53,7 +55,7 @@ async def cause_faults(world, clients, kinds, story):
 
 
 async def restart(world, name, kind, story):
-    story.append(f"{time.monotonic():.2f} {kind}s {name}")
+    story.append(f"{world.clock.now_s:7.3f} s  {kind}s {name}")
     world.kill(name)
     if kind == "wipe":
         world.wipe(name)
@@ -97,7 +99,8 @@ def judged(seed, faults):
         await asyncio.gather(running, over)
         await asyncio.gather(*map(Client.look_up, clients))
         for client in clients:
-            assert not checks.judge(client, trouble), (client.habit, client.story, told, client.answers[-1:])
+            breaches = checks.judge(client, trouble)
+            assert not breaches, "\n".join([*breaches, *sorted(told), checks.account_of(client)])
         return clients
 
     return [client for client in run_in_virtual_time(seed, story) if client.id]
@@ -211,6 +214,7 @@ def test_a_stream_goes_on_though_its_pod_answers_with_another_connections_reply(
                 client.id, bytes(16), GOES_ON, world.host(name).now_s()
             )
         assert client.tokens
+        client.deadline_s = time.monotonic() + 60
         while not client.ending:
             await client.try_once(may_break=False)
         return client
@@ -252,23 +256,26 @@ def test_a_try_that_arrives_after_the_one_that_its_client_reads_begins_no_rival(
 
 
 @pytest.mark.parametrize("late_tries", [1, 2, 3])
-def test_late_tries_that_know_only_of_each_other_are_no_part_of_the_reply(late_tries):
+@pytest.mark.parametrize("can_be_served", [False, True])
+def test_late_tries_that_know_only_of_each_other_are_no_part_of_the_reply(late_tries, can_be_served):
+    """They can be served only from a recent event, and only where they can be recorded."""
+
     async def story(world):
         client, (near, far, _) = slow_client(world, Habit.OURS), world.schedulers
         await read_from(client, far, None, 1.5 * TOKEN_S)
         proxy = Client(
             world, Random(0), Habit.OURS, client.body, tokens=list(client.tokens), events=list(client.events)
         )
-        await asyncio.sleep(40)
-        world.far_side = {far, world.pods[0]}
+        await asyncio.sleep(0 if can_be_served else 40)
+        world.far_side = {far, world.pods[0], *[STORE] * can_be_served}
         world.break_cut_links()
         await asyncio.sleep(5)
         await read_from(client, near, -1, 5, tries=late_tries)
         mark = len(proxy.events) - 1
         for tries in range(late_tries):
             await read_from(proxy, far, mark, 30 if tries == late_tries - 1 else 2, tries=tries)
-        assert (client.ending, proxy.ending) == ("", "completed")
-        assert client.tokens != proxy.tokens[: len(client.tokens)]
+        assert (client.ending, proxy.ending) == ("", "completed" if can_be_served else "")
+        assert (client.tokens[: len(proxy.tokens)] != proxy.tokens) == can_be_served
         world.far_side = set()
         await asyncio.sleep(5)
         await read_from(client, near, -1, 30)
@@ -298,7 +305,7 @@ def test_a_resume_with_little_time_to_hear_of_a_completion_cannot_undo_it(left_s
         assert await last_answer(client) == ("completed", True, len(whole))
         assert not client.wrongs
 
-    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
+    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: "")
     run_in_virtual_time(0, story)
 
 
@@ -327,14 +334,17 @@ def test_nor_can_one_from_an_earlier_event_while_the_completion_is_on_its_way(le
         assert await last_answer(client) == ("completed", True, len(whole))
         assert not client.wrongs
 
-    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: None)
+    monkeypatch.setattr(CompletedReplies, "keep", lambda *_: "")
     run_in_virtual_time(0, story)
 
 
-def test_a_restarted_scheduler_does_not_overlook_a_resume_that_it_crashed_with():
+def test_a_restarted_scheduler_does_not_overlook_a_resume_that_it_crashed_with(monkeypatch):
+    async def refuse(*_):
+        raise StoreAway
+
     async def story(world):
-        client, name, can_reach = slow_client(world, Habit.REWINDS), world.schedulers[0], world.can_reach
-        world.can_reach = lambda *ends: STORE not in ends and can_reach(*ends)
+        client, name = slow_client(world, Habit.REWINDS), world.schedulers[0]
+        monkeypatch.setattr(Shipper, "ship", refuse)  # So its facts are only on the recorders' disks.
         await read_from(client, name, None, 0.1)
         await asyncio.sleep(30)
         reading = asyncio.create_task(read_from(client, name, 0, 30, is_latest=False))
@@ -343,7 +353,7 @@ def test_a_restarted_scheduler_does_not_overlook_a_resume_that_it_crashed_with()
         await reading
         assert client.tokens and not client.ending
         await asyncio.sleep(30)  # Its pod forgets the reply.
-        world.can_reach = can_reach
+        monkeypatch.undo()
         await world.restart(name)
         await asyncio.sleep(8)
         await read_from(client, name, 0, 30, is_latest=False)

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 from lanternfall.protocol import reference
 from lanternfall_lab.fuzz.api.clients import Client, Habit
+from lanternfall_lab.fuzz.api.loop import EPOCH_S
 
 Answer = dict[str, Any]
 
@@ -50,6 +51,19 @@ def judge(client: Client, trouble: Trouble, *, is_late: bool = False) -> list[st
     if is_late and not _may_be_in_doubt(client, trouble):
         breaches.append("unsettled: it had no final answer soon after its deadline, though nothing was lost")
     return breaches
+
+
+def account_of(client: Client) -> str:
+    """Returns what the client did and the last that it was told, to go with a breach."""
+    last = client.answers[-1] if client.answers else {}
+    told = {name: last.get(name) for name in ("status", "final", "error", "usage_in_doubt", "usage")}
+    lines = [f"{client.id} {client.habit.name} {client.body}", *client.story, f"last answer: {told}"]
+    for step in last.get("timeline", ()):
+        details = [
+            str(step[name]) for name in ("event", "scheduler", "decode_pod", "reason") if step.get(name)
+        ]
+        lines.append(f"{step['at'] - EPOCH_S:7.3f} s  on record: {' '.join(details)}")
+    return "\n".join(f"    {line}" for line in lines)
 
 
 def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
@@ -157,7 +171,9 @@ def _final(client: Client, trouble: Trouble) -> Iterator[str]:
         yield "untrue: an unknown outcome is not marked as in doubt"
     if client.ending == "completed" and (status, billed) != ("completed", len(client.tokens)):
         yield "untrue: a reply that was received whole has another record"
-    if client.ending == "resume_mismatch" and status == "completed" and client.habit is not Habit.LIES:
+    # Such a resume looks like a late try, which gives way to the connection that its client had left.
+    was_overtaken = client.has_gone_back and not client.habit.counts
+    if client.ending == "resume_mismatch" and status == "completed" and not was_overtaken:
         yield "untrue: an error is on record as completed"
     if status == "completed" and billed not in map(len, _replies_received(client)):
         yield "untrue: the reply on record is not the one that was being received"

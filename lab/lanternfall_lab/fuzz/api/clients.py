@@ -30,10 +30,15 @@ class Habit(Enum):
     LATEST = "says that its event is its latest"
     SILENT = "resumes from its latest event, and does not say so"
     REWINDS = "resumes from any event"
-    MIXES = "mixes those, truthfully"
+    MIXES = "mixes those, truthfully, and counts its tries"
+    CARELESS = "mixes those, truthfully, and does not count"
     LIES = "calls any event its latest, in the hope of tokens that are not billed"
     STOCK = "streams, and cannot resume"
     WHOLE = "does not stream"
+
+    @property
+    def counts(self) -> bool:
+        return self in (Habit.OURS, Habit.MIXES)
 
     @property
     def resumes(self) -> bool:
@@ -66,6 +71,8 @@ class Client:
     tried_s: float = 0.0  # When its last try began.
     ended_s: float = 0.0
     tries: int = 0
+    has_gone_back: bool = False  # After it had said that an event was its latest.
+    _has_said_latest: bool = False
     _reading: tuple[str, asyncio.Timeout] | None = None
 
     @property
@@ -113,13 +120,15 @@ class Client:
 
     async def try_once(self, *, may_break: bool) -> None:
         rng, habit = self.rng, self.habit
-        rewinds = habit in (Habit.REWINDS, Habit.LIES) or (habit is Habit.MIXES and rng.random() < 0.4)
+        rewinds = habit in (Habit.REWINDS, Habit.LIES) or (habit in (Habit.MIXES, Habit.CARELESS) and rng.random() < 0.4)
         event = (rng.choice(self.events) if rewinds else self.events[-1]) if self.events else None
         position = event[1] if event else 0
         is_latest = habit is Habit.LIES or (
             habit is not Habit.SILENT and not rewinds and position == len(self.tokens)
         )
-        headers = self.headers(event, is_latest=is_latest, tries=self.tries * (habit is Habit.OURS))
+        headers = self.headers(event, is_latest=is_latest, tries=self.tries * habit.counts)
+        self.has_gone_back |= self._has_said_latest and rewinds
+        self._has_said_latest |= bool(event) and is_latest
         self.tries += 1
         self.tried_s = time.monotonic()
         if not self.id:

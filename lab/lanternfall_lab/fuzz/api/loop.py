@@ -16,7 +16,7 @@ from lanternfall.protocol.node import Member
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Carry, Host
 
-_EPOCH_S = 1_800_000_000 - 30  # Half a minute before an hour ends, so that most runs span two hours.
+EPOCH_S = 1_800_000_000 - 30  # Half a minute before an hour ends, so that most runs span two hours.
 _READ_S = 1e-9
 
 
@@ -32,7 +32,7 @@ class LoopHost(Host):
         return self.clock.now_s + self.skew_s
 
     def wall_s(self) -> float:
-        return _EPOCH_S + self.clock.now_s + self.wall_error_s
+        return EPOCH_S + self.clock.now_s + self.wall_error_s
 
     def run(self, callback: Callable[..., None], args: tuple[Any, ...] = ()) -> None:
         if self.running:

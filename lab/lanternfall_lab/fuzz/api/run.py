@@ -169,9 +169,4 @@ def _note(report: SeedReport, client: Client, breaches: list[str]) -> None:
     if last.get("final"):
         report.seen[f"final {last['status']}" + " in doubt" * bool(last.get("usage_in_doubt"))] += 1
     if breaches:
-        shown = {
-            name: last.get(name)
-            for name in ("status", "final", "error", "usage_in_doubt", "usage", "timeline")
-        }
-        about = [f"{client.id} {client.habit.name} {client.body}", *client.story, f"last answer: {shown}"]
-        report.breaches += [f"{breaches[0]}\n" + "\n".join(f"    {line}" for line in about), *breaches[1:]]
+        report.breaches += [f"{breaches[0]}\n{checks.account_of(client)}", *breaches[1:]]
