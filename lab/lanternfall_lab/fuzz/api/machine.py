@@ -10,7 +10,7 @@ import time
 from base64 import b64decode
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from functools import cache
+from functools import cache, partialmethod
 from types import SimpleNamespace
 from typing import Any
 from unittest.mock import patch
@@ -26,6 +26,7 @@ from lanternfall.api.prompt import tokenizer
 from lanternfall.api.reply import delivery
 from lanternfall.engine.remote import leases
 from lanternfall.engine.remote.lease_meter import LeaseMeter
+from lanternfall.records.log import Pages
 from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
 
 _escape_vocabulary = cache(vars(delivery)["escape_vocabulary"])
@@ -52,6 +53,7 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
     replacements: list[tuple[object, str, object]] = [
         (os, "urandom", random.randbytes),
         (random, "_urandom", random.randbytes),  # `secrets` draws from this.
+        (Pages, "__init__", partialmethod(Pages.__init__, random_bytes=random.randbytes)),
         (time, "monotonic", monotonic_s),
         (time, "clock_gettime", monotonic_s),
         (time, "time", wall_s),

@@ -91,6 +91,7 @@ class World:
         self.errors: list[str] = []  # Exceptions that a node survived.
         self.store = MemoryStore()
         self.records: dict[str, Records] = {}
+        self.settlers: dict[str, Progress] = {}
         self.disks = defaultdict[str, Platter](Platter)
         self._seed = seed
         self._hosts = [self.outside]  # Dead ones too.
@@ -159,7 +160,8 @@ class World:
         records = self.records[host.me.name] = host.enter(self._records_of, host, node)
         jobs: list[Callable[[], Any]] = [records.run]
         if role in SETTLING_ROLES:
-            jobs.append(partial(settle_own_share, node, records.log, records.usage_table, Progress()))
+            progress = self.settlers[host.me.name] = Progress()
+            jobs.append(partial(settle_own_share, node, records.log, records.usage_table, progress))
         if isinstance(node, Scheduler):
             jobs.append(partial(self._serve, host, host.enter(ApiServer, node, records)))
         elif url:
