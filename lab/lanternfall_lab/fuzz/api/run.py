@@ -32,6 +32,7 @@ _SETTLES_WITHIN_S = 12.0  # Of a request's deadline, unless something about it i
 # A doubt is settled after six hours, and recorders then get ten minutes to ship.
 _SKIPS_S = (7 * 3600, 15 * 60)
 _SKIP_TAKES_S = 5.0
+_SERVES_WITHIN_S = 30
 _COUNTED_WITHIN_S = 12
 
 
@@ -109,7 +110,9 @@ async def _story(report: SeedReport, world: World) -> None:
             group.create_task(faults.run(_FAULTS_S))
         for client in clients:
             group.create_task(client.run(rng.uniform(0, _FAULTS_S / 2)))
+    await asyncio.sleep(faults.trouble.calm_from_s - time.monotonic())
     await _settle(world, clients)
+    report.breaches += await _check_service(world, rng)
     for task in looking:
         task.cancel()
     late = [client for client in clients if client.id and not client.is_final]
@@ -131,6 +134,18 @@ async def _settle(world: World, clients: list[Client]) -> None:
     ) and time.monotonic() < until_s:
         await asyncio.sleep(min(4, until_s - time.monotonic()))
         await asyncio.gather(*(client.look_up() for client in waiting))
+
+
+async def _check_service(world: World, rng: Random) -> list[str]:
+    """To refuse everything would keep every other promise, so a healed fleet must serve a new request."""
+    for _ in range(_SERVES_WITHIN_S):
+        client = draw_client(world, rng, _CLIENTS, is_calm=False)
+        client.body["max_tokens"] = 2
+        await client.try_once(may_break=False)
+        if client.ending == "completed":
+            return []
+        await asyncio.sleep(1)
+    return [f"stuck: the healed fleet answers a new request with {client.ending or 'nothing'}"]
 
 
 async def _read_all_finals(world: World, rng: Random) -> list[checks.Answer]:
