@@ -189,14 +189,24 @@ def test_a_wiped_disk_may_leave_an_outcome_unknown_but_never_excuses_a_false_one
     assert judged(before_shipping, final=False) == {outcomes.is_known.__doc__}
 
 
-def test_a_restart_excuses_an_unknown_outcome_only_until_the_scheduler_answers_again():
+@pytest.mark.parametrize(
+    ("victim", "from_s", "excuses"), [("b", 2.5, True), ("c", 2.5, False), ("b", -4, False), ("b", 30, False)]
+)
+def test_only_the_loss_of_a_connections_own_scheduler_excuses_an_unknown_outcome(victim, from_s, excuses):
     record = honest()
-    record.faults = [Fault("wipe scheduler", -4, -1, ["b"])]
+    record.faults = [Fault("SIGKILL scheduler", from_s, from_s + 3, [victim])]
     record.exchanges[0].attempts[1].done = False
-    record.pulses["b"].insert(0, -0.5)
-    assert not outcomes.may_stay_unknown(record, record.exchanges[0])
-    del record.pulses["b"][:5]
-    assert outcomes.may_stay_unknown(record, record.exchanges[0])
+    assert outcomes.may_stay_unknown(record, record.exchanges[0]) == excuses
+
+
+@pytest.mark.parametrize(("victim", "is_flagged"), [("a", True), ("a", False), ("b", True)])
+def test_an_unknown_outcome_is_final_only_with_such_a_cause_and_its_usage_in_doubt(victim, is_flagged):
+    record = honest()
+    record.faults = [Fault("SIGKILL scheduler", 1.5, 6, [victim])]
+    del record.exchanges[0].attempts[1]
+    for lookup in record.exchanges[0].lookups:
+        lookup.body |= {"status": "unknown", "usage_in_doubt": is_flagged}
+    assert (outcomes.is_true.__doc__ in broken(record)) != (victim == "a" and is_flagged)
 
 
 @pytest.mark.parametrize("completed", [True, False])

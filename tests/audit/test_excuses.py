@@ -180,14 +180,14 @@ def test_a_resume_that_its_client_has_just_left_may_not_break_the_next():
     assert broken(record) == {streams.holds_on.__doc__}
 
 
-@pytest.mark.parametrize("code", ["scheduler_busy", "scheduler_draining"])
+@pytest.mark.parametrize("code", ["scheduler_busy", "ledger_unavailable", "scheduler_draining"])
 def test_only_a_scheduler_that_was_told_to_stop_may_put_off_a_resume(code):
     record = honest()
     attempts = record.exchanges[0].attempts
     attempts.insert(1, Attempt("a", 2, attempts[1].after, 503, 2, "x", "1", error={"code": code}, closed_s=2))
     assert broken(record) == {streams.resumes_anywhere.__doc__}
     record.faults.append(Fault("SIGTERM scheduler", 1, 21, ["a"]))
-    assert bool(broken(record)) == (code == "scheduler_busy")
+    assert bool(broken(record)) == (code != "scheduler_draining")
 
 
 @pytest.mark.parametrize(
@@ -301,18 +301,18 @@ def test_the_lack_of_a_store_excuses_no_refusal():
 
 
 STOPS = {
-    "in good order": ("SIGTERM scheduler", 14, [], False),
-    "for too long": ("SIGTERM scheduler", 25, [], True),
-    "with the store away": ("SIGTERM scheduler", 14, [Fault("kill store", 9, 20, [])], True),
-    "by a kill": ("SIGKILL scheduler", 14, [], True),
+    "in good order": ("SIGTERM scheduler", "a", [], False),
+    "with the store away": ("SIGTERM scheduler", "a", [Fault("kill store", 1, 20, [])], True),
+    "by a kill": ("SIGKILL scheduler", "a", [], True),
+    "another scheduler, by a kill": ("SIGKILL scheduler", "b", [Fault("kill store", 1, 20, [])], False),
 }
 
 
-@pytest.mark.parametrize(("what", "back_s", "others", "excuses"), STOPS.values(), ids=STOPS)
-def test_a_short_orderly_stop_leaves_no_outcome_unknown(what, back_s, others, excuses):
+@pytest.mark.parametrize(("what", "victim", "others", "excuses"), STOPS.values(), ids=STOPS)
+def test_an_orderly_stop_leaves_no_outcome_unknown(what, victim, others, excuses):
     record, _ = alone("quitting", done=False, closed="left")
-    freeze(record, "b", 10, back_s, None)
-    record.faults = [Fault(what, 10, 30, ["b"]), *others]
+    freeze(record, victim, 2, 14, None)
+    record.faults = [Fault(what, 2, 22, [victim]), *others]
     amend(record, status="unknown", final=False)
     assert broken(record) == (set() if excuses else {outcomes.is_known.__doc__})
 

@@ -9,12 +9,12 @@ from tools.audit.streams import EXCUSED, may_not_know_its_hit
 
 REQUEST_LOG_DUE_S = 30  # After the deadline.
 CLOSED_S = 5  # After the deadline, when no resume can add to a reply.
-REPORTED_S = 6  # For a scheduler's records, and its word that there are no more, to reach a healthy store.
+REPORTED_S = 6  # For facts, and the recorders' word that there are no more, to reach a healthy store.
 RECOVERY_S = 10  # For a store to elect its leader once the fault has ended.
-ORDERLY_S = 9  # The longest that a scheduler may be stopped in good order, and still vouch for that time.
 # Before the deadline, from when a lost ending may be beyond fetching: always, and if nodes are held up.
 LAST_FETCH_S, LAST_FETCH_IN_TROUBLE_S = 0.6, 1.5
 CLOCKS_AGREE_S = 0.5
+_RECORDING = ("scheduler", "link")  # The roles that host recorders.
 _KILLS = ("SIGKILL", "kill", "wipe")
 
 
@@ -23,54 +23,36 @@ def store_troubled(record: Record, from_s: float, until_s: float) -> bool:
 
 
 def was_orderly(record: Record, stop: Fault) -> bool:
-    """Whether it was asked to stop, and was soon back, with the store there to be told of both."""
-    if "SIGTERM" not in stop.what:
-        return False
-    for name in stop.victims:
-        started_s = next(
-            (at_s for at_s in record.pulses.get(name, ()) if at_s > stop.from_s + PULSE_GAP_S), inf
-        )
-        drained = [
-            made for e in record.exchanges for made in e.attempts if made.scheduler == name and made.status
-        ]
-        stopped_s = max([stop.from_s, *(made.closed_s for made in drained if made.sent_s < stop.from_s)])
-        is_alone = strikes(record, name, stop.from_s, started_s) == [stop]
-        if (
-            started_s - stopped_s > ORDERLY_S
-            or not is_alone
-            or store_troubled(record, stop.from_s, started_s)
-        ):
-            return False
-    return True
+    """Whether it was asked to stop, while nothing else kept it from saving its connections' ends."""
+    until_s = stop.until_s + REPORTED_S
+    others = [
+        fault for fault in faults_during(record, stop.from_s, until_s, *_RECORDING) if fault is not stop
+    ]
+    return "SIGTERM" in stop.what and not (others or store_troubled(record, stop.from_s, until_s))
 
 
 def may_stay_unknown(record: Record, exchange: Exchange) -> bool:
-    """Whether a scheduler stopped at such a time that nobody can vouch for what it did with this request."""
-    from_s, closed_s = exchange.attempts[0].sent_s, exchange.deadline_s + CLOSED_S
-    stops = [f for f in record.faults if "scheduler" in f.what and "SIGSTOP" not in f.what]
-    if not exchange.asks_for_ids:  # No other scheduler can have served it.
-        stops = [f for f in stops if exchange.attempts[0].scheduler in f.victims]
+    """Whether a scheduler that had one of its connections stopped before that connection's end was safe."""
+    stops = [fault for fault in record.faults if "scheduler" in fault.what and "SIGSTOP" not in fault.what]
+    connections = exchange.attempts
     if ending := next((made for made in exchange.attempts if made.completed), None):
-        # A completion needs no other witness, and is on its scheduler's disk before the client hears of it.
-        stops = [f for f in stops if f.what == "wipe scheduler" and ending.scheduler in f.victims]
-        from_s = closed_s = ending.closed_s
-    # A process that served the request had started by then, however late its first pulse came.
-    needs_every_scheduler = exchange.asks_for_ids and not ending
+        # A completion needs no other witness, and is with the recorders before its client hears of it.
+        connections = [ending]
+        stops = [fault for fault in stops if fault.what == "wipe scheduler"]
     return any(
-        (back_s(record, stop) if needs_every_scheduler else stop.until_s) >= from_s
-        and never_calm(record, closed_s, stop.from_s)
+        made.scheduler in stop.victims
+        and stop.until_s >= (made.closed_s if ending else made.sent_s)
+        and never_calm(record, _ended_by_s(exchange, made), stop.from_s)
         and not was_orderly(record, stop)
+        for made in connections
         for stop in stops
     )
 
 
-def back_s(record: Record, stop: Fault) -> float:
-    """A scheduler that is started again takes seconds more to run, and vouches for nothing before then."""
-    firsts_s = [
-        next((at_s for at_s in record.pulses.get(name, ()) if at_s > stop.until_s), stop.until_s)
-        for name in stop.victims
-    ]
-    return max([stop.until_s, *firsts_s])
+def _ended_by_s(exchange: Exchange, made: Attempt) -> float:
+    """A connection that is closed ends at its scheduler too, unless that did not hear of it."""
+    is_heard = made.completed or made.error or (made.closed != "silent" and made.closed_s)
+    return made.closed_s if is_heard else exchange.deadline_s + CLOSED_S
 
 
 def never_calm(record: Record, from_s: float, until_s: float) -> bool:
@@ -100,7 +82,7 @@ def is_known(record: Record, exchange: Exchange) -> Iterator[str]:
             lookup.at_s >= exchange.deadline_s + REQUEST_LOG_DUE_S and lookup.status and not lookup.final
         )
         lately = lookup.at_s - REQUEST_LOG_DUE_S, lookup.at_s + 5
-        # Any outcome but a completion waits for every scheduler.
+        # Any outcome but a completion waits for two recorders of every trio.
         waits = store_troubled(record, *lately) or (not completed and troubled(record, *lately))
         if lookup.status not in (None, 200, 503):
             yield f"{asked} said {lookup.status}"
@@ -170,6 +152,8 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
         record, first.scheduler, first.sent_s, first.closed_s + 2
     ):
         possible = {"cancelled"}
+    if status == "unknown" and outcome.get("usage_in_doubt") and may_stay_unknown(record, exchange):
+        return  # Its usage is only what is proven.
     if status not in possible:
         yield f"it is {status} ({outcome['error']}), not {possible}"
     counts = outcome["usage"]["prompt_tokens"], outcome["usage"]["completion_tokens"]
@@ -228,7 +212,7 @@ def timeline_is_true(record: Record, exchange: Exchange) -> Iterator[str]:
     """A final timeline has the ending, and dates the first token no later than its client had it."""
     if (outcome := final_outcome(exchange)) is None:
         return
-    if not _steps(outcome, outcome["status"]):
+    if outcome["status"] != "unknown" and not _steps(outcome, outcome["status"]):
         yield f"it is {outcome['status']}, and its timeline does not say when"
     had_s = min((c.at_s for made in exchange.attempts for c in made.chunks if c.tokens), default=inf)
     for step in _steps(outcome, "first_token"):

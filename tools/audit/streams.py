@@ -5,7 +5,7 @@ A line that begins with `EXCUSED` is a case that the documents name as a limit. 
 
 from collections.abc import Iterator
 
-from tools.audit.causes import PULSE_GAP_S, STORE_RETURN_S, faults_during, has_a_pod, hindered, strikes
+from tools.audit.causes import PULSE_GAP_S, has_a_pod, hindered, strikes
 from tools.audit.client import bookmarks
 from tools.audit.record import Attempt, Exchange, Record
 
@@ -146,14 +146,9 @@ def refuses_at_the_door(record: Record, exchange: Exchange) -> Iterator[str]:
 
 def _may_put_off(record: Record, made: Attempt) -> bool:
     """The audit's tenant is far within its quotas, so only a scheduler that was told to stop may say 503."""
-    code, name = (made.error or {}).get("code"), made.scheduler
-    stops = [fault for fault in strikes(record, name, 0, made.closed_s) if "SIGTERM" in fault.what]
-    if any(fault.until_s >= made.sent_s for fault in stops):
-        return code in ("scheduler_draining", "ledger_unavailable")
-    is_alone = faults_during(
-        record, made.sent_s - STORE_RETURN_S, made.closed_s, "store", "partition", "world"
-    )
-    return bool(stops and is_alone) and code == "ledger_unavailable"
+    stops = [fault for fault in strikes(record, made.scheduler, 0, made.closed_s) if "SIGTERM" in fault.what]
+    is_draining = (made.error or {}).get("code") == "scheduler_draining"
+    return is_draining and any(fault.until_s >= made.sent_s for fault in stops)
 
 
 def resumes_anywhere(record: Record, exchange: Exchange) -> Iterator[str]:
