@@ -22,7 +22,6 @@ from lanternfall_lab.fuzz.api.world import World
 
 SILENCE_S = 2.5  # A stream is promised a keep-alive every second.
 _LOOK_UP_S = 20.0
-_LEAVES = 0.05  # The chance that a client gives up, after each broken connection.
 
 
 class Habit(Enum):
@@ -59,6 +58,7 @@ class Client:
     body: dict[str, Any]
     tenant: str = "ada"
     allowed_s: float = 50.0
+    gives_up: float = 0.05  # The chance of that, after each broken connection.
     id: str = ""
     tokens: list[int] = field(default_factory=list)  # All that it has ever received, by position.
     events: list[tuple[str, int]] = field(default_factory=list)  # Each id, and its position.
@@ -100,7 +100,7 @@ class Client:
         while not self.ending:
             await self.try_once(may_break=self.tries < breaks)
             may_go_on = self.habit.resumes if self.id else self.habit is Habit.OURS and self.tries < 4
-            if not may_go_on or time.monotonic() > self.deadline_s or self.rng.random() < _LEAVES:
+            if not may_go_on or time.monotonic() > self.deadline_s or self.rng.random() < self.gives_up:
                 self.ending = self.ending or "left"
             self.ended_s = time.monotonic()
             await asyncio.sleep(

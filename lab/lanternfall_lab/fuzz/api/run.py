@@ -27,7 +27,7 @@ _FAULTS_S = 16.0
 _ALLOWED_S = 40.0
 _TOKEN_S = 0.25
 _MAX_TOKENS = 40
-_CALM_SHARE = 0.1  # Of seeds have no fault, so that nothing excuses an error or a doubt.
+CALM_EVERY = 11  # Seeds. Such a one has no fault, so nothing excuses an error or a doubt.
 _SETTLES_WITHIN_S = 12.0  # Of a request's deadline, unless something about it is lost.
 # A doubt is settled after six hours, and recorders then get ten minutes to ship.
 _SKIPS_S = (7 * 3600, 15 * 60)
@@ -78,7 +78,10 @@ def draw_client(world: World, rng: Random, number: int, *, is_calm: bool) -> Cli
         options |= rng.choice([{}, {}, {}, {}, {"seed": 7}, {"temperature": 0}, {"logprobs": 1}])
     else:
         options["sim_output_tokens"] = rng.randrange(3, _MAX_TOKENS + 10)
-    return Client(world, Random(rng.random()), habit, body | options, rng.choice(TENANTS).name, _ALLOWED_S)
+    # A reply that is completed in the end hides what was recorded wrongly on the way, so many clients give up.
+    gives_up = rng.choice((0.05, 0.05, 0.5))
+    tenant = rng.choice(TENANTS).name
+    return Client(world, Random(rng.random()), habit, body | options, tenant, _ALLOWED_S, gives_up)
 
 
 def run_api_seed(seed: int) -> SeedReport:
@@ -99,7 +102,7 @@ def run_api_seed(seed: int) -> SeedReport:
 async def _story(report: SeedReport, world: World) -> None:
     rng = Random(f"clients {report.seed}")
     world.set_token_s(_TOKEN_S)
-    is_calm = rng.random() < _CALM_SHARE
+    is_calm = report.seed % CALM_EVERY == 0
     clients = [draw_client(world, rng, number, is_calm=is_calm) for number in range(_CLIENTS)]
     faults = Faults(world, clients, Random(f"faults {report.seed}"))
     faults.log = report.faults

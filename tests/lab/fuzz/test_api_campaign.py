@@ -1,0 +1,87 @@
+"""A few seeds of the campaign through the API pass, and each of its checks notices a bug that is planted for it."""
+
+from collections import Counter
+
+import pytest
+from typer.testing import CliRunner
+
+from lanternfall.api.reply.stream import ResponseStream
+from lanternfall.api.resume import rules
+from lanternfall.cli.main import app
+from lanternfall.records import lookups, settler
+from lanternfall.records.answers import answer_of
+from lanternfall.records.settler import Settler
+from lanternfall.records.verdicts import Due
+from lanternfall.records.writer import Writer
+from lanternfall_lab.fuzz.api.run import CALM_EVERY, ENGINES, run_api_seed
+
+RARE = ("final cancelled", "final unknown in doubt", "waived", *ENGINES)
+NOT_REPEATING = [seed for seed in range(200) if ENGINES[seed % len(ENGINES)] == ENGINES[-1]]
+SIMULATED = range(0, 400, len(ENGINES))
+CALM = range(0, 400, len(ENGINES) * CALM_EVERY)
+
+
+def test_a_short_campaign_keeps_every_promise_and_reaches_the_rare_paths():
+    reports = [run_api_seed(seed) for seed in range(8)]
+    assert {report.seed: report.breaches for report in reports if report.breaches} == {}
+    seen = sum((report.seen for report in reports), Counter())
+    assert [path for path in RARE if not seen[path]] == []
+
+
+def test_a_seed_repeats_exactly():
+    assert run_api_seed(2) == run_api_seed(2)
+
+
+def forget_hang_ups(self, fact, record=Writer.record):
+    if not fact.ending:
+        record(self, fact)
+
+
+def count_twice(self, sequence, verdict, count=Settler._count):
+    count(self, sequence, verdict)
+    self.uncounted.append((sequence, verdict))
+
+
+def call_all_final(request, verdict, is_final):
+    return answer_of(request, verdict, is_final=True)
+
+
+async def never_save(self, fact, not_after_ms):
+    return False
+
+
+async def pretend_to_save(self, fact, not_after_ms):
+    return True
+
+
+PLANTED = {
+    "a resume overlooks other connections": (
+        "wrong",
+        NOT_REPEATING,
+        rules,
+        "standing",
+        lambda legs: legs[-1:],
+    ),
+    "an ending is never sent": ("lost", CALM, ResponseStream, "_on_recorded", lambda _: None),
+    "no resume is served": ("failed", SIMULATED, Writer, "save", never_save),
+    "every answer is called final": ("changed", SIMULATED, lookups, "answer_of", call_all_final),
+    "a request is settled at its first fact": ("untrue", SIMULATED, settler, "due_of", lambda _: Due(0, 0)),
+    "a resume is served unsaved": ("untrue", SIMULATED, Writer, "save", pretend_to_save),
+    "hang-ups are not recorded": ("doubt", CALM, Writer, "record", forget_hang_ups),
+    "marks are ignored": ("unsettled", CALM, Settler, "_covers", lambda *_: False),
+    "a verdict is counted twice": ("usage", SIMULATED, Settler, "_count", count_twice),
+    "a repeated call is billed again": ("billed", SIMULATED, Settler, "_claim_call", lambda *_: None),
+}
+
+
+@pytest.mark.parametrize(("check", "seeds", "owner", "name", "bug"), PLANTED.values(), ids=PLANTED)
+def test_a_planted_bug_is_caught(monkeypatch, check, seeds, owner, name, bug):
+    monkeypatch.setattr(owner, name, bug)
+    assert any(breach.startswith(check) for seed in seeds for breach in run_api_seed(seed).breaches)
+
+
+@pytest.mark.live
+def test_one_seed_lists_its_faults():
+    result = CliRunner().invoke(app, ["campaign", "--api", "--seeds=1", "--seed=0"])
+    assert result.exit_code == 0
+    assert result.output.startswith("simulated; schedulers") and "1 of 1 seeds passed" in result.output
