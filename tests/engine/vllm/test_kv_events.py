@@ -236,3 +236,15 @@ async def test_of_several_kinds_of_layer_those_that_keep_every_block_are_followe
     await rig.shows(4, 2)
     await rig.publish([*removed(0, 0), 1])
     await rig.shows(0, 2)
+
+
+async def test_a_prompt_stays_in_the_index_when_a_sliding_window_leaves_its_first_blocks(rig, caplog):
+    """The engine still has the blocks at its end, which are all that the next turn needs."""
+    await rig.subscribe()
+    rig.cache_index.add(HASHER.chain(ROOT, packed(0)), packed(0), rig.kv_publisher.local_bit)
+    await rig.publish(in_group(stored(0), 0, "sliding_window"))
+    await rig.publish(
+        ["BlockRemoved", [0, 1, 2, 3, 4, 5, 6, 7], "GPU", 0], in_group(stored(1), 0, "sliding_window", 2)
+    )
+    await eventually(lambda: "no full attention" in caplog.text)
+    await rig.shows(4)

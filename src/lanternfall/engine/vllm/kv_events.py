@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from array import array
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -159,7 +159,8 @@ def _numbered(frames: list[bytes]) -> tuple[int, bytes]:
 
 _RECENT_PROMPTS = 64
 # The kinds of layer that keep every block of a prompt. Sliding windows and Mamba states keep only a few.
-_DENSE_KINDS = ("full_attention", "mla_attention", "sink_full_attention")
+# Older versions name no kind.
+_DENSE_KINDS = ("full_attention", "mla_attention", "sink_full_attention", None)
 
 
 class BlockPosition(NamedTuple):
@@ -188,14 +189,16 @@ class BlockIndex:
     stored again, so its descendants would stay unknown for ever. They are looked for in the latest prompts instead.
 
     A model with several kinds of layer has a group of blocks for each, and events for every group. The first group
-    that keeps all its blocks is followed. Until one shows itself, group 0 is.
+    that keeps all its blocks is followed. The others drop early blocks that a later hit does not need, and their
+    events do not say which blocks they name.
     """
 
     def __init__(self, cache_index: CacheIndex, hasher: PrefixHasher, subscribers: int) -> None:
         self._cache_index, self._hasher, self._subscribers = cache_index, hasher, subscribers
         self._blocks: dict[BlockHash, EngineBlock] = {}
         self._era = b""
-        self._dense_group: int | None = None
+        self._group: int | None = None  # The one that is followed.
+        self._sparse_events = Counter[int]()  # By group, until then.
         self._recent: deque[tuple[bytes, bytes]] = deque(maxlen=_RECENT_PROMPTS)
 
     def start_era(self, era: bytes) -> None:
@@ -222,12 +225,14 @@ class BlockIndex:
         if event.medium not in (None, "GPU"):  # An offloaded copy. The CPU build says "GPU" too.
             return False
         group = event.group_idx or 0
-        is_dense = isinstance(event, BlockStored) and event.kv_cache_spec_kind in _DENSE_KINDS
-        if is_dense and self._dense_group is None:
-            self._dense_group = group
-            while group and self._blocks:  # Those came from group 0, whose removals will now be ignored.
-                self._cache_index.remove(self._blocks.popitem()[1].hashes)
-        return group == (self._dense_group or 0)
+        if isinstance(event, BlockStored) and self._group is None:
+            if event.kv_cache_spec_kind in _DENSE_KINDS:
+                self._group = group
+            else:
+                self._sparse_events[group] += 1
+                if group == 0 and self._sparse_events[group] == 2:
+                    log.warning("the model has no full attention, so its cache is assumed and not followed")
+        return group == self._group
 
     def _store(self, event: BlockStored) -> None:
         tokens, size_bytes = array("I", event.token_ids).tobytes(), event.block_size * TOKEN_BYTES
