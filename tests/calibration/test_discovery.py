@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.calibration import probe
-from lanternfall.calibration.fit import Points, describe
+from lanternfall.calibration.fit import DecodePoint, Points, PrefillPoint, describe, fit_phases
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
 from lanternfall_lab.emulation.fake_vllm import FakeVllm
@@ -18,7 +18,7 @@ from tests.calibration.test_calibrate import timings
 async def engines(tmp_path, monkeypatch):
     """Their model is in Hugging Face's cache, and their decode steps take over 120 ms."""
 
-    async def measure(*_: object) -> Points:
+    async def measure(*_: object, **__: object) -> Points:
         points = timings()
         points.decode[:] = [replace(point, step_ms=10 * point.step_ms) for point in points.decode]
         return points
@@ -47,6 +47,28 @@ async def test_the_file_names_what_the_engines_serve_and_has_objectives_that_the
     assert fleet.regions[0].engines == (first, f"{second}?device=gpu")
     assert fleet.tokenizer == str(tmp_path / "models--maker--model/snapshots/abc/tokenizer.json")
     assert fleet.objectives.tpot_s > fleet.default_profile.step_s(16, 16_000) > 0.12
+
+
+async def test_a_slow_engine_is_timed_on_as_few_and_as_short_prompts_as_a_fit_needs():
+    class Slow:
+        async def time_prefill(self, new_tokens, prefix_tokens=0):
+            return PrefillPoint(
+                new_tokens=new_tokens, cached_tokens=prefix_tokens, latency_ms=30 + 5 * new_tokens
+            )
+
+        async def time_decode(self, batch, prompt_tokens, _):
+            return DecodePoint(batch=batch, context_tokens=batch * prompt_tokens, step_ms=100 + batch)
+
+    points = await probe._time_everything(Slow(), 4096, 16, print, within_s=0.0)
+    assert (len(points.prefill), len(points.decode), points.prefill[-1].new_tokens) == (5, 5, 512)
+    assert fit_phases(points)["prefill"].coefficients["prefill_b_ms"] == 5
+
+
+async def test_an_engine_that_can_load_weights_is_refused_before_it_is_timed(engines):
+    url, engine = next(iter(engines.items()))
+    engine.has_development_routes = True
+    with pytest.raises(InputError, match="VLLM_SERVER_DEV_MODE"):
+        await probe.fleet_file_for([url], None, pytest.fail)
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,7 @@ import os
 import re
 import statistics
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sized
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
@@ -24,7 +24,16 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.api.prompt.tokenizer import Tokenizer, load_tokenizer
-from lanternfall.calibration.fit import DecodePoint, Fit, Points, PrefillPoint, as_toml, describe, fit_phases
+from lanternfall.calibration.fit import (
+    FOLDS,
+    DecodePoint,
+    Fit,
+    Points,
+    PrefillPoint,
+    as_toml,
+    describe,
+    fit_phases,
+)
 from lanternfall.config.engines import endpoints_in, weights_are_fixed
 from lanternfall.config.errors import InputError
 from lanternfall.config.objectives import Objectives
@@ -35,6 +44,8 @@ _TOKEN_IDS = range(100, 1000)  # Ordinary tokens, in any vocabulary.
 # New tokens, and the cached prefix before them, in 32nds of the longest context.
 _PREFILL_SIZES = ((1, 0), (2, 0), (4, 0), (8, 0), (16, 0), (31, 0), (2, 8), (8, 8), (2, 24), (7, 24))
 _REPEATS = 3
+_TIMED_CONTEXTS = 10  # About how much prefill those sizes take in all, in longest contexts.
+_MIN_CONTEXT_TOKENS = 1024
 _TIMED_STEPS = 32
 _MAX_REPLY_TOKENS = 2048
 _SILENCE_S = 300.0  # An engine on a CPU can take minutes over a long prompt.
@@ -157,7 +168,9 @@ async def measure(
     max_batch: int,
     report: Callable[[str], None],
     temperature: float | None = None,
+    within_s: float = math.inf,
 ) -> Points:
+    """Times an engine. One that is too slow to finish `within_s` gets shorter prompts, and fewer of them."""
     base = url.partition("?")[0].rstrip("/").removesuffix("/v1") + "/v1"
     try:
         async with aiohttp.ClientSession(
@@ -172,7 +185,7 @@ async def measure(
             card = next((card for card in listed if card["id"] == model), listed[0])
             engine = ProbedEngine(session, base, model or card["id"], temperature)
             context = min(max_context, card.get("max_model_len") or max_context)
-            return await _time_everything(engine, context, max_batch, report)
+            return await _time_everything(engine, context, max_batch, report, within_s)
     except (aiohttp.ClientError, OSError) as error:
         raise InputError(f"--engine {url}: {error}") from None
     except (LookupError, TypeError, ValueError) as error:
@@ -180,16 +193,26 @@ async def measure(
 
 
 async def _time_everything(
-    engine: ProbedEngine, context: int, max_batch: int, report: Callable[[str], None]
+    engine: ProbedEngine, context: int, max_batch: int, report: Callable[[str], None], within_s: float
 ) -> Points:
-    points = Points()
-    await engine.time_prefill(context // 16)  # The first requests pay for warming up.
+    def is_done(timings: Sized, share: float) -> bool:
+        return len(timings) >= FOLDS and time.monotonic() > started_s + share * within_s
+
+    points, started_s = Points(), time.monotonic()
+    if warm := await engine.time_prefill(context // 16):  # The first requests pay for warming up.
+        token_s = max(warm.latency_ms, 1e-3) / 1000 / warm.new_tokens
+        affordable = within_s / 2 / (_TIMED_CONTEXTS * token_s)
+        context = int(min(context, max(affordable, _MIN_CONTEXT_TOKENS)))
     for new, prefix in _PREFILL_SIZES:
+        if is_done(points.prefill, 0.5):
+            break
         if prefill := await engine.time_prefill(context * new // 32, context * prefix // 32):
             points.prefill.append(prefill)
             report(f"{prefill.new_tokens} new tokens on {prefill.cached_tokens}: {prefill.latency_ms:.1f} ms")
     for batch in sorted({1, max_batch // 4 or 1, max_batch // 2, max_batch}):
         for prompt in (context // 32, context // 8, context // 2):
+            if is_done(points.decode, 1.0):
+                return points
             if decode := await engine.time_decode(batch, prompt, min(context // 2, _MAX_REPLY_TOKENS)):
                 points.decode.append(decode)
                 report(f"{batch} streams on {decode.context_tokens} tokens: {decode.step_ms:.2f} ms a step")
@@ -212,6 +235,7 @@ def _tokens_in(chunk: dict[str, Any]) -> int:
 
 # Less than `calibrate` times by default, since somebody is waiting for a first reply.
 _MAX_CONTEXT_TOKENS, _MAX_BATCH = 4096, 16
+_TIMING_S = 45.0
 _CHECKED_TOKENS, _TOKENS_AT_ONCE = 200, 1000
 # `/detokenize` may drop these spaces, though a reply keeps them.
 _TIDIED = re.compile(r" +(?=[.?!,']|n't)|(?<=') +")
@@ -268,7 +292,7 @@ async def fleet_file_for(
     engines = [await _examine(url, tokenizer) for url in urls]
     _check_alike(engines)
     first, hands_off = engines[0], len(engines) > 1 and all(engine.hands_off for engine in engines)
-    report(f"Timing {first.model} at {first.url}. That can take a minute.")
+    report(f"Timing {first.model} at {first.url}. That takes about a minute.")
     peer = urls[1] if hands_off else None
     settings = await describe(urls[0], peer, key, _MAX_CONTEXT_TOKENS, None, None)
     if not settings:
@@ -276,7 +300,15 @@ async def fleet_file_for(
             f"--engine {first.url} does not report the size of its KV cache in /metrics, as vLLM does"
         )
     fits = fit_phases(
-        await measure(urls[0], key, first.model, _MAX_CONTEXT_TOKENS, _MAX_BATCH, lambda _: None)
+        await measure(
+            urls[0],
+            key,
+            first.model,
+            _MAX_CONTEXT_TOKENS,
+            _MAX_BATCH,
+            lambda line: report(f"  {line}"),
+            within_s=_TIMING_S,
+        )
     )
     values = {
         "model": first.model,
