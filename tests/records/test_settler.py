@@ -11,6 +11,7 @@ from lanternfall.protocol.node import Member
 from lanternfall.records.facts import Resumes
 from lanternfall.records.log import PARTITIONS, Entry, Kind, Pages, partition_of
 from lanternfall.records.settling import partitions_of
+from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, append_verdicts
 from lanternfall.records.waivers import CHUNK_BYTES, FIRST_CREDIT_TOKENS, KEY_BYTES, Calls
 from lanternfall.runtime.store import StoreAway
@@ -203,6 +204,16 @@ def test_tries_of_one_call_share_a_partition():
     assert len({partition_of(Pages().next(call, now_s)) for now_s in range(50)}) == 1
     pages = Pages()
     assert {partition_of(pages.next(b"", 0)) for _ in range(5000)} == set(range(PARTITIONS))
+
+
+async def test_a_call_that_fails_among_others_does_not_cancel_its_caller():
+    async def call(number):
+        await asyncio.sleep(number)
+        raise StoreAway
+
+    with pytest.raises(StoreAway):
+        await map_concurrently(call, [0, 60])
+    assert not asyncio.current_task().cancelling()
 
 
 @pytest.mark.parametrize("seed", range(30))

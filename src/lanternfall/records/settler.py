@@ -17,7 +17,7 @@ import msgspec
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from lanternfall.records.facts import Fact
+from lanternfall.records.facts import Fact, pack
 from lanternfall.records.log import Entry, Kind
 from lanternfall.records.marks import FOREVER_MS, Coverage, CoverageState, decode_mark
 from lanternfall.records.outcome import Outcome, outcome
@@ -25,7 +25,7 @@ from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, decode_verdicts,
 from lanternfall.records.waivers import Calls, Credits
 
 MAX_HELD = (
-    1_000_000  # A settled id counts as one, and a pending fact as `_FACT_SIZE`. Each takes about 150 bytes.
+    2_000_000  # A settled id counts as one, and a pending fact as `_FACT_SIZE`. Each takes about 150 bytes.
 )
 _FACT_SIZE = 3
 _IDLE_MS = 120_000  # A page with nothing pending is dropped from memory after this long without an entry.
@@ -181,8 +181,11 @@ class Settler:
         """Returns the page's verdicts that are due. It does so in each round until they are read back."""
         if not (opened := self.open_pages.get(number)):
             return []
-        requests = self._use(number).pending.values()
-        verdicts = [verdict for each in requests if self._is_due(each) and (verdict := self._judge(each))]
+        page = self._use(number)
+        requests = page.pending.values()
+        verdicts = [
+            verdict for each in requests if self._is_due(each) and (verdict := self._judge(page, each))
+        ]
         opened.covered_ms = min(each.covered_ms for each in requests)
         opened.latest_ms = min(each.latest_ms for each in requests)
         return verdicts
@@ -278,13 +281,15 @@ class Settler:
     def _is_past(self, latest_ms: int) -> bool:
         return max(latest_ms, self._patient_until_ms) <= self.now_ms
 
-    def _judge(self, pending: _Pending) -> Verdict | None:
+    def _judge(self, page: _Page, pending: _Pending) -> Verdict | None:
         """Returns the request's verdict, or notes when to look at it again."""
         found = outcome(map(_decode_fact, pending.facts))
         covered_ms, pending.latest_ms = due_of(found)
         is_sure = covered_ms == 0 or (covered_ms is not None and self._covers(found, covered_ms))
         if is_sure or self._is_past(pending.latest_ms):
             return verdict_of(found, is_sure=is_sure, is_waived=self._waives(pending, found))
+        self._resize(page, _FACT_SIZE * (len(found.legs) - len(pending.facts)))
+        pending.facts = [pack(leg) for leg in found.legs]  # A leg's last fact stands alone.
         if covered_ms is None:
             pending.covered_ms = FOREVER_MS
         elif covered_ms > self.covered_ms:

@@ -118,7 +118,7 @@ async def keep_settling(
             wanted = share()
             for partition in sorted(tasks.keys() - wanted):
                 tasks.pop(partition).cancel()
-            for partition in sorted(wanted - tasks.keys()):
+            for partition in sorted(wanted - {number for number, task in tasks.items() if not task.done()}):
                 runner = PartitionRunner(records, table, partition, progress, pace or Pace())
                 tasks[partition] = group.create_task(runner.run())
             await rest(_CHOOSE_S)

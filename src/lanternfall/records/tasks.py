@@ -18,9 +18,10 @@ async def map_concurrently(
         async with turns:
             return await call(item)
 
+    # Before Python 3.13, a `TaskGroup` whose child fails can leave its caller marked as cancelled for good.
+    tasks = [asyncio.ensure_future(in_turn(item)) for item in items]
     try:
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(in_turn(item)) for item in items]
-    except ExceptionGroup as failures:
-        raise failures.exceptions[0] from None
-    return [task.result() for task in tasks]
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
