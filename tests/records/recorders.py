@@ -26,7 +26,7 @@ from lanternfall_lab.emulation.memory_disk import MemoryDisk, Platter
 from lanternfall_lab.fuzz.api.loop import LoopHost
 from lanternfall_lab.native.clock import Clock
 
-STORE = "store"
+STORE, OLD_TWIN = "store", "old twin"
 LAPTOP = load_fleet("laptop")
 HOME = LAPTOP.regions[0].name
 FIRST, SECOND, GATE = planned_trios(LAPTOP)[0].recorders
@@ -51,6 +51,7 @@ class Fleet:
         self.records = {}
         self.cut_off = set()  # These nodes reach only each other. The store may be one of them.
         self.loss = 0.0
+        self.old_twins = {}  # Replaced nodes that still run. The nodes that are cut off reach those in their place.
         self._every_host = []
         self._numbers = count(1)
 
@@ -76,7 +77,7 @@ class Fleet:
         host.node = Node(host, ClusterConfig(self.fleet, b"", b"", is_founding=is_founding))
         members = {node[0]: Member(*node, 1) for node in starting_nodes(self.fleet)}
         host.node.on_members(members | {name: me})
-        trip = partial(self._trip, name)
+        trip = partial(self._trip, host)
         platters = self.platters[name]
         self.records[name] = host.enter(
             Records,
@@ -165,22 +166,27 @@ class Fleet:
         for host in self._every_host:
             host.loop.abandon_tasks()
 
+    def _name_of(self, host):
+        return OLD_TWIN if self.old_twins.get(host.me.name) is host else host.me.name
+
     def _can_reach(self, one, other):
         return (one in self.cut_off) == (other in self.cut_off)
 
     def _carry(self, sender, to, message):
+        name = self._name_of(sender)
+        is_to_twin = name in self.cut_off and to in self.old_twins
         if (
-            (host := self.hosts.get(to))
-            and self._can_reach(sender.me.name, to)
+            (host := self.old_twins[to] if is_to_twin else self.hosts.get(to))
+            and self._can_reach(name, self._name_of(host))
             and self.rng.random() >= self.loss
         ):
             delay_s = self.fleet.rtt_s(sender.me.region, host.me.region) / 2 + self.rng.uniform(0, 0.001)
             arguments = sender.me.name, _decode(msgspec.msgpack.encode(message))
             self.clock.call_at(self.clock.now_s + delay_s, host.run, host.node.on_message, arguments)
 
-    async def _trip(self, name):
+    async def _trip(self, host):
         await asyncio.sleep(self.rng.uniform(0.02, 0.05))
-        if not self._can_reach(name, STORE) or self.rng.random() < self.loss / 4:
+        if not self._can_reach(self._name_of(host), STORE) or self.rng.random() < self.loss / 4:
             await asyncio.sleep(1.0)
             raise StoreAway
 

@@ -13,7 +13,18 @@ from lanternfall.records.roster import listed_trios, retire
 from lanternfall.records.shipping import Shipper
 from lanternfall.records.spool import SpoolLimits
 from lanternfall.records.trios import planned_trios
-from tests.records.recorders import FIRST, GATE, HOME, LAPTOP, SECOND, STORE, Fleet, one_region, running
+from tests.records.recorders import (
+    FIRST,
+    GATE,
+    HOME,
+    LAPTOP,
+    OLD_TWIN,
+    SECOND,
+    STORE,
+    Fleet,
+    one_region,
+    running,
+)
 
 TRIO = {FIRST, SECOND, GATE}
 FAR = planned_trios(LAPTOP)[1].recorders[0]
@@ -309,3 +320,18 @@ def test_three_thousand_resumes_are_saved_and_viewed_together(rig):
 
     facts = [a_resume(rig) for _ in range(3000)]
     assert rig.finish(FIRST, resume_all(), within_s=1.0) == [[fact] for fact in facts]
+
+
+@pytest.mark.parametrize("has_met_peers", [False, True])
+def test_a_replaced_recorder_that_is_only_cut_off_hides_no_resume(rig, has_met_peers):
+    rig.old_twins[GATE] = rig.hosts[GATE]
+    rig.cut_off = {OLD_TWIN} if has_met_peers else {OLD_TWIN, FIRST}
+    del rig.platters[GATE]
+    rig.start(GATE)
+    rig.wait(10.0)
+    rig.cut_off = {OLD_TWIN, FIRST}
+    rig.wait(2.0)
+    resume = rig.fact(rig.request(allowed_ms=3000), leg=5, rank=1)
+    assert rig.save(FIRST, resume) != has_met_peers
+    rig.wait(10.0)
+    assert rig.view(FAR, resume.request).is_complete == has_met_peers

@@ -27,6 +27,7 @@ class SaveFacts(Message, tag="SaveFacts"):
 class FactsSaved(Message, tag="FactsSaved"):
     trio: str
     batches: list[Id]
+    runs: tuple[Amount, ...]  # As in `RecorderBeat`. The word of a run that has been replaced does not count.
 
 
 class FactsRefused(Message, tag="FactsRefused"):
@@ -46,6 +47,10 @@ class RecorderBeat(Message, tag="RecorderBeat"):
     now_ms: Amount
     highest_mark_ms: Amount
     listed: tuple[str, ...]  # The recorders of the trio that it knows the log to have an open mark of.
+    runs: tuple[
+        Amount, ...
+    ]  # In the trio's order: the number of its own run, and the highest known of the others.
+    has_backlog: bool
 
 
 class AskFacts(Message, tag="AskFacts"):

@@ -3,6 +3,9 @@
 A *run* speaks only for the time since it started, so a restart with an old or empty disk is like any other. Before
 it takes a stamp, it catches up: it learns its trio's highest mark, from the log or from both peers, and has a peer
 confirm the time.
+
+The lock on a disk shows that the last run has ended. A run on a new or doubtful disk has no such proof, since the
+machine that it replaces may only be cut off. So it counts for nothing until both peers know of it.
 """
 
 import asyncio
@@ -26,6 +29,8 @@ log = logging.getLogger(__name__)
 MARK_FILE = "mark"
 TRAIL_MS = 2000  # How far a mark stays behind the time, and so how old a stamp may be when it arrives.
 CLOCK_ERROR_MS = 500  # How far a stamp, or a peer's clock, may be from this node's clock.
+# An earlier run may have taken a stamp ahead of its clock, and its clock may have been ahead of this one's.
+_HAND_OVER_MS = 2 * CLOCK_ERROR_MS
 MARK_EVERY_S = 2.0
 BEAT_EVERY_S = 0.5
 _RETRY_S = 0.1
@@ -47,11 +52,28 @@ def _progress(mark: Mark | None) -> Progress:
     return (mark.started_ms, mark.through_ms) if mark else _NONE
 
 
+def _believing_disk(run: Mark, intact_from_ms: int) -> Mark:
+    """Returns the run as it is if its disk has been intact since then. `FOREVER_MS` says that it is not."""
+    if intact_from_ms == FOREVER_MS:
+        return run
+    from_ms = run.started_ms + _HAND_OVER_MS
+    return replace(run, from_ms=from_ms, intact_from_ms=min(intact_from_ms, from_ms))
+
+
 class Marker:
     def __init__(
-        self, io: NodeIO, trio: str, clock: Clock, disk: Disk, shipper: Shipper, source: MarkSource
+        self,
+        io: NodeIO,
+        trio: str,
+        clock: Clock,
+        disk: Disk,
+        shipper: Shipper,
+        source: MarkSource,
+        shipped_through_ms: Callable[[], int],
     ) -> None:
+        """`shipped_through_ms` gives the time up to which the log has all that was taken, or 0 with a backlog."""
         self._io = io
+        self._shipped_through_ms = shipped_through_ms
         self._trio = trio
         self._clock = clock
         self._disk = disk
@@ -61,6 +83,8 @@ class Marker:
         self._beats: dict[str, tuple[RecorderBeat, float]] = {}  # Each peer's last, and when it came.
         self._listed: set[str] = set()  # The recorders that the log is known to have an open mark of.
         self._highest_mark_ms = 0
+        self._number = 0  # Of its run. It is the run's start, unless an earlier run's clock was ahead.
+        self._numbers = dict.fromkeys(recorders_of(trio), 0)  # The highest that is known of each.
         self._inherited: _OnDisk | None = None  # Until it has been compared with the log.
         self._has_read_log = False
         self._confirmed = _NONE  # This recorder's last mark that the log is known to have.
@@ -71,8 +95,15 @@ class Marker:
     def is_caught_up(self) -> bool:
         return self._refuses_through_ms < FOREVER_MS
 
+    @property
+    def runs(self) -> tuple[int, ...]:
+        return tuple((self._numbers | {self._io.me.name: self._number}).values())
+
     def takes(self, stamp_ms: int) -> bool:
-        return self._refuses_through_ms < stamp_ms <= self._confirmed_now_ms() + CLOCK_ERROR_MS
+        is_sole_run = bool(self._run and self._run.from_ms < FOREVER_MS) or self._is_known_to_peers()
+        return (
+            is_sole_run and self._refuses_through_ms < stamp_ms <= self._confirmed_now_ms() + CLOCK_ERROR_MS
+        )
 
     def answer(self) -> Mark | None:
         """Returns the stamps for which the log and this recorder's memory together have all that it has taken."""
@@ -98,7 +129,14 @@ class Marker:
 
     def beat(self) -> None:
         listed = tuple(sorted(self._listed))
-        beat = RecorderBeat(self._trio, self._clock.now_ms(), self._highest_mark_ms, listed)
+        beat = RecorderBeat(
+            self._trio,
+            self._clock.now_ms(),
+            self._highest_mark_ms,
+            listed,
+            self.runs,
+            not self._shipped_through_ms(),
+        )
         self._io.broadcast(self._peers, beat)
 
     def on_beat(self, sender: str, beat: RecorderBeat) -> None:
@@ -107,22 +145,31 @@ class Marker:
         is_news = self._beats.get(sender, (beat, -_FRESH_BEAT_S))[1] + _FRESH_BEAT_S <= self._io.now_s()
         self._beats[sender] = beat, self._io.now_s()
         self._learn_of_mark(beat.highest_mark_ms)
+        for name, number in zip(self._numbers, beat.runs, strict=True):
+            is_news |= number > self._numbers[name]
+            self._numbers[name] = max(self._numbers[name], number)
+        if self._run and self.is_caught_up and self._numbers[self._io.me.name] > self._number:
+            self._start_run()
+        self._vouch_once_known()
         if is_news:
             self.beat()
         self._catch_up_from_peers()
 
-    async def keep_marking(self, shipped_through_ms: Callable[[], int]) -> None:
-        """`shipped_through_ms` gives the time up to which the log has all that this recorder has taken."""
+    async def keep_marking(self) -> None:
         while True:
             self._catch_up_from_peers()
             try:
                 await self._check_log()
-                await self._mark(shipped_through_ms)
+                self._vouch_once_known()
+                await self._mark()
             except StoreAway:
                 await asyncio.sleep(BEAT_EVERY_S)
                 continue
             # Requests that span a restart of the whole trio wait for its first marks, so those come sooner.
-            has_marked = self._run and self._confirmed >= (self._run.started_ms, self._run.from_ms)
+            has_marked = self._run and self._confirmed >= (
+                self._run.started_ms,
+                self._run.started_ms + TRAIL_MS,
+            )
             await asyncio.sleep(MARK_EVERY_S if has_marked else BEAT_EVERY_S if self._run else _RETRY_S)
 
     async def close(self) -> None:
@@ -131,7 +178,8 @@ class Marker:
         last = self._compare_with_log(marks)
         if last and not last.is_closing:
             run = self._start_run(self._intact_from_ms(last), after_ms=last.started_ms)
-            await self._send(replace(run, through_ms=run.from_ms, is_closing=True))
+            from_ms = run.started_ms + _HAND_OVER_MS
+            await self._send(replace(run, from_ms=from_ms, through_ms=from_ms, is_closing=True))
 
     def _learn_of_mark(self, through_ms: int) -> None:
         self._highest_mark_ms = max(self._highest_mark_ms, through_ms)
@@ -167,17 +215,34 @@ class Marker:
             self._refuses_through_ms = self._start_run().started_ms
 
     def _start_run(self, intact_from_ms: int = FOREVER_MS, *, after_ms: int = 0) -> Mark:
-        """An earlier run may have taken a stamp ahead of its clock, and its clock may have been ahead of ours."""
+        me = self._io.me.name
         times_ms = [self._clock.now_ms(), self._highest_mark_ms, *self._peer_times_ms()]
         started_ms = max(*times_ms, after_ms + 1, self._confirmed[0] + 1)
-        from_ms = started_ms + 2 * CLOCK_ERROR_MS
-        self._run = Mark(self._trio, self._io.me.name, started_ms, from_ms, min(intact_from_ms, from_ms), 0)
+        self._number = self._numbers[me] = max(started_ms, self._numbers[me] + 1)
+        self._run = _believing_disk(
+            Mark(self._trio, me, started_ms, FOREVER_MS, FOREVER_MS, 0), intact_from_ms
+        )
         self._refuses_through_ms = max(self._refuses_through_ms, started_ms)
         return self._run
+
+    def _is_known_to_peers(self) -> bool:
+        place = list(self._numbers).index(self._io.me.name)
+        return sum(beat.runs[place] == self._number for beat, _ in self._beats.values()) == len(self._peers)
+
+    def _vouch_once_known(self) -> None:
+        """A peer that knows of this run, and has shipped its backlog, hides nothing that it saved with another."""
+        run, beats = self._run, [beat for beat, _ in self._beats.values()]
+        if not run or run.from_ms < FOREVER_MS or self._confirmed[0] != run.started_ms:
+            return
+        if self._is_known_to_peers() and not any(beat.has_backlog for beat in beats):
+            from_ms = max([self._clock.now_ms(), *(beat.now_ms for beat in beats)]) + _HAND_OVER_MS
+            self._run = replace(run, from_ms=from_ms, intact_from_ms=from_ms)
 
     def _compare_with_log(self, marks: list[Mark]) -> Mark | None:
         """Notes who is listed and how far they have marked, and returns this recorder's last mark."""
         last = {mark.recorder: mark for mark in sorted(marks, key=_progress)}
+        for name in self._peers:
+            self._numbers[name] = max(self._numbers[name], _progress(last.get(name))[0])
         retired_ms = last[OPERATOR].started_ms if OPERATOR in last else 0
         self._listed = {
             name for name, mark in last.items() if not mark.is_closing and mark.started_ms > retired_ms
@@ -202,7 +267,7 @@ class Marker:
             if self._has_read_log:
                 return
             if last.started_ms < run.started_ms and not self._is_ahead(run):  # It caught up from its peers.
-                self._run = replace(run, intact_from_ms=min(self._intact_from_ms(last), run.from_ms))
+                self._run = _believing_disk(run, self._intact_from_ms(last))
                 self._confirmed = _progress(last)
                 self._has_read_log = True
                 return
@@ -223,10 +288,10 @@ class Marker:
         self._has_read_log = True
         self._listed.add(me)
 
-    async def _mark(self, shipped_through_ms: Callable[[], int]) -> None:
+    async def _mark(self) -> None:
         if not (self._run and self._has_read_log and self._clock.is_settled):
             return
-        through_ms = min(self._confirmed_now_ms() - TRAIL_MS, shipped_through_ms())
+        through_ms = min(self._confirmed_now_ms() - TRAIL_MS, self._shipped_through_ms())
         if through_ms > self._run.through_ms:
             self._run = replace(self._run, through_ms=through_ms)
             self._refuses_through_ms = max(self._refuses_through_ms, through_ms)
@@ -236,9 +301,8 @@ class Marker:
     async def _send(self, mark: Mark) -> None:
         writing = asyncio.ensure_future(self._write(_OnDisk(mark, self._confirmed)))
         try:
-            for _ in range(
-                _DISK_WAITS
-            ):  # In steps, so that a pause of this process is not taken for a stall.
+            # In steps, so that a pause of this process is not taken for a stalled disk.
+            for _ in range(_DISK_WAITS):
                 if not writing.done():
                     await asyncio.wait([writing], timeout=_RETRY_S)
         finally:

@@ -61,7 +61,7 @@ class Recorder:
         self._disk = disk
         self._shipper = shipper
         self._limits = limits or SpoolLimits()
-        self._marker = Marker(node.io, trio, clock, disk, shipper, source)
+        self._marker = Marker(node.io, trio, clock, disk, shipper, source, self._shipped_through_ms)
         self._spool: Spool | None = None  # None while it does not hold the disk.
         self._store_back_s = 0.0  # When a shipment last failed. No receipt could have come before then.
 
@@ -93,7 +93,7 @@ class Recorder:
             async with asyncio.TaskGroup() as group:
                 group.create_task(spool.keep_writing())
                 group.create_task(self._keep_shipping(spool))
-                group.create_task(self._marker.keep_marking(lambda: self._shipped_through_ms(spool)))
+                group.create_task(self._marker.keep_marking())
                 while True:
                     self._marker.beat()
                     await asyncio.sleep(BEAT_EVERY_S if self.is_caught_up else BEAT_EVERY_S / 5)
@@ -157,7 +157,7 @@ class Recorder:
         for batch in batches:
             by_writer[batch.writer].append(batch.id)
         for writer, ids in by_writer.items():
-            self._io.send(writer, FactsSaved(self.trio, ids))
+            self._io.send(writer, FactsSaved(self.trio, ids, self._marker.runs))
 
     def _on_receipt(self, sender: str, receipt: FactsShipped) -> None:
         if self._spool:
@@ -188,8 +188,9 @@ class Recorder:
                 break
         self._io.send(sender, TellFacts(ask.question, facts, encode_mark(mark) if mark else b""))
 
-    def _shipped_through_ms(self, spool: Spool) -> int:
-        if spool.backlog:
+    def _shipped_through_ms(self) -> int:
+        spool = self._spool
+        if not spool or spool.backlog:
             return 0
         return min((batch.holds_marks_at_ms - 1 for batch in spool.batches.values()), default=FOREVER_MS)
 

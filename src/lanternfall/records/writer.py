@@ -20,7 +20,7 @@ from lanternfall.protocol.records import FactsRefused, FactsSaved, PackedFact, S
 from lanternfall.records.facts import Fact, pack
 from lanternfall.records.interfaces import Clock, MarkSource
 from lanternfall.records.log import partition_of
-from lanternfall.records.marks import quorum_of
+from lanternfall.records.marks import quorum_of, recorders_of
 from lanternfall.records.reach import Reach
 from lanternfall.records.shipping import Shipper
 from lanternfall.runtime.store import StoreAway
@@ -53,9 +53,25 @@ class _Sent:
     message: SaveFacts
     endings: list[Callable[[], None]] = field(default_factory=list)
     saves: list[_Save] = field(default_factory=list)
-    takers: dict[str, str] = field(default_factory=dict)  # The trio of each recorder that has it.
+    takers: dict[str, FactsSaved] = field(default_factory=dict)  # Each recorder that has it, and its answer.
     is_saved: bool = False
     has_left_region: bool = False
+
+    def has_quorum(self, trio: str) -> bool:
+        """For a stamped batch, a recorder does not count if another that answered knows of a later run of it."""
+        names = recorders_of(trio)
+        runs = {
+            place: answer.runs
+            for place, name in enumerate(names)
+            if (answer := self.takers.get(name)) and answer.trio == trio
+        }
+        if self.message.stamp_ms:
+            runs = {
+                place: own
+                for place, own in runs.items()
+                if all(own[place] >= each[place] for each in runs.values())
+            }
+        return len(runs) >= quorum_of(trio)
 
 
 class Writer:
@@ -262,12 +278,11 @@ class Writer:
 
     def _on_saved(self, sender: str, saved: FactsSaved) -> None:
         is_far = self._reach.note_answer(sender)
-        quorum = quorum_of(saved.trio)
         for batch in saved.batches:
             if sent := self._sent.get(batch):
-                sent.takers[sender] = saved.trio
+                sent.takers[sender] = saved
                 sent.has_left_region |= is_far
-                if sent.is_saved or list(sent.takers.values()).count(saved.trio) >= quorum:
+                if sent.is_saved or sent.has_quorum(saved.trio):
                     self._note_saved(sent)
 
     def _on_refused(self, sender: str, refused: FactsRefused) -> None:
