@@ -10,6 +10,7 @@ from math import inf
 from typing import Any
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.models import Recovery
 from lanternfall.engine.interface import Engine
 from lanternfall.engine.kv_events import KEY_SPACING_BLOCKS, KvEventPublisher
 from lanternfall.pod.prefill import PrefillScheduler
@@ -77,8 +78,10 @@ def _has_tokens_left(offer: Offer, ahead: bytes) -> bool:
 
 
 def _known_tokens_left(reply: Reply) -> int:
-    """A real engine makes its reply again from the start."""
-    return reply.known_tokens - (0 if reply.sampling else len(reply.so_far) // TOKEN_BYTES)
+    """A reply that is regenerated is made again from its start."""
+    if reply.recovery is Recovery.REGENERATE:
+        return reply.known_tokens
+    return reply.known_tokens - len(reply.so_far) // TOKEN_BYTES
 
 
 OUTPUT_AHEAD_TOKENS = 192  # Memory for a reply is reserved at least this far ahead of it.

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from msgspec import msgpack
 
+from lanternfall.config.models import Recovery
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.pod.frames import FRAME_BYTES
 from lanternfall.pod.state import PodNode
@@ -36,8 +37,8 @@ class ReplayBuffer:
         self._not_begun: OrderedDict[str, float] = OrderedDict()  # Likewise, when each expires.
 
     def note_waiting(self, reply: Reply | None, now_s: float) -> None:
-        """On a real engine, a resume must tell a reply that has no token yet from one that is forgotten."""
-        if reply and reply.sampling:
+        """If attempts can differ, a resume must tell a reply that has no token yet from one that is forgotten."""
+        if reply and reply.recovery is Recovery.REGENERATE:
             self._not_begun.pop(reply.request_id, None)
             if not (reply.so_far or reply.resumed):
                 self._not_begun[reply.request_id] = now_s + REPLAY_BUFFER_S

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
+from lanternfall.config.models import Recovery
 from lanternfall.engine.interface import Engine, Sequence
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.pod.prefill import PrefillScheduler
@@ -150,8 +151,8 @@ class DecodeStream:
 
     @property
     def can_migrate(self) -> bool:
-        """A real engine's reply would have to start again, so it stays for as long as it can."""
-        return self.reply.sampling is None
+        """A reply that would have to start again stays for as long as it can."""
+        return self.reply.recovery is Recovery.CONTINUE
 
 
 _MAX_CONTEXTS = 20_000

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from lanternfall.cluster.pods import pod_health
 from lanternfall.engine.remote import identity
 from lanternfall.engine.remote.identity_records import IdentityRecord
+from lanternfall.engine.vllm.kv_events import EventSubscriber
 from lanternfall.protocol.sizing import Drain
 from lanternfall.scheduler.state.models import ServedModels
 from lanternfall_lab.emulation.fake_vllm import reply_to
@@ -193,6 +194,24 @@ async def test_a_pod_that_restarts_without_the_store_goes_by_its_own_copy(rig, l
     await rig.start()
     rig.store.is_away = True
     assert bool((await later({"weights": weights})).pods[0].engine.fault) == bool(weights)
+
+
+@pytest.mark.parametrize("disks", [".", "empty"])
+async def test_a_pod_that_restarts_reads_the_kv_events_from_their_start_once_it_knows_its_salts(
+    rig, later, monkeypatch, disks
+):
+    async def subscribe(subscriber):
+        note_era(subscriber)
+
+    def note_era(subscriber):
+        eras.append(subscriber._on_event.__self__._era)
+
+    await rig.start()
+    eras = []
+    monkeypatch.setattr(EventSubscriber, "keep_receiving", subscribe)
+    monkeypatch.setattr(EventSubscriber, "start_again", note_era)
+    await later({}, disks=disks)
+    assert eras[-1] == rig.pods[0].engine._client.leases.era() != b""
 
 
 async def test_a_pod_with_no_copy_waits_for_the_store_and_says_so(rig):

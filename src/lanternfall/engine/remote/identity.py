@@ -55,6 +55,10 @@ class IdentityCheck:
         self._offered: dict[str, Evidence] = {}  # Those of them that the store has been asked to record.
         self._passed_long: Evidence | None = None  # What the present start showed on long prompts.
         self._unsafe_adapters: dict[str, EngineFailure] = {}
+        if record := records.get(
+            BASE
+        ):  # A pod that restarts then recognises its salts in the first KV events.
+            self._client.leases.set_identity(record.id)
 
     def on_start(self, started_s: float) -> None:
         """Forgets what holds only for one start of the engine."""
@@ -177,7 +181,8 @@ class IdentityCheck:
             self._client.leases.start_era()  # A call that it took may be answered after the right engine is back.
             raise Refused(_OTHER_MODEL.format(difference))
         self._passed_long = shown
-        self._client.leases.set_identity(record.id)
+        if self._client.leases.set_identity(record.id):
+            self._backend.forget()  # What it has cached under these salts is learned afresh.
         adapters = {}
         for name in self._spec.adapters:
             if name in self._client.adapters and (adapter := self._shown.get(name)):

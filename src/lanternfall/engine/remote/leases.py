@@ -58,10 +58,12 @@ class Leases:
         self._unfinished.clear()
         self._on_new_era(self.era())
 
-    def set_identity(self, identity: int) -> None:
-        if (packed := identity.to_bytes(_ERA_BYTES)) != self._identity:
-            self._identity = packed
+    def set_identity(self, identity: int) -> bool:
+        """Returns whether that changed the era."""
+        before, self._identity = self._identity, identity.to_bytes(_ERA_BYTES)
+        if has_changed := before != self._identity:
             self._on_new_era(self.era())
+        return has_changed
 
     def begin(self, fetch: object, handoff: Handoff) -> None:
         if (ends_s := handoff.leased_s + handoff.lease_s) < time.monotonic():
