@@ -120,7 +120,9 @@ class Client:
 
     async def try_once(self, *, may_break: bool) -> None:
         rng, habit = self.rng, self.habit
-        rewinds = habit in (Habit.REWINDS, Habit.LIES) or (habit in (Habit.MIXES, Habit.CARELESS) and rng.random() < 0.4)
+        rewinds = habit in (Habit.REWINDS, Habit.LIES) or (
+            habit in (Habit.MIXES, Habit.CARELESS) and rng.random() < 0.4
+        )
         event = (rng.choice(self.events) if rewinds else self.events[-1]) if self.events else None
         position = event[1] if event else 0
         is_latest = habit is Habit.LIES or (
