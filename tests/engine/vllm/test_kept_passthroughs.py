@@ -17,7 +17,7 @@ async def completed_and_nearly_late(rig, monkeypatch, body, **headers):
     """From then on no pod answers."""
     monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
     monkeypatch.setattr(
-        "lanternfall.api.reply.delivery._WORLD_TRIP_S", 3.0
+        "lanternfall.api.resume.resolver._WORLD_TRIP_S", 3.0
     )  # So that a busy machine has time.
     first, requests = await rig.start(), []
     submit = first.core.submit
@@ -25,12 +25,7 @@ async def completed_and_nearly_late(rig, monkeypatch, body, **headers):
     rig.set_all(token_s=0.002, event_tokens=3)
     whole = await first.run(body, x_deadline_ms="60000", **headers)
     set_clock(rig.sites[1], monkeypatch, requests[0], 0.2)
-    monkeypatch.setattr(rig.sites[1].api_server.streams, "find_completion", none_found)
     return whole
-
-
-async def none_found(*_):
-    return None
 
 
 def held_bytes(rig):

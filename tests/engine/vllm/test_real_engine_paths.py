@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 from random import Random
 from typing import Any
+from unittest.mock import patch
 
 import httpx2
 import pytest
@@ -20,7 +21,12 @@ from lanternfall.engine.vllm.cpu import PrefillGuard
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, Member, Node, engine_urls, starting_nodes
 from lanternfall.protocol.sizing import NOTICE_MIGRATIONS_S, Drain
-from lanternfall.runtime.store import StoreConnection
+from lanternfall.records import memory
+from lanternfall.records.log import PARTITIONS
+from lanternfall.records.service import Records
+from lanternfall.records.settling import Pace, Progress, keep_settling
+from lanternfall.records.trios import Trio
+from lanternfall.runtime.store import StoreAway
 from lanternfall.scheduler import dispatcher
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.emulation.fake_vllm import (
@@ -31,12 +37,14 @@ from lanternfall_lab.emulation.fake_vllm import (
     FakeVllm,
     reply_to,
 )
+from lanternfall_lab.emulation.memory_disk import MemoryDisk, Platter
 from lanternfall_lab.emulation.memory_store import MemoryStore
-from tests.api.rig import TENANTS, TOKENIZER, Heard, Site, completion, eventually, ignore_saturation
+from tests.api.rig import TENANTS, TOKENIZER, Clock, Heard, Site, completion, eventually, ignore_saturation
 from tests.engine.vllm.rig import wrapping
 
 RACK = Profile()
 SERVER = Profile(engine="server", lanes=1, prefill_b_ms=0.5)
+RECORDER = "recorder"  # It stands in for a trio, whose members these tests would lose with their schedulers.
 SAMPLED = {"temperature": 0.8, "top_p": 0.9, "top_k": 50, "min_p": 0.01, "seed": 7}
 
 
@@ -67,6 +75,8 @@ class Rig:
         self.sites, self.pods, self._tasks = list[Site](), list[Pod](), list[asyncio.Task]()
         self.url_query = ""
         self.store, self.launched_ms = MemoryStore(), 0
+        self.log, self.clock = memory.MemoryStore(), Clock()
+        self.without_store = set[str]()  # The nodes that cannot reach the log.
         self._folder, self._http = folder, httpx2.AsyncClient(timeout=30, trust_env=False)
 
     async def start(
@@ -81,13 +91,15 @@ class Rig:
         fleet = replace(wrapping(urls, profile, prefill_pods, hands_off), tenants=TENANTS[:1], **settings)
         config = ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
         members = {name: Member(name, role, region, 1) for name, role, region in starting_nodes(fleet)}
+        await self._start_recorder(config, members)
         for name, me in members.items():
             io = LoopIO(me, self.nodes, self.store)
             if me.role == "scheduler":
                 node = Scheduler(io, config)
-                api_server = ApiServer(node, StoreConnection([], b"", 1), self._folder / name)
+                api_server = ApiServer(node, records := self._records_of(node))
                 ignore_saturation(api_server)
-                self.sites.append(Site(node, api_server, await api_server.start("127.0.0.1", 0), self._http))
+                url = await api_server.start("127.0.0.1", 0)
+                self.sites.append(Site(node, api_server, url, self._http, records))
             else:
                 (disk := self._folder / name).mkdir(exist_ok=True)
                 self.pods.append(
@@ -97,19 +109,44 @@ class Rig:
         for node in self.nodes.values():
             node.on_members(members)
             node.start()
-        self._tasks = [asyncio.create_task(pod.engine.watch(pod.reporter.send_status)) for pod in self.pods]
+        self._tasks += [asyncio.create_task(pod.engine.watch(pod.reporter.send_status)) for pod in self.pods]
         await eventually(lambda: all("not answered yet" not in pod.engine.fault for pod in self.pods))
         if serves:
             await eventually(lambda: all(site.core.pool.availability.has_pods() for site in self.sites))
             await eventually(lambda: all(site.core.cluster_state.models.named for site in self.sites))
         return self.sites[0]
 
+    async def _start_recorder(self, config: ClusterConfig, members: dict[str, Member]) -> None:
+        me = Member(RECORDER, "link", config.fleet.regions[0].name, 1)
+        node = self.nodes[RECORDER] = Node(LoopIO(me, self.nodes), config)
+        node.on_members(members)
+        records = self._records_of(node)
+        await eventually(lambda: records.recorder.is_caught_up)
+        every = set(range(PARTITIONS))
+        settling = keep_settling(records.log, records.usage_table, lambda: every, Progress(), Pace(0.05, 0.1))
+        self._tasks.append(asyncio.create_task(settling))
+
+    def _records_of(self, node: Node) -> Records:
+        async def trip() -> None:
+            await asyncio.sleep(0)
+            if me.name in self.without_store or me.name not in self.nodes:
+                raise StoreAway
+
+        me, disk = node.io.me, MemoryDisk(Platter(sync_s=0), lambda: True)
+        log, table = memory.MemoryLog(self.log, trip), memory.MemoryTable(self.log, trip)
+        with patch(
+            "lanternfall.records.service.planned_trios", return_value=[Trio(me.region, (RECORDER,), ())]
+        ):
+            records = Records(node, log, table, lambda _: disk, clock=self.clock)
+        self._tasks.append(asyncio.create_task(records.run()))
+        return records
+
     async def close(self) -> None:
         self.nodes.clear()
         await self._http.aclose()
         for site in self.sites:
             site.api_server._server.close()
-            site.api_server.streams.request_log.wal.close()
+            site.api_server.streams.counter.close()
             self._tasks += site.api_server._background_tasks
         for task in self._tasks:
             task.cancel()
@@ -472,16 +509,3 @@ async def test_by_default_a_burst_of_several_seconds_waits_its_turn(rig):
     assert [heard.tokens for heard in await asyncio.gather(*map(site.run, bodies))] == list(
         map(reply_to, bodies)
     )
-
-
-async def test_a_scheduler_that_has_just_started_does_not_yet_blame_the_store(rig):
-    site = await rig.start()
-
-    async def store_writable() -> bool | None:
-        headers = {"Authorization": site.api_server._operator.decode()}
-        answer = await site.http.post(f"{site.url}/admin/glance", json={"regions": []}, headers=headers)
-        return answer.json()["store_writable"]
-
-    assert await store_writable() is None
-    site.core.started_s -= 60
-    assert await store_writable() is False

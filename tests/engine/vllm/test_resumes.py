@@ -2,20 +2,18 @@
 
 import asyncio
 import time
-from math import inf
 from operator import eq
-from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.request_log import copies
-from lanternfall.api.request_log.records import Record, outline_after_moves, unpack
+from lanternfall.api.resume.ids import read_unverified
+from lanternfall.records.outcome import legs_of
 from lanternfall.scheduler.admission.policy import Verdict
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from tests.api.rig import Heard, Site, completion, eventually
-from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO, Rig
+from tests.engine.vllm.test_real_engine_paths import RECORDER, SAMPLED, LoopIO, Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
 
@@ -138,16 +136,12 @@ async def test_a_request_that_no_pod_can_take_ends_no_attempt_that_was_left_runn
     assert site.core.resumes.left_running
 
 
-def reach_blank_store(*sites: Site) -> None:
-    """It takes their records, and shows none, so a resume has only the schedulers to learn from."""
-    for site in sites:
-        request_log = site.api_server.streams.request_log
-        request_log._caught_up_s, request_log._archive.read = inf, AsyncMock(return_value=[])
-
-
 def lose_scheduler(rig: Rig, site: Site) -> None:
     del rig.nodes[site.core.io.me.name]
-    reach_blank_store(*[other for other in rig.sites if other is not site])
+
+
+def lose_store(rig: Rig) -> None:
+    rig.without_store |= rig.nodes.keys()
 
 
 def lose_pod(rig: Rig, number: int) -> None:
@@ -158,7 +152,8 @@ def lose_pod(rig: Rig, number: int) -> None:
 
 
 def crowd_out_kept_replies(site: Site) -> None:
-    site.api_server.streams.request_log.replies.find = AsyncMock(return_value=None)
+    site.api_server.kept.fetch = AsyncMock(return_value=None)
+    site.api_server.kept.recall = lambda _: None
 
 
 async def resume_without_its_pod(
@@ -197,7 +192,8 @@ async def test_nor_does_it_if_the_store_is_lost_too_and_it_ends_by_its_deadline(
     site = await rig.start()
     heard = await (await site.open(BODY, x_deadline_ms="10000")).until(lambda heard: len(heard.tokens) > 5)
     (stream,) = site.api_server.streams.open.values()
-    del rig.nodes[site.core.io.me.name]
+    lose_scheduler(rig, site)
+    lose_store(rig)
     lose_pod(rig, int(bool(rig.engines[1].calls)))
     again = await rig.sites[1].run(BODY, last_event_id=heard.marks[0][0])
     assert (again.tokens, again.ending) == ([], "resume_timed_out")
@@ -221,18 +217,17 @@ async def test_with_its_scheduler_and_pod_lost_a_reply_is_made_again_only_from_t
 
 
 @pytest.mark.parametrize("headers", [{}, {"x_call_key": "key"}], ids=str)
-async def test_with_the_store_lost_too_it_is_made_again_only_if_it_had_a_call_key(rig, headers):
-    """Without one it waits for another to know of its move."""
+async def test_with_the_store_lost_too_it_is_still_made_again_from_the_latest_event(rig, headers):
     rig.set_all(repeats_itself=False, token_s=0.02)
     site = await rig.start()
     rig.set_all(repeats_itself=True)
-    heard = await site.open(BODY, x_deadline_ms="60000" if headers else "10000", **headers)
+    heard = await site.open(BODY, x_deadline_ms="60000", **headers)
     await heard.until(lambda heard: len(heard.tokens) > 5)
     (event_id, count), number = heard.marks[-1], int(bool(rig.engines[1].calls))
-    del rig.nodes[site.core.io.me.name]
+    lose_scheduler(rig, site)
+    lose_store(rig)
     again = await resume_without_its_pod(rig, number, event_id, x_is_latest="1")
-    wanted = (reply_to(BODY)[count:], "length") if headers else ([], "resume_timed_out")
-    assert (again.tokens, again.ending) == wanted
+    assert (again.tokens, again.ending) == (reply_to(BODY)[count:], "length")
 
 
 @pytest.mark.parametrize("at", [0, 1], ids=["the same scheduler", "another"])
@@ -346,10 +341,11 @@ async def move_in_isolation(rig: Rig, body: dict, **headers: str) -> tuple[Site,
     heard = await (await site.open(body, **headers)).until(lambda heard: heard.tokens)
     number, (stream,) = int(bool(rig.engines[1].calls)), site.api_server.streams.open.values()
     rig.engines[1 - number].quirk, name = 1, rig.pods[number].io.me.name
-    cut(site, name, rig.sites[1].core.io.me.name)
+    cut(site, name, rig.sites[1].core.io.me.name, RECORDER)
+    rig.without_store.add(site.core.io.me.name)
     site.core.on_peer_down(name)
     site.core.on_peer_down(name)
-    await eventually(lambda: stream.sse_encoder.position + len(stream._backlog) > 70)
+    await eventually(lambda: rig.engines[1 - number].made_tokens > 70)
     mark = heard.marks[-1]
     await heard.until(
         lambda heard: len(heard.tokens) >= stream.sse_encoder.position or len(heard.tokens) > 70
@@ -361,23 +357,21 @@ async def move_in_isolation(rig: Rig, body: dict, **headers: str) -> tuple[Site,
 async def test_a_move_that_nobody_else_knows_of_gives_no_resume_other_tokens(rig, headers):
     body = completion(200)
     site, heard, (event_id, count) = await move_in_isolation(rig, body, x_deadline_ms="15000", **headers)
-    if headers:  # It is not kept waiting.
-        await heard.until(lambda heard: len(heard.tokens) > 70)
-    assert (len(heard.tokens) > 70) == bool(headers)
+    assert len(heard.tokens) <= 70
     lose_scheduler(rig, site)
     rig.set_all(quirk=0, token_s=0.0)
     again = await rig.sites[1].run(body, last_event_id=event_id)
     assert all(map(eq, again.tokens, heard.tokens[count:]))
-    assert again.ending == ("resume_timed_out" if headers else "length")
+    assert again.ending == "length"
 
 
-@pytest.mark.parametrize("witness", ["a peer", "the store"])
+@pytest.mark.parametrize("witness", ["a recorder", "the store"])
 async def test_a_stream_that_moved_in_isolation_goes_on_once_another_knows(rig, witness):
     site, heard, _ = await move_in_isolation(rig, completion(100))
-    if witness == "a peer":
+    if witness == "a recorder":
         del site.core.io.send, site.core.on_message
     else:
-        reach_blank_store(site)
+        rig.without_store.clear()
     assert (await heard.until()).ending == "length"
 
 
@@ -389,17 +383,18 @@ async def test_a_stream_whose_move_stays_unknown_ends_by_its_deadline(rig):
 
 
 @pytest.mark.parametrize("excuse", ["none", "it is from the latest event", "the engines repeat themselves"])
-async def test_without_its_scheduler_and_the_store_a_resume_waits_for_either(rig, excuse):
+async def test_without_its_scheduler_and_the_store_only_a_checked_resume_waits(rig, excuse):
     rig.set_all(repeats_itself="repeat" in excuse, token_s=0.02)
     site, other = await rig.start(), rig.sites[1]
     heard = await (await site.open(BODY)).until(lambda heard: len(heard.tokens) > 5)
-    del rig.nodes[site.core.io.me.name]
+    lose_scheduler(rig, site)
+    lose_store(rig)
     (event_id, count), engine = heard.marks[-1], rig.engines[bool(rig.engines[1].calls)]
     again = await other.open(BODY, last_event_id=event_id, x_is_latest=str(int("latest" in excuse)))
     if excuse == "none":
         await asyncio.sleep(1.5)
         assert not other.core.open_streams
-        reach_blank_store(other)
+        rig.without_store.clear()
     assert [heard.tokens[:count] + (await again.until()).tokens] == engine.replies
 
 
@@ -408,17 +403,15 @@ async def test_a_resume_from_before_two_connections_parted_is_sent_the_tokens_of
     site, heard, _ = await begin(rig)
     await heard.response.aclose()
     await eventually(lambda: not site.api_server.streams.open)
-    request_log = site.api_server.streams.request_log
-    ending = unpack(request_log.recall(heard.id))[-1]
-    parted = replace(ending.inherited, sent=(len(heard.tokens) - 1, 7))
-    request_log.write(replace(ending, connection_number=1, connection=1, inherited=parted))
+    (first,) = legs_of((await site.records.views.view(read_unverified(heard.id))).facts)
+    parted = replace(first, leg=1, rank=1, attempt=7, branch=7, position=len(heard.tokens) - 1, digest=7)
+    site.records.writer.record(parted)
+    await site.records.writer.flush(5)
     again = await rig.sites[1].run(BODY, last_event_id=heard.marks[0][0], x_deadline_ms="10000")
     assert (again.tokens, again.ending) == ([], "resume_mismatch")
 
 
-@pytest.mark.parametrize("adopt_s", [0.0, 600.0], ids=["adopted", "held"])
-async def test_a_resume_is_served_by_the_pod_that_a_lost_scheduler_had_moved_it_to(rig, monkeypatch, adopt_s):
-    monkeypatch.setattr(copies, "ADOPT_S", adopt_s)
+async def test_a_resume_is_served_by_the_pod_that_a_lost_scheduler_had_moved_it_to(rig):
     rig.set_all(repeats_itself=False, token_s=0.02)
     site, body = await rig.start(), completion(200)
     heard = await (await site.open(body)).until(lambda heard: heard.tokens)
@@ -431,41 +424,25 @@ async def test_a_resume_is_served_by_the_pod_that_a_lost_scheduler_had_moved_it_
 
 @pytest.mark.parametrize("more", [{}, {"logprobs": 1}], ids=str)
 async def test_no_token_follows_a_move_until_that_is_safely_on_record(rig, monkeypatch, more):
-    site, body, held = await rig.start(), BODY | more, []
-    rig.set_all(token_s=0.02)
+    async def save_late(*args):
+        await is_let_through.wait()
+        return await save(*args)
+
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    site, body, is_let_through = await rig.start(), BODY | more, asyncio.Event()
+    rig.set_all(repeats_itself=True)
+    save = site.records.writer.save
     heard = await (await site.open(body)).until(lambda heard: len(heard.tokens) > 5)
     (stream,) = site.api_server.streams.open.values()
     with monkeypatch.context() as patch:
-        patch.setattr(site.api_server.streams.request_log, "when_safe", lambda go, *_, **__: held.append(go))
+        patch.setattr(site.records.writer, "save", save_late)
         lose_pod(rig, int(bool(rig.engines[1].calls)))
         sent_tokens = stream.sse_encoder.position
         rig.set_all(token_s=0.0)
         await eventually(lambda: not site.core.open_streams)
     assert stream.sse_encoder.position == sent_tokens
-    for go in held:
-        go()
+    is_let_through.set()
     assert outcome(await heard.until()) == reply_to(BODY)
-
-
-MOVES = {
-    "on the first connection": ([(0, 1, "moved", "b"), (0, 1, "moved", "c"), (1, 2, "resumed", "")], "c"),
-    "for a resume that has ended": ([(1, 2, "moved", "b"), (1, 2, "cancelled", "")], "b"),
-    "for a resume that may have had more than its pod has made": ([(1, 2, "moved", "b")], ""),
-    "on two connections, whose order is not known": ([(0, 1, "moved", "b"), (1, 2, "moved", "c")], ""),
-}
-
-
-@pytest.mark.parametrize(("history", "wanted"), MOVES.values(), ids=MOVES)
-def test_which_pod_knows_what_a_stream_that_moved_was_sent(history, wanted):
-    records = [
-        Record("id", 0, event, at_ms, "s", number, placement=pod and placed_on(pod), connection=connection)
-        for at_ms, (number, connection, event, pod) in enumerate(history)
-    ]
-    assert outline_after_moves(records[::-1]).decode_pod == wanted
-
-
-def placed_on(pod: str) -> SimpleNamespace:
-    return SimpleNamespace(prefill_pod=pod, decode_pod=pod, transport="recompute", reason="")
 
 
 async def test_a_resume_that_hangs_up_leaves_no_attempt_that_is_still_catching_up(rig):
@@ -485,16 +462,6 @@ async def test_a_resume_that_hangs_up_leaves_no_attempt_that_is_still_catching_u
     assert not other.jobs_now
 
 
-async def test_a_call_that_is_sent_again_is_sure_that_it_has_had_no_event(rig):
-    rig.set_all(repeats_itself=False, token_s=0.02)
-    site, body = await rig.start(), completion(200)
-    await (await site.open(body, x_call_key="key")).until(lambda heard: len(heard.tokens) > 5)
-    await site.open(body, x_call_key="key", x_sent_before="1")
-    resumes = [stream.parsed.request.resume for stream in site.api_server.streams.open.values()]
-    assert [resume.is_sure for resume in resumes if resume] == [True]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It must hear from every scheduler.")
 async def test_a_resume_with_a_call_key_and_no_other_header_outlives_its_scheduler(rig):
     rig.set_all(repeats_itself=False, token_s=0.02)
     site = await rig.start()

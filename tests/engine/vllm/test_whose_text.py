@@ -5,12 +5,11 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from lanternfall.api.request_log.writer import Writer
 
 from lanternfall.api.prompt.tokenizer import IncrementalDetokenizer, Tokenizer
 from lanternfall.api.reply.delivery import OutputProcessor
-from lanternfall.api.reply.writer import ResponseStream, StopMatcher
-from tests.api.rig import TOKENIZER, eventually
+from lanternfall.api.reply.text import StopMatcher
+from tests.api.rig import TOKENIZER
 from tests.engine.vllm.agents import added_up
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
@@ -108,17 +107,13 @@ async def test_the_engine_makes_the_text_that_a_scheduler_cannot(
 
 
 async def test_a_kept_reply_is_cut_at_the_stop_string_in_its_last_token(rig, monkeypatch):
-    site, kept, streams = await rig.start(), [], []
+    site = await rig.start()
     body = {"prompt": [5000, 6000], "max_tokens": 40, "stream": True, "seed": 1, "return_token_ids": True}
     plain = await site.run(body)
     body["stop"] = TOKENIZER.texts[plain.tokens[9]][1:]
-    monkeypatch.setattr(Writer, "note_reply", lambda _, reply, __: kept.append(reply))
-    whole = await site.run(body)
+    whole = await site.run(body, x_deadline_ms="4000")
     monkeypatch.setattr(OutputProcessor, "deliver", lambda *_: None)
-    monkeypatch.setattr(ResponseStream, "place", lambda stream, _: streams.append(stream))
-    late = await site.open(body, last_event_id=whole.marks[0][0])
-    await eventually(lambda: streams)
-    streams[0].finish_from(kept[0])
-    await late.until()
+    # Shortly before it would give up, a resume that no pod has served looks for a kept reply.
+    late = await site.run(body, last_event_id=whole.marks[0][0])
     assert late.text and whole.text.endswith(late.text)
     assert added_up(late.events)[0]["stop_reason"] == body["stop"]
