@@ -221,6 +221,7 @@ def main() -> None:
             store = subprocess.Popen(
                 [sys.executable, "-m", "lanternfall", *command, "--secret-file", secret_file],
                 stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,
             )
             stack.callback(store.wait)
             stack.callback(store.terminate)
