@@ -20,7 +20,6 @@ import typer
 from msgspec.structs import replace
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
-from lanternfall.api.request_log.archive import Archive
 from lanternfall.cli import serve
 from lanternfall.cli.options import find_cluster
 from lanternfall.cluster.local.layout import lay_out
@@ -40,7 +39,7 @@ from lanternfall.cluster.store.server import StoreSite
 from lanternfall.config.errors import InputError
 from lanternfall.config.settings import Settings, SettingsStatus, model_digest, models_agree
 from lanternfall.protocol.node import Member
-from lanternfall.runtime.store import StoreConnection, Table
+from lanternfall.runtime.store import Table
 from tests.api.rig import tenant
 from tests.cluster.bare import API_KEY, SECRET, BareCluster
 from tests.cluster.live import eventually, fetch, small_fleet
@@ -370,21 +369,6 @@ def test_a_publication_waits_until_up_has_put_its_fleet_back_in_a_store_that_los
         pending.result()
     stored = asyncio.run(retry_in_store(access.connection(1), lambda table: table.get(SETTINGS_KEY), 60))
     assert msgspec.msgpack.decode(stored.value, type=Settings).basis == layout.settings_basis
-
-
-@pytest.mark.live
-def test_a_store_with_no_fleet_keeps_the_number_of_shards_that_schedulers_have_made_in_it(bare, monkeypatch):
-    async def leave_one_shard_alone(table):
-        """After a wipe, a scheduler that runs makes only those that it uses."""
-        assert await Archive(table.connection, replace(FLEET, stores=3))._create(2)
-        return await table.put(BOOTSTRAP_KEY, b"")
-
-    bare.publish(FLEET)
-    access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
-    assert asyncio.run(retry_in_store(access.connection(1), leave_one_shard_alone, 60))
-    monkeypatch.setattr(StoreConnection, "ask_size", AsyncMock(return_value=5))
-    with pytest.raises(InputError, match="must stay 3"):
-        publishing.publish(replace(FLEET, stores=5), access, check=True)
 
 
 def test_nodes_that_would_shard_the_request_log_differently_do_not_run_together():

@@ -7,13 +7,16 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from lanternfall.api.request_log import reader
+from lanternfall.api import outcomes
 from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
 from lanternfall.config.errors import InputError
 from lanternfall.dashboard.poller import Poller
 from tests.cluster.live import small_fleet
 
-CASES = {"expired": (reader._EXPIRED, "no longer kept"), "unknown": (reader.NOT_FOUND, "no accepted request")}
+CASES = {
+    "expired": (outcomes._EXPIRED, "no longer kept"),
+    "unknown": (outcomes._NOT_FOUND, "no accepted request"),
+}
 
 
 @pytest.mark.parametrize(("error", "words"), CASES.values(), ids=CASES)

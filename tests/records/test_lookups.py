@@ -178,3 +178,44 @@ async def test_marks_are_read_from_the_checkpoint_on(rig):
     earlier = await reader.coverage(0)
     await rig.mark(NOON_MS + 5)
     assert (earlier.newest_ms, (await reader.coverage(0)).newest_ms) == (NOON_MS, NOON_MS + 5)
+
+
+NEAR, FAR = (replace(PLAN, decode_pod=pod) for pod in ("near", "far"))
+AGAIN = replace(PLAN, predicted_s=9.0)  # Made anew, with the same pods and reason.
+
+
+def left(*plans, leg=8, rank=1):
+    return resumed(leg=leg, rank=rank, plans=(OUTLINE, *plans), ending="cancelled", position=3)
+
+
+PLANS = {
+    "a twin resume made a later plan": (
+        [HUNG_UP, resumed(plans=(OUTLINE, NEAR)), left(FAR)],
+        NEAR,
+        [PLAN, FAR],
+    ),
+    "a resume of higher rank was placed, and hung up": (
+        [HUNG_UP, resumed(plans=(OUTLINE, NEAR)), left(FAR, rank=2)],
+        NEAR,
+        [PLAN, FAR],
+    ),
+    "its own plan is like the first": (
+        [HUNG_UP, resumed(plans=(OUTLINE, AGAIN)), left(FAR)],
+        AGAIN,
+        [PLAN, FAR],
+    ),
+    "a resume found the first pod": ([HUNG_UP, left(FAR), resumed()], PLAN, [FAR]),
+    "a resume found the pod that the first leg had left": (
+        [replace(HUNG_UP, plans=(PLAN, FAR)), resumed()],
+        PLAN,
+        [FAR],
+    ),
+}
+
+
+@pytest.mark.parametrize(("facts", "plan", "others"), PLANS.values(), ids=PLANS)
+async def test_the_plan_is_the_one_that_the_reply_ended_under(rig, facts, plan, others):
+    answer = await rig.look_up(REF, View(facts))
+    shown = [(each.decode_pod, each.predicted_s) for each in (answer["plan"], *answer["earlier_plans"])]
+    assert shown == [(each.decode_pod, each.predicted_s) for each in (plan, *others)]
+    assert answer["decode_pod"] == plan.decode_pod

@@ -74,14 +74,16 @@ def _plans(legs: Sequence[Fact], deciding: Fact | None, cached_tokens: int | Non
         return {}
     latest = planned[-1].plans[-1]
     whole = [plan for leg in legs for plan in leg.plans if _is_whole(plan)]
-    same_pods = [each for each in whole if _route(each) == _route(latest)]
-    chosen = latest if _is_whole(latest) else same_pods[-1] if same_pods else None
-    plan = chosen and _placement(chosen)
-    if plan and not plan.is_hit_known:
-        if len(whole) == 1 and cached_tokens is not None:  # The hit that is reported is the first prefill's.
-            plan = plan.with_cache_hit(cached_tokens)
-        elif plan.awaits_prefix and not plan.is_disaggregated:
-            plan = replace(plan, transport="unknown")
+    chosen: Plan | None = None
+    plan: Placement | None = None
+    for candidate in [latest] if _is_whole(latest) else whole:
+        # The hit that is reported is the first prefill's, so it says nothing of a later plan.
+        is_first = len(whole) == 1 and not legs[0].leg and candidate in legs[0].plans
+        measured = _measured(_placement(candidate), cached_tokens if is_first else None, latest)
+        if _route(measured) == _route(latest) and (
+            candidate is latest or latest.transport in (measured.transport, "unknown")
+        ):
+            chosen, plan = candidate, measured
     return {
         **{name: getattr(plan or latest, name) for name in _OUTLINE},
         "plan": plan,
@@ -93,7 +95,16 @@ def _is_whole(plan: Plan) -> bool:
     return plan.predicted_s is not None
 
 
-def _route(plan: Plan) -> tuple[str, str, str]:
+def _measured(plan: Placement, cached_tokens: int | None, latest: Plan) -> Placement:
+    """Corrects a plan that was recorded before its pod had said what it had cached."""
+    if cached_tokens is not None and (not plan.is_hit_known or cached_tokens != plan.cached_tokens):
+        return plan.with_cache_hit(cached_tokens)
+    if plan.awaits_prefix and not plan.is_disaggregated:
+        return replace(plan, transport="unknown" if _is_whole(latest) else latest.transport)
+    return plan
+
+
+def _route(plan: Plan | Placement) -> tuple[str, str, str]:
     return plan.prefill_pod, plan.decode_pod, plan.reason
 
 

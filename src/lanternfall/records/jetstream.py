@@ -9,6 +9,7 @@ import logging
 import math
 import time
 import zlib
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -19,6 +20,8 @@ from lanternfall.runtime import archive
 from lanternfall.runtime.archive import BATCH_BYTES, NO_LIMIT, Batch, LogReader, Message
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import (
+    DISK_SIZES,
+    MIN_FREE_BYTES,
     StoreAway,
     StoreConnection,
     Table,
@@ -33,6 +36,7 @@ USAGE_TABLE = "usage"
 _LIVE_BYTES_PER_POD = 32 * 2**20
 MIN_LIVE_BYTES = 128 * 2**20
 _MAX_LIVE_BYTES = 16 * 2**30  # About half an hour of 22,000 requests/s.
+SLACK_BYTES_PER_STREAM = 24 * 2**20  # Its Raft log, and a file that is partly dropped. Tables use some too.
 _FULL_BATCH_MESSAGES = 256
 _CLOCK_SLACK_MS = 60_000  # The store dates messages by its own clock, and requests by the fleet's.
 _NO_STREAM = 10059
@@ -42,6 +46,11 @@ def live_bytes(fleet: Fleet) -> int:
     """Returns the most that each store node keeps in the partitions' streams together."""
     pods = sum(region.pods for region in fleet.regions)
     return min(max(_LIVE_BYTES_PER_POD * pods, MIN_LIVE_BYTES), _MAX_LIVE_BYTES)
+
+
+def disk_bytes(size_bytes: int) -> int:
+    """Returns what a full log of that size takes on each store node."""
+    return size_bytes + PARTITIONS * SLACK_BYTES_PER_STREAM
 
 
 def stream_name(partition: int) -> str:
@@ -133,11 +142,33 @@ class StoreLog:
         await open_stream(self._connection, _partition_config(partition))
         if not (config := (await self._connection.ask(f"$JS.API.STREAM.INFO.{name}", b"")).get("config")):
             raise StoreAway
-        if config["max_bytes"] < self._partition_bytes:
+        if config["max_bytes"] < self._partition_bytes and await self._has_room():
             larger = msgspec.json.encode(config | {"max_bytes": self._partition_bytes})
             if error := (await self._connection.ask(f"$JS.API.STREAM.UPDATE.{name}", larger)).get("error"):
                 log.warning("the record log keeps its size, since: %s", error.get("description"))
         self._sized_on[partition] = count
+
+    async def _has_room(self) -> bool:
+        """Asks the nodes, since NATS checks no follower's disk. A store of one refuses by itself."""
+        copies = await self._connection.ask_copies()
+        needed_bytes = disk_bytes(PARTITIONS * self._partition_bytes) + MIN_FREE_BYTES
+        if copies > 1 and await self._least_disk_bytes(copies) < needed_bytes:
+            log.error(
+                "a store node's disk is too small for this fleet: each needs %d MiB", needed_bytes >> 20
+            )
+            return False
+        return True
+
+    async def _least_disk_bytes(self, nodes: int) -> float:
+        """Counts only the nodes that answer."""
+        sizes: list[int] = []
+
+        async def ask(rank: int) -> None:
+            with suppress(StoreAway, KeyError):  # That node may be frozen, or down.
+                sizes.append((await self._connection.ask(f"{DISK_SIZES}.{rank}", b"{}"))["size_bytes"])
+
+        await asyncio.gather(*map(ask, range(nodes)))
+        return min(sizes, default=math.inf)
 
 
 class UsageTable(Table):

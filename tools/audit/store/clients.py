@@ -6,8 +6,10 @@ import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from lanternfall.api.request_log.archive import Archive
 from lanternfall.config.fleet import Fleet
+from lanternfall.records.facts import body_of
+from lanternfall.records.jetstream import StoreLog, live_bytes
+from lanternfall.records.log import Kind
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from tools.audit.store.history import History, Read, Write, marks_in
@@ -17,7 +19,7 @@ _GAP_S = 0.08
 
 
 async def keep_working(node: int, connection: StoreConnection, fleet: Fleet, history: History) -> None:
-    table, archive = Table(connection, TABLE), Archive(connection, fleet)
+    table, log = Table(connection, TABLE), StoreLog(connection, live_bytes(fleet))
 
     async def put() -> None:
         write = history.send("put")
@@ -30,7 +32,7 @@ async def keep_working(node: int, connection: StoreConnection, fleet: Fleet, his
 
     async def append() -> None:
         write = history.send("append")  # To a page of its own, since what is on a page is compressed.
-        await confirm(write, archive.append(int(write.mark, 16), b""))
+        await confirm(write, log.append(Kind.FACTS, int(write.mark, 16), body_of([])))
 
     async def read() -> None:
         """Half the time the newest write of some kind, and otherwise any."""
@@ -41,7 +43,7 @@ async def keep_working(node: int, connection: StoreConnection, fleet: Fleet, his
         if not write.confirmed_s:
             return
         if write.kind == "append":
-            is_there = await archive._last_sequence(int(write.mark, 16))
+            is_there = (await log.read_page(Kind.FACTS, int(write.mark, 16))).entries
             saw = write.number if is_there else None
         elif write.kind == "put":
             saw = write.number if (await table.get(write.mark)).revision else None

@@ -10,6 +10,8 @@ from pathlib import Path
 
 from nats.errors import Error as NatsError
 
+from lanternfall.records.jetstream import stream_name
+from lanternfall.records.log import PARTITIONS
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection
 from tools.audit.store.clients import TABLE
@@ -18,8 +20,7 @@ from tools.audit.store.history import History, marks_in
 _BATCH, _IN_FLIGHT = 500, 30
 
 
-def _streams(stores: int) -> list[str]:
-    return [TABLE, *(f"outcomes-{shard}" for shard in range(stores))]
+_STREAMS = [TABLE, *map(stream_name, range(PARTITIONS))]
 
 
 def stale_reads(history: History) -> list[str]:
@@ -55,7 +56,7 @@ async def _stuck(connections: Sequence[StoreConnection], history: History, heale
     kinds = {write.kind for write in history.writes if write.confirmed_s and write.sent_s > healed_s}
     if len(kinds) < 3:
         return [f"stuck: only {sorted(kinds)} are confirmed"]
-    for stream in (*_streams(len(connections)), "control", "members"):
+    for stream in (*_STREAMS, "control", "members"):
         info = {}
         with suppress(StoreAway):
             info = await connections[0].ask(f"$JS.API.STREAM.INFO.{stream}", b"")
@@ -70,7 +71,7 @@ async def _lost(connections: Sequence[StoreConnection], disks: Sequence[Path], h
     await rest(1)
     for node, (connection, disk) in enumerate(zip(connections, disks, strict=True)):
         try:
-            served = await asyncio.gather(*(_read(connection, stream) for stream in _streams(len(disks))))
+            served = await asyncio.gather(*(_read(connection, stream) for stream in _STREAMS))
         except (StoreAway, NatsError, OSError):
             return [f"stuck: node {node} cannot be read"]
         # Any replica may answer a read, so its own files are searched too.
@@ -90,7 +91,7 @@ async def _read(connection: StoreConnection, stream: str) -> set[int]:
     found: set[int] = set()
     through, count = 0, _BATCH
     while count == _BATCH:
-        query, count = {"seq": through + 1, "next_by_subj": f"{stream}.*", "batch": _BATCH}, 0
+        query, count = {"seq": through + 1, "next_by_subj": f"{stream}.>", "batch": _BATCH}, 0
         async with connection.ask_for_batch(f"$JS.API.DIRECT.GET.{stream}", query, within_s=3) as next_reply:
             while "Status" not in (headers := (message := await next_reply()).headers or {}):
                 found |= marks_in(headers["Nats-Subject"].encode() + message.data)

@@ -29,7 +29,6 @@ from msgspec.structs import replace
 
 from lanternfall.api.observe.tracing import collector_from
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
-from lanternfall.api.request_log.archive import disk_bytes
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
 from lanternfall.cluster.local.layout import (
     DASHBOARD_NODE,
@@ -69,6 +68,7 @@ from lanternfall.migrations import entry as migrations
 from lanternfall.native import describe_missing
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
 from lanternfall.providers.commands import is_rented_name
+from lanternfall.records.jetstream import disk_bytes, live_bytes
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.node import last_port
 from lanternfall.runtime.process import (
@@ -469,7 +469,7 @@ def up(
         ports.keep_share(machine, len(hosts))
     for store in layout.stores:
         if store.machine == machine:
-            require_capacity(state / "disks" / store.name, disk_bytes(fleet))
+            require_capacity(state / "disks" / store.name, disk_bytes(live_bytes(fleet)))
     note_count(state, fleet.stores)
     unfinished_run = _begin_run(state, layout)
     alphabet = load_tokenizer(fleet.tokenizer).alphabet

@@ -16,7 +16,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
-from lanternfall.api.request_log.archive import count_shards
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.local.layout import Layout
 from lanternfall.cluster.manifest import (
@@ -135,8 +134,7 @@ class _Publisher:
             )
             return None
         if not before.layout.nodes:
-            shards = _stores_in(stored_bootstrap.value) or await count_shards(table.connection)
-            await _require_store_of(self._fleet.stores, table, shards)
+            await _require_store_of(self._fleet.stores, table, _stores_in(stored_bootstrap.value))
         publication = self._checked(before, stored_settings.value, records)
         if self._check:
             return publication
@@ -324,13 +322,11 @@ def _require_only_live_changes(changes: Sequence[str]) -> None:
 
 
 async def _require_store_of(count: int, table: Table, published_count: int = 0) -> None:
-    """It is also the number of the request log's shards. So a fleet that 0.2.0 let have too few keeps them."""
+    """The count never changes, so a fleet that 0.2.0 let count too few keeps its count."""
     size = await table.connection.ask_size()
     if published_count in STORE_COUNTS and published_count <= (size or 3):
         if count != published_count:
-            raise InputError(
-                f"`stores` is {count}, but must stay {published_count}, or the request log would be lost"
-            )
+            raise InputError(f"`stores` is {count}, but must stay {published_count}, as it was published")
     elif count != size and (size or count == 1):
         raise InputError(f"`stores` is {count}, but the number of nodes in that store is {size or 'higher'}")
 

@@ -35,7 +35,6 @@ from typing import NoReturn
 import msgspec
 from nats.errors import Error as NatsError
 
-from lanternfall.api.request_log.archive import MIN_RETAINED_BYTES, SLACK_BYTES_PER_SHARD
 from lanternfall.cluster.local.layout import bind_host_for, lock, saying_why_it_cannot_run
 from lanternfall.cluster.store import disk, eras, keeper, room, salvage
 from lanternfall.cluster.store.archive import process as archiver
@@ -86,6 +85,7 @@ from lanternfall.cluster.store.server import (
 from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import STORE_COUNTS, Fleet
+from lanternfall.records.jetstream import MIN_LIVE_BYTES, disk_bytes
 from lanternfall.runtime.process import log_to, rest
 from lanternfall.runtime.store import TIMEOUT_S, StoreAway, StoreConnection
 from lanternfall.runtime.tls import Tls, key_for
@@ -892,7 +892,7 @@ def run_alone(
         )
     lock_disk(disk)
     if not (disk / "nats.conf").exists():  # Once it has run here, a disk that has filled up is waited for.
-        require_capacity(disk, MIN_RETAINED_BYTES + SLACK_BYTES_PER_SHARD * len(places))
+        require_capacity(disk, disk_bytes(MIN_LIVE_BYTES))
     log_to(disk / "admission.log", name, and_stdout=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # A container's first process ignores it by default.
     with saying_why_it_cannot_run(name):

@@ -22,7 +22,6 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from lanternfall.api.request_log.archive import RETENTION_S
 from lanternfall.cluster.store import disk
 from lanternfall.runtime.process import read_if_present
 
@@ -32,7 +31,7 @@ _EXPIRY_SLACK_NS = 60 * 10**9
 _GROWING_S = 60.0
 _FLOORS = "floors"
 # No key of these is replaced by one that expires sooner: ever (0), or for that long, less an hour for clocks.
-_STEADY_TABLES = {"control": 0, "usage": 0, "coverage": RETENTION_S - 3600}
+_STEADY_TABLES = {"control": 0, "usage": 0, "coverage": 47 * 3600}
 
 
 class Run(NamedTuple):

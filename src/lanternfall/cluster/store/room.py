@@ -13,11 +13,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
-from lanternfall.api.request_log.archive import SLACK_BYTES_PER_SHARD
 from lanternfall.cluster.store import disk, keeper
 from lanternfall.cluster.store.peers import DiskStatus, ask_status
 from lanternfall.cluster.store.replicas import Replica, read_limits
 from lanternfall.cluster.store.server import RestrictedServer, StoreSite
+from lanternfall.records.jetstream import SLACK_BYTES_PER_STREAM
 from lanternfall.runtime.process import rest, sync_directory, write_atomically
 from lanternfall.runtime.store import MIN_FREE_BYTES
 
@@ -31,7 +31,7 @@ def is_short(root: Path) -> bool:
     """Whether a copy as large as what was set aside would leave the disk little to spare."""
     olds = [stream for data in disk.leftovers(root) for stream in disk.streams_in(root, data)]
     old_bytes = sum(path.stat().st_size for old in olds for path in disk.blocks_in(old))
-    slack_bytes = SLACK_BYTES_PER_SHARD * len(olds) + MIN_FREE_BYTES
+    slack_bytes = SLACK_BYTES_PER_STREAM * len(olds) + MIN_FREE_BYTES
     return bool(olds) and shutil.disk_usage(root).free < old_bytes + slack_bytes
 
 

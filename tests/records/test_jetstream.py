@@ -1,0 +1,114 @@
+"""The record log and the usage table, against a real NATS server."""
+
+import asyncio
+import gc
+import os
+import subprocess
+import sysconfig
+from pathlib import Path
+
+import pytest
+from nats.aio.subscription import Subscription
+
+from lanternfall.cluster.local.layout import FreePorts
+from lanternfall.records.jetstream import MIN_LIVE_BYTES, StoreLog, UsageTable, stream_configs, stream_name
+from lanternfall.records.log import PARTITIONS, Entry, Kind
+from lanternfall.records.reading import PageCache
+from lanternfall.runtime.store import StoreAway, StoreConnection, open_stream
+
+pytestmark = pytest.mark.live
+
+
+@pytest.fixture
+async def connection(tmp_path):
+    ports = FreePorts("127.0.0.1")
+    port = str(ports.take())
+    program = Path(sysconfig.get_path("scripts"), "nats-server")
+    server = subprocess.Popen(
+        [program, "-a", "127.0.0.1", "-p", port, "-js", "-sd", tmp_path], stderr=subprocess.DEVNULL
+    )
+    try:
+        async with (connection := StoreConnection([f"127.0.0.1:{port}"], b"", 1)).kept():
+            while not connection.is_up:
+                await asyncio.sleep(0.01)
+            for config in stream_configs():
+                await open_stream(connection, config)
+            yield connection
+    finally:
+        server.kill()
+        server.wait()
+
+
+async def config_of(connection):
+    return (await connection.ask(f"$JS.API.STREAM.INFO.{stream_name(0)}", b""))["config"]
+
+
+async def test_a_partition_and_its_pages_are_read_in_order(connection):
+    log, written = StoreLog(connection), []
+    for number, (kind, page) in enumerate([(Kind.FACTS, 2**63), (Kind.MARKS, 0), (Kind.VERDICTS, 2**63)] * 2):
+        body = b"%d" % number
+        written.append(Entry(await log.append(kind, page, body), kind, page, body))
+    await log.append(Kind.FACTS, 1, b"another partition's")
+    assert (await log.read(0, 0)).entries == written
+    assert (await log.read(0, written[-1].sequence)).entries == []
+    assert await log.read_page(Kind.FACTS, 2**63) == ([written[0], written[3]], 0)
+    assert (await log.read_page(Kind.FACTS, 2**63, through=written[2].sequence)).entries == [written[0]]
+    assert (await log.read_page(Kind.FACTS, 2**63, after=written[0].sequence)).entries == [written[3]]
+    assert await log.read_page(Kind.FACTS, 4) == ([], 0)
+
+
+async def test_the_log_grows_with_the_fleet_never_shrinks_and_expires_by_no_clock(connection):
+    for size_mib in (128, 640, 320):
+        await StoreLog(connection, size_mib * 2**20).append(Kind.MARKS, 0, b"")
+    config = await config_of(connection)
+    assert (PARTITIONS * config["max_bytes"] >> 20, config["max_age"]) == (640, 0)
+
+
+async def test_a_log_whose_disk_is_too_small_to_grow_on_is_still_written(connection, caplog):
+    assert await StoreLog(connection, 2**60).append(Kind.MARKS, 0, b"kept")
+    assert "keeps its size" in caplog.text
+
+
+async def test_a_full_log_refuses_writes_and_drops_nothing(connection):
+    log = StoreLog(connection)
+    await log.append(Kind.FACTS, 0, b"oldest")
+    with pytest.raises(StoreAway):
+        for _ in range(MIN_LIVE_BYTES // PARTITIONS // 500_000 + 1):
+            await log.append(Kind.FACTS, 4, os.urandom(500_000))
+    assert [entry.body for entry in (await log.read_page(Kind.FACTS, 0)).entries] == [b"oldest"]
+
+
+async def test_nothing_follows_from_a_hole_that_no_archive_fills(connection):
+    """A store of one takes the rest of a damaged file for deleted."""
+    log = StoreLog(connection)
+    sequences = [await log.append(Kind.FACTS, 0, b"fact") for _ in range(3)]
+    deletion = b'{"seq": %d, "no_erase": true}' % sequences[1]
+    assert (await connection.ask(f"$JS.API.STREAM.MSG.DELETE.{stream_name(0)}", deletion))["success"]
+    with pytest.raises(StoreAway):
+        await log.read_page(Kind.FACTS, 0)
+
+
+async def test_reading_pages_leaves_nothing_for_the_collector_which_seldom_runs(connection):
+    def subscriptions():
+        return sum(type(each) is Subscription for each in gc.get_objects())
+
+    log = StoreLog(connection)
+    pages = PageCache(log)
+    await log.append(Kind.FACTS, 99, b"first")
+    gc.collect()
+    gc.disable()
+    before = subscriptions()
+    for count in range(1, 20):
+        await log.append(Kind.FACTS, 0, b"fact")
+        assert len((await pages.read(Kind.FACTS, 0)).entries) == count
+    await asyncio.sleep(0.05)
+    assert subscriptions() == before
+
+
+async def test_the_usage_table_lists_keys_by_their_prefix(connection):
+    table = UsageTable(connection)
+    for key in ("totals.1.2.3", "totals.1.22.3", "days.1"):
+        assert await table.put(key, b"value", revision=0)
+    assert not await table.put("days.1", b"other", revision=0)
+    assert await table.keys_under("totals.1.2.") == ["totals.1.2.3"]
+    assert await table.keys_under("calls.") == []
