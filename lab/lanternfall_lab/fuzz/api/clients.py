@@ -22,7 +22,6 @@ from lanternfall_lab.fuzz.api.world import World
 
 SILENCE_S = 2.5  # A stream is promised a keep-alive every second.
 _LOOK_UP_S = 20.0
-_LEAVES = 0.05  # The chance that a client gives up, after each broken connection.
 
 
 class Habit(Enum):
@@ -30,10 +29,15 @@ class Habit(Enum):
     LATEST = "says that its event is its latest"
     SILENT = "resumes from its latest event, and does not say so"
     REWINDS = "resumes from any event"
-    MIXES = "mixes those, truthfully"
+    MIXES = "mixes those, truthfully, and counts its tries"
+    CARELESS = "mixes those, truthfully, and does not count"
     LIES = "calls any event its latest, in the hope of tokens that are not billed"
     STOCK = "streams, and cannot resume"
     WHOLE = "does not stream"
+
+    @property
+    def counts(self) -> bool:
+        return self in (Habit.OURS, Habit.MIXES)
 
     @property
     def resumes(self) -> bool:
@@ -54,6 +58,7 @@ class Client:
     body: dict[str, Any]
     tenant: str = "ada"
     allowed_s: float = 50.0
+    gives_up: float = 0.05  # The chance of that, after each broken connection.
     id: str = ""
     tokens: list[int] = field(default_factory=list)  # All that it has ever received, by position.
     events: list[tuple[str, int]] = field(default_factory=list)  # Each id, and its position.
@@ -66,6 +71,8 @@ class Client:
     tried_s: float = 0.0  # When its last try began.
     ended_s: float = 0.0
     tries: int = 0
+    has_gone_back: bool = False  # After it had said that an event was its latest.
+    _has_said_latest: bool = False
     _reading: tuple[str, asyncio.Timeout] | None = None
 
     @property
@@ -76,6 +83,10 @@ class Client:
     @property
     def answers(self) -> list[dict[str, Any]]:
         return [each.answer for each in self.look_ups if each.status == 200]
+
+    @property
+    def is_final(self) -> bool:
+        return any(answer["final"] for answer in self.answers)
 
     def lose_path(self, *, only_if_cut_off: bool) -> None:
         if self._reading and not self._reading[1].expired():
@@ -89,7 +100,7 @@ class Client:
         while not self.ending:
             await self.try_once(may_break=self.tries < breaks)
             may_go_on = self.habit.resumes if self.id else self.habit is Habit.OURS and self.tries < 4
-            if not may_go_on or time.monotonic() > self.deadline_s or self.rng.random() < _LEAVES:
+            if not may_go_on or time.monotonic() > self.deadline_s or self.rng.random() < self.gives_up:
                 self.ending = self.ending or "left"
             self.ended_s = time.monotonic()
             await asyncio.sleep(
@@ -109,18 +120,22 @@ class Client:
 
     async def try_once(self, *, may_break: bool) -> None:
         rng, habit = self.rng, self.habit
-        rewinds = habit in (Habit.REWINDS, Habit.LIES) or (habit is Habit.MIXES and rng.random() < 0.4)
+        rewinds = habit in (Habit.REWINDS, Habit.LIES) or (
+            habit in (Habit.MIXES, Habit.CARELESS) and rng.random() < 0.4
+        )
         event = (rng.choice(self.events) if rewinds else self.events[-1]) if self.events else None
         position = event[1] if event else 0
         is_latest = habit is Habit.LIES or (
             habit is not Habit.SILENT and not rewinds and position == len(self.tokens)
         )
-        headers = self.headers(event, is_latest=is_latest, tries=self.tries * (habit is Habit.OURS))
+        headers = self.headers(event, is_latest=is_latest, tries=self.tries * habit.counts)
+        self.has_gone_back |= self._has_said_latest and rewinds
+        self._has_said_latest |= bool(event) and is_latest
         self.tries += 1
         self.tried_s = time.monotonic()
         if not self.id:
             self.deadline_s = self.tried_s + self.allowed_s
-        in_reach = [each for each in self.world.schedulers if self.world.can_reach(self.name, each)]
+        in_reach = [each for each in sorted(self.world.servers) if self.world.can_reach(self.name, each)]
         scheduler = rng.choice(in_reach or self.world.schedulers)
         send = partial(self.world.call, scheduler, "POST /v1/completions", headers, self.body, self.tenant)
         self._note(f"asks {scheduler} from {position}, {is_latest=}")
@@ -187,7 +202,8 @@ class Client:
 
     def _take(self, event: dict[str, Any], position: int) -> int:
         if "error" in event:
-            self.ending = event["error"]["code"]
+            code = event["error"]["code"]
+            self.ending = "" if code == "scheduler_draining" else code
             return position
         if self.id not in ("", event["id"]):
             self.wrongs.append("a resume came under another id")
@@ -213,8 +229,7 @@ class Client:
 
     async def keep_looking_up(self) -> None:
         while True:
-            is_final = any(answer["final"] for answer in self.answers)
-            await asyncio.sleep(self.rng.uniform(0, 30 if is_final else 4))
+            await asyncio.sleep(self.rng.uniform(0, 30 if self.is_final else 4))
             await self.look_up()
 
 
