@@ -161,10 +161,7 @@ async def test_a_resume_supplies_the_transport_whose_record_was_cut_off_but_neve
     assert (answer["decode_pod"], answer["transport"]) == ("successor", transport)
 
 
-SAME_OUTLINE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing in its ids has changed")
-
-
-@pytest.mark.parametrize("transport", [None, "recompute", pytest.param("ship", marks=SAME_OUTLINE)])
+@pytest.mark.parametrize("transport", [None, "recompute", "ship"])
 async def test_a_resume_shows_a_move_to_the_same_pod_whose_record_was_cut_off(rig, transport):
     answer = await finished_elsewhere_after(rig, *[replace(PLACEMENT, transport=transport)] * bool(transport))
     assert answer["transport"] == (transport or PLACEMENT.transport)

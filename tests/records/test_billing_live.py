@@ -14,6 +14,7 @@ from lanternfall.client import connect
 from tests.cluster.live import eventually, fetch, named, small_fleet
 
 pytestmark = pytest.mark.live
+MESSAGES = [{"role": "user", "content": "Say it again. " * 100}]
 COLUMNS = ("requests", "prompt_tokens", "cached_tokens", "completion_tokens")
 
 
@@ -43,7 +44,7 @@ def test_totals_are_the_sum_of_the_final_outcomes_though_every_settler_is_killed
     def ask(count):
         with connect([url], cluster.api_key) as client:
             return [
-                client.completions.create(model="lanternfall", prompt=[5] * 300, max_tokens=3).id
+                client.chat.completions.create(model="lanternfall", messages=MESSAGES, max_tokens=3).id
                 for _ in range(count)
             ]
 

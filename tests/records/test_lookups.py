@@ -180,8 +180,8 @@ async def test_marks_are_read_from_the_checkpoint_on(rig):
     assert (earlier.newest_ms, (await reader.coverage(0)).newest_ms) == (NOON_MS, NOON_MS + 5)
 
 
-NEAR, FAR = (replace(PLAN, decode_pod=pod) for pod in ("near", "far"))
-AGAIN = replace(PLAN, predicted_s=9.0)  # Made anew, with the same pods and reason.
+NEAR, FAR = (replace(PLAN, decode_pod=pod, number=n) for n, pod in enumerate(("near", "far"), 7))
+AGAIN = replace(PLAN, predicted_s=9.0, number=7)  # Made anew, with the same pods and reason.
 
 
 def left(*plans, leg=8, rank=1):

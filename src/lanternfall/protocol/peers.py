@@ -25,7 +25,7 @@ class KeepReply(Message, tag="KeepReply"):
     request_id: Annotated[str, Meta(max_length=64)]
     tokens: bytes
     end: Annotated[int, Meta(ge=1, le=2)]  # `STOPPED` or `AT_LENGTH`.
-    plan: tuple[str, str, str, str]  # Its last pods, transport and reason.
+    plan: tuple[str, str, str, str, int]  # Its last pods, transport, reason and number.
     attempt: Id  # As in its record.
     branch: Id
     deltas: bytes = b""  # Of a passthrough: a list of `Delta`, packed.

@@ -74,16 +74,13 @@ def _plans(legs: Sequence[Fact], deciding: Fact | None, cached_tokens: int | Non
         return {}
     latest = planned[-1].plans[-1]
     whole = [plan for leg in legs for plan in leg.plans if _is_whole(plan)]
-    chosen: Plan | None = None
-    plan: Placement | None = None
-    for candidate in [latest] if _is_whole(latest) else whole:
-        # The hit that is reported is the first prefill's, so it says nothing of a later plan.
-        is_first = len(whole) == 1 and not legs[0].leg and candidate in legs[0].plans
-        measured = _measured(_placement(candidate), cached_tokens if is_first else None, latest)
-        if _route(measured) == _route(latest) and (
-            candidate is latest or latest.transport in (measured.transport, "unknown")
-        ):
-            chosen, plan = candidate, measured
+    outlined = (each for each in reversed(whole) if _name_of(each) == _name_of(latest))
+    chosen = latest if _is_whole(latest) else next(outlined, None)
+    # The hit that is reported is the first prefill's, so it says nothing of a later plan.
+    is_first = chosen and len(whole) == 1 and not chosen.number
+    plan = chosen and _measured(_placement(chosen), cached_tokens if is_first else None, latest)
+    if plan and chosen is not latest and not _agrees(plan, latest):
+        chosen = plan = None  # It turned out otherwise, and only the outline says how.
     return {
         **{name: getattr(plan or latest, name) for name in _OUTLINE},
         "plan": plan,
@@ -104,8 +101,12 @@ def _measured(plan: Placement, cached_tokens: int | None, latest: Plan) -> Place
     return plan
 
 
-def _route(plan: Plan | Placement) -> tuple[str, str, str]:
-    return plan.prefill_pod, plan.decode_pod, plan.reason
+def _agrees(plan: Placement, outline: Plan) -> bool:
+    return plan.prefill_pod == outline.prefill_pod and outline.transport in (plan.transport, "unknown")
+
+
+def _name_of(plan: Plan) -> tuple[int, str]:
+    return plan.number, plan.decode_pod
 
 
 def _placement(plan: Plan) -> Placement:

@@ -51,7 +51,7 @@ class LosingPlan(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Plan(Struct, frozen=True, array_like=True, gc=False):
-    """The stored form of a `Placement`. One that came from an event id has only the first five fields."""
+    """The stored form of a `Placement`. One that came from an event id has only five fields and `number`."""
 
     at_ms: int
     prefill_pod: str
@@ -71,9 +71,10 @@ class Plan(Struct, frozen=True, array_like=True, gc=False):
     estimated: bool = False
     host_tokens: int | None = None
     awaits_prefix: bool = False
+    number: int = 0  # It tells a request's plans apart, even those with the same pods. The first is 0.
 
     @classmethod
-    def of(cls, placement: Placement, at_ms: int) -> "Plan":
+    def of(cls, placement: Placement, at_ms: int, number: int = 0) -> "Plan":
         losers = [
             LosingPlan(each.prefill_pod, each.decode_pod, each.transport, each.predicted_s, each.cost_usd)
             for each in placement.alternatives
@@ -97,6 +98,7 @@ class Plan(Struct, frozen=True, array_like=True, gc=False):
             placement.estimated,
             placement.host_tokens,
             placement.awaits_prefix,
+            number,
         )
 
 

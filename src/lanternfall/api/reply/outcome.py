@@ -128,7 +128,10 @@ class Outcome:
             self._hit = Hit.PLANNED if placement.is_hit_known else Hit.MEASURED
         is_guess = placement.awaits_prefix and not placement.is_disaggregated
         transport = "unknown" if is_guess else placement.transport
-        self.outline = Outline(placement.prefill_pod, placement.decode_pod, transport, placement.reason)
+        number = self._plan_number(len(self.plans))
+        self.outline = Outline(
+            placement.prefill_pod, placement.decode_pod, transport, placement.reason, number
+        )
         self.plans.append((time.monotonic(), placement))
         if self.attempt:
             self._begin_attempt()
@@ -177,7 +180,7 @@ class Outcome:
 
     def so_far(self) -> Fact:
         """Returns the leg as it is now."""
-        plans = self.plans
+        plans = list(enumerate(self.plans))
         if len(plans) > _MAX_RECORDED_PLANS:
             plans = [plans[0], *plans[1 - _MAX_RECORDED_PLANS :]]
         return replace(
@@ -187,7 +190,8 @@ class Outcome:
             digest=self._sent.digest,
             cached_tokens=self.cached_tokens,
             first_token_ms=self._ms(self.first_token_s) if self.first_token_s else 0,
-            plans=self._inherited + tuple([Plan.of(plan, self._ms(at_s)) for at_s, plan in plans]),
+            plans=self._inherited
+            + tuple([Plan.of(plan, self._ms(at_s), self._plan_number(n)) for n, (at_s, plan) in plans]),
             ending=self.ending,
         )
 
@@ -236,9 +240,14 @@ class Outcome:
         self.outline = self.outline._replace(prefill_pod=plan.prefill_pod, transport=plan.transport)
 
     def _outline_plans(self) -> tuple[Plan, ...]:
-        prefill_pod, decode_pod, transport, reason = self.outline
+        prefill_pod, decode_pod, transport, reason, number = self.outline
         at_ms = self._ms(time.monotonic())
-        return (Plan(at_ms, prefill_pod, decode_pod, cast(ReportedTransport, transport), reason),)
+        return (
+            Plan(at_ms, prefill_pod, decode_pod, cast(ReportedTransport, transport), reason, number=number),
+        )
+
+    def _plan_number(self, index: int) -> int:
+        return (self.leg.leg + index) % 2**16
 
     def _ms(self, monotonic_s: float) -> int:
         return int(1000 * (self._epoch_s + monotonic_s))

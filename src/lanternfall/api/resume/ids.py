@@ -35,7 +35,7 @@ _EVENT_ID = re.compile(
     r"\.(?P<cached>[0-9]{0,9})\.(?P<identity>[0-9a-f]{1,16})"
     r"\.(?P<attempt>(?:[0-9a-f]{1,8}-){2}[0-9a-f]{1,8})?\.(?P<dating>[wsc])(?P<token_ms>[0-9a-f]{1,12})"
     r"\.(?P<source>[A-Za-z0-9_-]*)~(?P<dialect>[A-Za-z0-9_-]*)"
-    r"\.(?P<plan>(?:[^/]*/){3}.*)\.)"
+    r"\.(?P<plan_number>[0-9a-f]{1,4})/(?P<plan>(?:[^/]*/){3}.*)\.)"
     r"(?P<mark>(?:[0-9a-f]{1,8}\.){2}[012])\.(?P<sealed>[0-9a-f]{36})(?P<unopened>-)?",
     re.ASCII,
 )
@@ -48,6 +48,7 @@ class Outline(NamedTuple):
     decode_pod: str
     transport: str
     reason: str
+    number: int = 0  # See `Plan`.
 
 
 class Attempt(NamedTuple):
@@ -82,7 +83,9 @@ class Stem(NamedTuple):
     def spell(self, request_id: str) -> bytes:
         cached = "" if self.cached_tokens is None else self.cached_tokens
         attempt = "-".join([f"{number:x}" for number in self.attempt or ()])
-        plan = "/".join(self.plan).replace(" ", "_")  # Clients treat an id as one word.
+        plan = "/".join((f"{self.plan.number:x}", *self.plan[:4])).replace(
+            " ", "_"
+        )  # Clients treat an id as one word.
         return (
             f"{request_id}.{_EVENT_ID_VERSION}.{self.rank}.{cached}.{self.identity:x}.{attempt}"
             f".{self.dating}{self.token_ms:x}.{self.source_mark}~{self.dialect_mark}.{plan}."
@@ -132,7 +135,9 @@ def _read_stem(parts: re.Match[str]) -> Stem:
         token_ms=int(parts["token_ms"], 16),
         source_mark=parts["source"],
         dialect_mark=parts["dialect"],
-        plan=Outline(prefill_pod, decode_pod, transport, reason.replace("_", " ")),
+        plan=Outline(
+            prefill_pod, decode_pod, transport, reason.replace("_", " "), int(parts["plan_number"], 16)
+        ),
     )
 
 

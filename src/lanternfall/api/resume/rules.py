@@ -74,4 +74,4 @@ def repeat_of_completion(facts: list[Fact], own: Fact, token: ResumeToken) -> At
 
 def _outline_of(leg: Fact) -> Outline:
     plan = leg.plans[-1]
-    return Outline(plan.prefill_pod, plan.decode_pod, plan.transport, plan.reason)
+    return Outline(plan.prefill_pod, plan.decode_pod, plan.transport, plan.reason, plan.number)
