@@ -57,7 +57,7 @@ groups:
         expr: increase(lanternfall_request_log_dropped_records_total[10m]) > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} can write outcomes to neither its disk nor the store."
+          summary: "{{ $labels.instance }} can write outcomes to neither a recorder nor the store."
 
       - alert: LanternfallStoreAway
         expr: avg by (region) (lanternfall_store_connected) < 0.5
@@ -195,12 +195,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full."
 
-      - alert: LanternfallSchedulerDiskFull
+      - alert: LanternfallOutcomesUnsaved
         expr: max_over_time(lanternfall_request_log_unlogged_records[2m]) > 0
         for: 3m
         labels: { severity: ticket }
         annotations:
-          summary: "The disk of {{ $labels.instance }} refuses its outcomes."
+          summary: "{{ $labels.instance }} has outcomes that only its memory holds."
 
       - alert: LanternfallMessagesDropped
         expr: rate(lanternfall_node_errors_total{kind=~"over_link_share|full_queue|protocol_error"}[5m]) > 0.1

@@ -184,7 +184,7 @@ tests:
         alertname: LanternfallRequestLogLosingRecords
         exp_alerts:
           - exp_labels: { region: us-east, instance: a, job: lanternfall, severity: page }
-            exp_annotations: { summary: "a can write outcomes to neither its disk nor the store." }
+            exp_annotations: { summary: "a can write outcomes to neither a recorder nor the store." }
 
   - name: StoreAway stays quiet
     interval: 1m
@@ -249,26 +249,26 @@ tests:
           - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: ticket }
             exp_annotations: { summary: "The disk of a is nearly full." }
 
-  - name: SchedulerDiskFull stays quiet
+  - name: OutcomesUnsaved stays quiet
     interval: 1m
     input_series:
       - series: 'lanternfall_request_log_unlogged_records{job="lanternfall",region="us-east",instance="a"}'
         values: 0x18 5 0x20
     alert_rule_test:
       - eval_time: 20m
-        alertname: LanternfallSchedulerDiskFull
+        alertname: LanternfallOutcomesUnsaved
 
-  - name: SchedulerDiskFull fires
+  - name: OutcomesUnsaved fires
     interval: 1m
     input_series:
       - series: 'lanternfall_request_log_unlogged_records{job="lanternfall",region="us-east",instance="a"}'
         values: 0x10 5 0 5 0 5 0 5 0 5 0
     alert_rule_test:
       - eval_time: 20m
-        alertname: LanternfallSchedulerDiskFull
+        alertname: LanternfallOutcomesUnsaved
         exp_alerts:
           - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: ticket }
-            exp_annotations: { summary: "The disk of a refuses its outcomes." }
+            exp_annotations: { summary: "a has outcomes that only its memory holds." }
 
   - name: NoControllerLeads stays quiet
     interval: 1m

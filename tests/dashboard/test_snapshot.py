@@ -89,8 +89,8 @@ def test_a_store_that_takes_no_writes_and_a_full_disk_are_named(capsys):
     assert troubles()[-1] == "store-1 waits for its own disk to be read"
     answers.waiting_stores.clear()
     name = "eu-west-scheduler-0"
-    answers.snapshots[name] = replace(answers.snapshots[name], store_writable=False, unspooled_records=3)
-    assert troubles() == ["The store takes no writes from eu-west", f"Disk refuses writes at {name}"]
+    answers.snapshots[name] = replace(answers.snapshots[name], store_writable=False, overdue_facts=3)
+    assert troubles() == ["The store takes no writes from eu-west", f"Outcomes cannot be saved at {name}"]
     answers.snapshots = {
         name: replace(each, store_writable=False) for name, each in answers.snapshots.items()
     }

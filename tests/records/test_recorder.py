@@ -187,6 +187,10 @@ def test_facts_are_saved_in_the_store_when_no_disk_takes_them(rig, trouble):
     assert rig.save(FIRST, resume := a_resume(rig), within_s=0.5)
     rig.wait(10.0)
     assert set(rig.stored()) == {end, resume}
+    assert rig.view(FAR, resume.request)[:2] == ([resume], True)
+    for name in rig.nodes:
+        setattr(rig.platter(name), trouble, False)
+    rig.wait(5.0)
     assert rig.coverage().covers(resume.request.arrived_ms, rig.now_ms() - 7000)
 
 

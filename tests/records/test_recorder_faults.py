@@ -166,10 +166,7 @@ def test_no_saved_fact_is_lost_or_overlooked_and_all_recovers(seed):
             fact = rig.fact(rig.request(name), leg=1, rank=1)
             assert rig.save(name, fact, within_s=1.0)
             assert rig.view(name, fact.request)[:2] == ([fact], True)
-        now_ms = rig.now_ms()
-        # A disk that could not take a mark is not believed after a restart, and two such leave a gap.
-        from_ms = now_ms - 10_000 if trial.has_slow_disks else 1
-        assert rig.coverage().covers(from_ms, now_ms - 7000)
+        assert rig.coverage().covers(1, rig.now_ms() - 7000)
 
 
 def _one_mark_is_enough(patch):

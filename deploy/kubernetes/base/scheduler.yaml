@@ -12,7 +12,7 @@ spec:
       labels: { app: lanternfall, role: scheduler }
     spec:
       automountServiceAccountToken: false
-      # 5 s for load balancers to notice, 15 s for streams to finish, and 3 s to ship the ledger.
+      # 5 s for load balancers to notice, 15 s for streams to finish, and 3 s to ship their records.
       terminationGracePeriodSeconds: 30
       topologySpreadConstraints:
         - topologyKey: kubernetes.io/hostname
@@ -38,7 +38,7 @@ spec:
           resources: # No CPU limit: a throttled scheduler stalls every stream that it has.
             requests: { cpu: "1", memory: 1Gi }
             limits: { memory: 16Gi } # With every quota and socket buffer full. Add 100 MiB for each tenant beyond five.
-  volumeClaimTemplates: # For ledger records that the store has not yet taken.
+  volumeClaimTemplates: # For the facts that its recorder holds and the store has not yet taken.
     - metadata: { name: state }
       spec:
         accessModes: [ReadWriteOnce]

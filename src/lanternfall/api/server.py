@@ -106,9 +106,10 @@ class ApiServer:
             scheduler, services, self._metrics, self._tracer
         )
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
-        self._metrics.unlogged_records = lambda: records.writer.unsaved_facts
+        self._metrics.unlogged_records = lambda: records.writer.overdue_facts
         self._metrics.wal_bytes = lambda: records.recorder.unshipped_bytes if records.recorder else 0
-        self._metrics.store_writable = lambda: True
+        self._metrics.store_writable = lambda: records.is_store_writable
+        self._metrics.lost_facts = lambda: records.writer.lost_facts
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())
         self._extra_sweep_at_s = time.monotonic() + LATE_SWEEP_S

@@ -365,8 +365,8 @@ def _storage_troubles(answers: Answers) -> list[str]:
     elif answers.unwritable_stores:  # The other nodes may still have a majority.
         troubles.append(f"No writes through {', '.join(sorted(answers.unwritable_stores))}")
     troubles += [f"{name} {why}" for name, why in sorted(answers.waiting_stores.items())]
-    if full := sorted(name for name, stats in snapshots.items() if stats.unspooled_records):
-        troubles.append(f"Disk refuses writes at {', '.join(full)}")
+    if stuck := sorted(name for name, stats in snapshots.items() if stats.overdue_facts):
+        troubles.append(f"Outcomes cannot be saved at {', '.join(stuck)}")
     return troubles
 
 

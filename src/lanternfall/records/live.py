@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec import Struct
 from prometheus_client import REGISTRY
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from lanternfall.config.quotas import LinkQuotas
@@ -73,7 +73,7 @@ async def recording(
         lambda: RecordsStatus(progress.status(), bool(records.recorder and records.recorder.is_disk_failing)),
     )
     jobs = [records.run()]
-    REGISTRY.register(RecordsMetrics(records, is_writer=node.io.me.role == "scheduler"))
+    REGISTRY.register(RecordsMetrics(records))
     if node.io.me.role in SETTLING_ROLES:
         fleet = node.config.fleet
         bytes_per_s = _SETTLERS_PART / PARTITIONS * _quota_bytes_per_s(node)
@@ -103,24 +103,11 @@ def _trios_in(folder: Path) -> list[str]:
 
 
 class RecordsMetrics(Collector):
-    def __init__(self, records: Records, *, is_writer: bool) -> None:
-        self._is_writer = is_writer
+    def __init__(self, records: Records) -> None:
         self._records = records
 
     def collect(self) -> Iterator[Metric]:
-        writer, recorder = self._records.writer, self._records.recorder
-        if self._is_writer:
-            yield GaugeMetricFamily(
-                "lanternfall_facts_unsaved",
-                "Facts that only this scheduler's memory has.",
-                writer.unsaved_facts,
-            )
-            yield CounterMetricFamily(
-                "lanternfall_facts_lost",
-                "Facts that were dropped, since too many were unsaved.",
-                writer.lost_facts,
-            )
-        if recorder:
+        if recorder := self._records.recorder:
             yield GaugeMetricFamily(
                 "lanternfall_recorder_caught_up", "1 once it can save resumes.", recorder.is_caught_up
             )

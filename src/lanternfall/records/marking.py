@@ -11,7 +11,6 @@ machine that it replaces may only be cut off. So it counts for nothing until bot
 import asyncio
 import logging
 from collections.abc import Callable
-from contextlib import suppress
 
 import msgspec
 from msgspec import Struct
@@ -35,7 +34,6 @@ MARK_EVERY_S = 2.0
 BEAT_EVERY_S = 0.5
 _RETRY_S = 0.1
 _FRESH_BEAT_S = 3 * BEAT_EVERY_S
-_DISK_WAITS = 10
 
 Progress = tuple[int, int]  # A mark's `started_ms` and `through_ms`, which order one recorder's marks.
 _NONE: Progress = (0, 0)
@@ -46,6 +44,7 @@ class _OnDisk(Struct, frozen=True, tag=1):
 
     mark: Mark
     confirmed: Progress  # Of the last mark that the log had confirmed.
+    highest_mark_ms: int  # Of its trio. A new run's first mark says nothing of that.
 
 
 def _progress(mark: Mark | None) -> Progress:
@@ -123,7 +122,7 @@ class Marker:
         except (OSError, msgspec.DecodeError) as error:
             log.error("the recorder's last mark cannot be read, so its disk counts as new: %s", error)
             return
-        self._learn_of_mark(kept.mark.through_ms)
+        self._learn_of_mark(kept.highest_mark_ms)
         if kept.confirmed != _NONE and not kept.mark.is_closing:
             self._listed.add(self._io.me.name)
 
@@ -162,7 +161,7 @@ class Marker:
                 await self._check_log()
                 self._vouch_once_known()
                 await self._mark()
-            except StoreAway:
+            except (StoreAway, OSError):
                 await asyncio.sleep(BEAT_EVERY_S)
                 continue
             # Requests that span a restart of the whole trio wait for its first marks, so those come sooner.
@@ -299,19 +298,9 @@ class Marker:
             await self._send(self._run)
 
     async def _send(self, mark: Mark) -> None:
-        writing = asyncio.ensure_future(self._write(_OnDisk(mark, self._confirmed)))
-        try:
-            # In steps, so that a pause of this process is not taken for a stalled disk.
-            for _ in range(_DISK_WAITS):
-                if not writing.done():
-                    await asyncio.wait([writing], timeout=_RETRY_S)
-        finally:
-            writing.cancel()
+        """The disk must have a mark first, since a trio that restarts without the store has only its disks."""
+        kept = _OnDisk(mark, self._confirmed, self._highest_mark_ms)
+        await self._disk.replace(MARK_FILE, msgspec.msgpack.encode(kept))
         await self._shipper.mark(mark)
         self._confirmed = _progress(mark)
         self._inherited = None
-
-    async def _write(self, state: _OnDisk) -> None:
-        """If the disk does not take it, the next run finds the disk behind the log, and does not believe it."""
-        with suppress(OSError):
-            await self._disk.replace(MARK_FILE, msgspec.msgpack.encode(state))

@@ -117,7 +117,7 @@ class Recorder:
                         await self._ship_from_backlog(spool)
                     await self._marker.close()
                     break
-                except StoreAway:
+                except (StoreAway, OSError):
                     await asyncio.sleep(_RETRY_DISK_S)
             await spool.remove_shipped()
             with suppress(OSError):

@@ -9,7 +9,7 @@ from lanternfall.records.clock import FleetClock
 from lanternfall.records.interfaces import Disk
 from lanternfall.records.log import Log, Table
 from lanternfall.records.lookups import Lookups
-from lanternfall.records.marking import CLOCK_ERROR_MS, MARK_EVERY_S, TRAIL_MS
+from lanternfall.records.marking import MARK_EVERY_S, TRAIL_MS
 from lanternfall.records.marks import NO_TRIO, Mark
 from lanternfall.records.reach import Reach
 from lanternfall.records.reading import MarkReader, PageCache
@@ -23,6 +23,7 @@ from lanternfall.records.writer import Writer
 from lanternfall.runtime.store import StoreAway
 
 _MARKS_STALLED_MS = 10_000
+_RETRY_S = 0.25
 
 
 class Records:
@@ -41,6 +42,7 @@ class Records:
         self._node = node
         self._trios = planned_trios(node.config.fleet)
         self._shipper = Shipper(log, entry_bytes)
+        self.is_store_writable = False  # Only a scheduler keeps this up to date.
         self.log = log
         self.usage_table = table
         self.clock = clock or FleetClock(node)
@@ -66,7 +68,7 @@ class Records:
         if self.recorder:
             jobs.append(self.recorder.run())
         if me.role == "scheduler":
-            jobs.append(self._keep_time())
+            jobs.append(self._watch_marks())
         if self._node.config.is_founding and self._trios and me.name == self._trios[0].recorders[0]:
             jobs.append(self._retire_earlier_trios())
         try:
@@ -86,15 +88,24 @@ class Records:
                 async with asyncio.timeout(within_s / 2):
                     await self.recorder.ship_all()
 
-    async def _keep_time(self) -> None:
-        """Settlers go by the marks, so a scheduler marks the time if no recorder does. It vouches for no trio."""
+    async def _watch_marks(self) -> None:
         while True:
-            await asyncio.sleep(MARK_EVERY_S * (1 + self._node.io.rng.random()))
-            if self.clock.is_settled and not (self.recorder and self.recorder.is_caught_up):
-                with suppress(StoreAway):
-                    newest_ms = (await self.marks.coverage(0)).newest_ms
-                    if newest_ms < self.clock.now_ms() - _MARKS_STALLED_MS:
-                        await self._shipper.mark(Mark(NO_TRIO, "", 0, 0, 0, self.clock.now_ms() - TRAIL_MS))
+            try:
+                self.is_store_writable = await self._ensure_fresh_marks()
+            except StoreAway:
+                self.is_store_writable = False
+            wait_s = MARK_EVERY_S if self.is_store_writable else _RETRY_S
+            await asyncio.sleep(wait_s * (1 + self._node.io.rng.random()))
+
+    async def _ensure_fresh_marks(self) -> bool:
+        """Settlers go by the marks, so a scheduler marks the time if no recorder does. It vouches for no trio."""
+        newest_ms = (await self.marks.coverage(0)).newest_ms
+        self.clock.keep_after((newest_ms + TRAIL_MS) / 1000)
+        if newest_ms > self.clock.now_ms() - _MARKS_STALLED_MS:
+            return True
+        if self.clock.is_settled:
+            await self._shipper.mark(Mark(NO_TRIO, "", 0, 0, 0, self.clock.now_ms() - TRAIL_MS))
+        return self.clock.is_settled
 
     async def _retire_earlier_trios(self) -> None:
         """Every node of this fleet was started at once, so no trio of an earlier fleet file is still running."""
@@ -106,4 +117,4 @@ class Records:
                 for trio in sorted(set(coverage.open_trios()) - planned):
                     await self._shipper.mark(retirement(trio, now_ms))
                 return
-            await asyncio.sleep(CLOCK_ERROR_MS / 1000)
+            await asyncio.sleep(_RETRY_S)

@@ -102,6 +102,11 @@ class Writer:
         """Whether so much is unsaved that a new request's facts might be lost."""
         return self.unsaved_facts >= MAX_UNSAVED_FACTS // 2
 
+    @property
+    def overdue_facts(self) -> int:
+        """How many are unsaved after their first batch was given up."""
+        return len(self._overdue) + (len(self._retry.message.facts) if self._retry else 0)
+
     def record(self, fact: Fact) -> None:
         """Saves a fact that nothing waits for: the first leg's open, or an end whose client has gone."""
         self._add(fact)

@@ -8,7 +8,6 @@ import asyncio
 import ctypes
 import gc
 import logging
-import mmap
 import os
 import resource
 import sys
@@ -187,27 +186,6 @@ def read_if_present(path: Path) -> bytes | None:
 
 
 _WANTED_FILES = 2**17
-
-
-class CrashNote(ctypes.Structure):
-    """What a scheduler's next process is told of this one, if one supervisor forks both.
-
-    It is in memory, so writing it takes no time, and no restored disk can bring back an old one.
-    """
-
-    _fields_ = (
-        ("traced_process", ctypes.c_uint64),  # See `api.request_log.traces`.
-        ("receipts", ctypes.c_char * 1024),  # Likewise.
-        ("is_listed_as_running", ctypes.c_bool),  # The store cannot be taking it to have stopped.
-        # A disk that has the record with this checksum, or any if that is 0, has every ending since that time.
-        ("last_ending_crc", ctypes.c_uint32),
-        ("endings_since_s", ctypes.c_double),  # Monotonic, and 0 until a process has run.
-        ("said_final_s", ctypes.c_double),  # No look-up has been given a final answer since. Likewise.
-    )
-
-    @classmethod
-    def shared_with_children(cls) -> "CrashNote":
-        return cls.from_buffer(mmap.mmap(-1, ctypes.sizeof(cls)))
 
 
 def allow_many_files() -> int:

@@ -34,7 +34,7 @@ _COUNTERS = (
     (
         "dropped_records",
         "lanternfall_request_log_dropped_records",
-        "Records that neither disk nor store took",
+        "Facts that no recorder and no store took",
     ),
     ("dropped_lines", "lanternfall_request_lines_dropped", "Request log lines dropped by the rate limit"),
     ("exported_traces", "lanternfall_traces_exported", "Traces that the collector accepted"),
@@ -45,13 +45,13 @@ _GAUGES = (
     ("running", "vllm:num_requests_running", "Accepted requests that have not ended"),
     ("waiting", "vllm:num_requests_waiting", "Requests that wait for admission"),
     ("connections", "lanternfall_http_connections", "Open client connections"),
-    ("wal_bytes", "lanternfall_request_log_wal_bytes", "Bytes of the write-ahead log not yet in the store"),
+    ("wal_bytes", "lanternfall_request_log_wal_bytes", "Bytes in its recorder that are not yet in the store"),
     (
         "unlogged_records",
         "lanternfall_request_log_unlogged_records",
-        "Records in memory that the disk refused",
+        "Facts that have been unsaved for over 2 s",
     ),
-    ("store_writable", "lanternfall_store_writable", "1 while the store confirms this scheduler's writes"),
+    ("store_writable", "lanternfall_store_writable", "1 while it reaches a store that takes writes"),
 )
 _HISTOGRAMS = (
     ("queue_s", "vllm:request_queue_time_seconds", "Time from arrival to acceptance"),
@@ -87,11 +87,12 @@ class Metrics(Collector):
     wal_bytes: Callable[[], int]
     unlogged_records: Callable[[], int]
     store_writable: Callable[[], bool]
+    lost_facts: Callable[[], int]
 
     def __init__(self, model: str) -> None:
         self.prompt_tokens = self.cache_hits = self.generation_tokens = self.deliveries = self.resumes = 0
         self.cache_queries = self.host_queries = self.host_hits = 0
-        self.dropped_records = self.dropped_lines = 0
+        self.dropped_lines = 0
         self.exported_traces = self.lost_traces = self.skipped_traces = 0
         self.queue_s, self.first_token_s, self.whole_s = (Durations() for _ in range(3))
         self.token_s = Durations(_TOKEN_SECONDS + _TOKEN_SECONDS_BEYOND)
@@ -103,6 +104,10 @@ class Metrics(Collector):
             int, deadline_exceeded=0, resume_mismatch=0, engine_error=0, internal_error=0
         )
         self._responses = defaultdict(int, dict.fromkeys((200, 429, 500, 503), 0))
+
+    @property
+    def dropped_records(self) -> int:
+        return self.lost_facts()
 
     def count_ending(self, completed: bool, reason: str) -> None:
         (self._completed if completed else self._unfinished)[reason] += 1

@@ -78,7 +78,7 @@ class StatsSnapshot(Struct, frozen=True):
     regions: dict[str, RegionStats]
     requests: list[RequestStats]
     store_writable: bool | None = None
-    unspooled_records: int = 0  # Records held in memory, because the write-ahead log's disk refused them.
+    overdue_facts: int = 0  # Those that neither recorders nor the store have taken.
     token_times: dict[str, float] = {}  # The histogram of each reply's mean TPOT.
     tenants: dict[str, TenantStats] = {}  # Removed tenants are left out.
     tpot_objective_ms: float | None = None

@@ -34,7 +34,6 @@ from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import POD_ROLES
-from lanternfall.runtime.process import CrashNote
 
 log = logging.getLogger(__name__)
 
@@ -53,7 +52,6 @@ class SupervisorPipe:
 
     def __init__(self, sock: socket.socket | None = None) -> None:
         self._sock = sock
-        self.crash_note: CrashNote | None = None
 
     def report(self, kind: str, detail: str = "") -> None:
         if self._sock:
@@ -169,7 +167,6 @@ class Child:
     down_until_s: float = 0.0
     paused_until_s: float = 0.0
     exited: asyncio.Event = field(default_factory=asyncio.Event)
-    crash_note: CrashNote = field(default_factory=CrashNote.shared_with_children)
 
     def signal(self, number: int) -> None:
         if self.pipe:  # Not yet reaped, so the pid is still its own.
@@ -255,7 +252,6 @@ class Supervisor:
             )  # We have just started all of its rivals too.
 
         def run(pipe: SupervisorPipe) -> None:
-            pipe.crash_note = child.crash_note
             self._run_node(setup, spec, pipe)
 
         if child.wipe:
