@@ -74,14 +74,13 @@ def _plans(legs: Sequence[Fact], deciding: Fact | None, cached_tokens: int | Non
         return {}
     latest = planned[-1].plans[-1]
     whole = [plan for leg in legs for plan in leg.plans if _is_whole(plan)]
-    same_pods = [each for each in whole if _route(each) == _route(latest)]
-    chosen = latest if _is_whole(latest) else same_pods[-1] if same_pods else None
-    plan = chosen and _placement(chosen)
-    if plan and not plan.is_hit_known:
-        if len(whole) == 1 and cached_tokens is not None:  # The hit that is reported is the first prefill's.
-            plan = plan.with_cache_hit(cached_tokens)
-        elif plan.awaits_prefix and not plan.is_disaggregated:
-            plan = replace(plan, transport="unknown")
+    outlined = (each for each in reversed(whole) if _name_of(each) == _name_of(latest))
+    chosen = latest if _is_whole(latest) else next(outlined, None)
+    # The hit that is reported is the first prefill's, so it says nothing of a later plan.
+    is_first = chosen and len(whole) == 1 and not chosen.number
+    plan = chosen and _measured(_placement(chosen), cached_tokens if is_first else None, latest)
+    if plan and chosen is not latest and not _agrees(plan, latest):
+        chosen = plan = None  # It turned out otherwise, and only the outline says how.
     return {
         **{name: getattr(plan or latest, name) for name in _OUTLINE},
         "plan": plan,
@@ -93,8 +92,21 @@ def _is_whole(plan: Plan) -> bool:
     return plan.predicted_s is not None
 
 
-def _route(plan: Plan) -> tuple[str, str, str]:
-    return plan.prefill_pod, plan.decode_pod, plan.reason
+def _measured(plan: Placement, cached_tokens: int | None, latest: Plan) -> Placement:
+    """Corrects a plan that was recorded before its pod had said what it had cached."""
+    if cached_tokens is not None and (not plan.is_hit_known or cached_tokens != plan.cached_tokens):
+        return plan.with_cache_hit(cached_tokens)
+    if plan.awaits_prefix and not plan.is_disaggregated:
+        return replace(plan, transport="unknown" if _is_whole(latest) else latest.transport)
+    return plan
+
+
+def _agrees(plan: Placement, outline: Plan) -> bool:
+    return plan.prefill_pod == outline.prefill_pod and outline.transport in (plan.transport, "unknown")
+
+
+def _name_of(plan: Plan) -> tuple[int, str]:
+    return plan.number, plan.decode_pod
 
 
 def _placement(plan: Plan) -> Placement:
