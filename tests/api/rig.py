@@ -328,6 +328,13 @@ class Rig:
                 await asyncio.sleep(0.05)
         return answer
 
+    async def pass_time(self, seconds: float) -> None:
+        """A settler takes a jump of hours for an outage, and gives the recorders ten more minutes."""
+        self.clock.ahead_s += seconds
+        if seconds > 3600:
+            await asyncio.sleep(0.5)
+            self.clock.ahead_s += 700
+
     def kill(self, site: Site) -> None:
         """Nothing more is said or written. It stays in the member list."""
         name = site.core.me.name
@@ -346,7 +353,8 @@ class Rig:
         self.nodes.clear()
         for task in self._tasks.values():
             task.cancel()
-        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+        _, stuck = await asyncio.wait(self._tasks.values(), timeout=5) if self._tasks else ((), ())
+        assert not stuck, stuck
 
     async def _start_records(self) -> None:
         """The recorders start in the past, since one speaks only for the time from a second after its start."""

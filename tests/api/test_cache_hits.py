@@ -107,12 +107,12 @@ async def hang_up_on(site, heard):
 
 
 async def final_hit(site, body, event_id):
-    """Of a resume whose pod was handed the reply, and so has no hit to tell."""
+    """What a resume is told and what is billed, if its pod was handed the reply and so has no hit to tell."""
     heard = await site.open(body, last_event_id=event_id, x_resumable_whole="1")
     site.core.emit(7)
     told, kept = (await heard.until()).events[-2], (await site.look_up(heard.id)).json()
-    assert told["usage"] == kept["usage"]
-    return hit_of(told)
+    assert told["usage"] | {"prompt_tokens_details": None} == kept["usage"] | {"prompt_tokens_details": None}
+    return hit_of(told), hit_of(kept)
 
 
 async def test_a_resume_that_was_planned_and_left_gives_its_hit_to_no_later_one(rig):
@@ -124,7 +124,7 @@ async def test_a_resume_that_was_planned_and_left_gives_its_hit_to_no_later_one(
     site.core.api_server.placed(site.core.last, COLD)
     await left.until(lambda heard: len(heard.marks) == 2)
     await hang_up_on(site, left)
-    assert await final_hit(site, body, left.marks[-1][0]) is None
+    assert await final_hit(site, body, left.marks[-1][0]) == (None, PLACEMENT.cached_tokens)
 
 
 async def test_nor_does_a_first_plan_that_was_given_up(rig):
@@ -133,7 +133,14 @@ async def test_nor_does_a_first_plan_that_was_given_up(rig):
     site.core.api_server.placed(site.core.last, COLD)
     site.core.emit(1)
     await hang_up_on(site, first)
-    assert await final_hit(site, body, first.marks[0][0]) is None
+    assert await final_hit(site, body, first.marks[0][0]) == (None, 0)
+
+
+async def test_nor_does_a_first_plan_that_made_no_token(rig):
+    site, body = await rig.start(stepping=True), completion(5, stream_options={"include_usage": True})
+    first = await (await site.open(body)).until(lambda heard: heard.marks)
+    await hang_up_on(site, first)
+    assert await final_hit(site, body, first.marks[0][0]) == (None, None)
 
 
 @pytest.mark.parametrize("streamed", [True, False])
@@ -145,4 +152,4 @@ async def test_a_plan_that_has_made_a_token_does(rig, streamed):
     async with asyncio.timeout(20):
         await first.until(lambda heard: len(heard.marks) == 2)
     await hang_up_on(site, first)
-    assert await final_hit(site, body, first.marks[-1][0]) == PLACEMENT.cached_tokens
+    assert await final_hit(site, body, first.marks[-1][0]) == (PLACEMENT.cached_tokens,) * 2

@@ -92,7 +92,7 @@ async def settled(rig, site, heard, after_s=700):
     """The final status, length and doubt, once the partition has healed. The deadline is 600 s."""
     rig.cut_off = set()
     await recorded(*rig.sites)
-    rig.clock.ahead_s += after_s
+    await rig.pass_time(after_s)
     answer = await rig.final(site, heard.id)
     return answer["status"], answer["usage"]["completion_tokens"], answer.get("usage_in_doubt", False)
 
@@ -155,10 +155,12 @@ async def test_a_completion_waits_for_a_resume_that_is_still_open(rig, east, wes
     first, event_id = await begin(east)
     resumed = await resume(west, event_id)
     await fail_over(west)
+    west.core.emit(7)
     await finish(east, first, 40)
     rig.clock.ahead_s += 60
     await asyncio.sleep(0.5)
-    assert not (await east.look_up(first.id)).json()["final"]
+    answer = (await east.look_up(first.id)).json()
+    assert not answer["final"]
     await finish(west, resumed, 60)
     assert await settled(rig, east, first, 60) == ("completed", 60, False)
 
@@ -205,7 +207,7 @@ async def outwaited(rig, east, west):
     first, resumed = await diverged(rig, east, west)
     await finish(west, resumed, 60)
     await finish(east, first, 40)
-    rig.clock.ahead_s += 24 * 3600
+    await rig.pass_time(24 * 3600)
     answer = await rig.final(east, first.id)
     rig.cut_off = set()
     await asyncio.sleep(1)

@@ -71,7 +71,9 @@ def verdict_of(found: Outcome, *, is_sure: bool, is_waived: bool = False) -> Ver
     """Unless the caller `is_sure` that no fact is missing, a resume may have completed any unfinished reply."""
     leg, legs = found.deciding, found.legs
     status = found.status if is_sure or found.status == "completed" else "unknown"
-    knowing = (leg, *standing(list(legs))) if leg.cached_tokens is None else (leg,)
+    knowing = [leg]
+    if leg.cached_tokens is None:  # The hit of a leg that made no token was only planned.
+        knowing += [each for each in standing(list(legs)) if each.first_token_ms]
     if len(legs) > _MAX_LEGS:
         shown = {*legs[: _MAX_LEGS // 2], *legs[-_MAX_LEGS // 2 :], leg}
         legs = tuple(each for each in legs if each in shown)
