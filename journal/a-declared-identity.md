@@ -48,6 +48,20 @@ They are refused, by the name of the variable that enables the routes. Loading e
 would let runtime loading stay on, but needs a second slot for each adapter, and was not built. `?weights=fixed` is for engines that
 have the routes for another reason, as the race between routers has for `/reset_prefix_cache`.
 
+## What it costs
+
+| Live, on three shared cores | Before | Now |
+|---|--:|--:|
+| The model's part of each status | 588 bytes | 193 |
+| Its part of each offer | 588 bytes | 9 |
+| A scheduler's wait after it first hears of an engine | 0.42 s | none |
+| Reading 3 GiB of weights from the page cache, in three runs | | 1.7 to 1.9 s, or 1.3 GB/s a core |
+| The same files after the engine restarts | | 1 to 3 ms |
+
+On vLLM in bfloat16, a copy of the model with one bit of one weight flipped, and one with RoPE scaled by 1.0001, are both refused
+(`tests/real/test_vllm_identity.py`). Putting the identity into cache salts at first made a restarted pod forget its engine's cache,
+because it read the KV events before it knew the salts. Only the test on real vLLM showed that.
+
 ## What is left
 
 A flag such as `--hf-overrides` shows in no file and no stock route, and a pod that cannot read the files has only logprobs. Both remain
