@@ -123,11 +123,10 @@ async def ask_archiver(
     rank: int | str,
     question: object,
     answer_type: type[T],
-    within_s: float = _ARCHIVER_S,
 ) -> T:
     with _errors_as_away():
         body = msgspec.msgpack.encode(question)
-        reply = await connection.client.request(archiver_subject(call, rank), body, within_s)
+        reply = await connection.client.request(archiver_subject(call, rank), body, _ARCHIVER_S)
     if not reply.data:  # The archiver could not answer, and its log says why.
         raise StoreAway
     return msgspec.msgpack.decode(reply.data, type=answer_type)

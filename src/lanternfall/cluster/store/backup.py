@@ -9,14 +9,13 @@ from dataclasses import dataclass, field
 
 from lanternfall.cluster.store.archive import parquet
 from lanternfall.cluster.store.archive.places import Place
-from lanternfall.cluster.store.archive.service import Listing, Piece
+from lanternfall.cluster.store.archive.service import Listing, Piece, ask_to_flush
 from lanternfall.cluster.store.archive.shelf import Kind, Span, missing_from
 from lanternfall.runtime.archive import NEAREST, ask_archiver
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection
 
 _PATIENCE_S = 30.0  # In pauses between tries, which outlasts an election.
-_FLUSH_S = 300.0  # A first flush copies the whole live log.
 _RETRY_S = 0.5
 
 
@@ -33,12 +32,12 @@ class Backup:
 
 
 async def back_up(connection: StoreConnection, place: Place, patience_s: float = _PATIENCE_S) -> Backup:
-    backup, ranks = Backup(), list[int | str]()
+    backup, ranks = Backup(), list[int]()
     why = "no archiver answers, or the store has no majority"
     for _ in range(round(patience_s / _RETRY_S)):
         with suppress(StoreAway):
-            ranks = ranks or [NEAREST, *range(await connection.ask_copies())]
-            listing = await ask_archiver(connection, "flush", ranks.pop(0), None, Listing, _FLUSH_S)
+            ranks = ranks or await _nearest_first(connection)
+            listing = await ask_to_flush(connection, ranks.pop(0))
             try:
                 await _copy(connection, listing, place, backup)
                 if listing.flushed.is_whole:
@@ -48,6 +47,11 @@ async def back_up(connection: StoreConnection, place: Place, patience_s: float =
                 why = f"a file of the archive is damaged: {error}"
         await rest(_RETRY_S)
     raise Incomplete(why)
+
+
+async def _nearest_first(connection: StoreConnection) -> list[int]:
+    nearest = await ask_archiver(connection, "rank", NEAREST, None, int)
+    return sorted(range(await connection.ask_copies()), key=lambda rank: rank != nearest)
 
 
 async def _copy(connection: StoreConnection, listing: Listing, place: Place, backup: Backup) -> None:

@@ -9,7 +9,7 @@ import pytest
 
 from lanternfall.cluster.store.archive import parquet
 from lanternfall.cluster.store.archive.shelf import Kind
-from lanternfall.runtime.archive import LogReader, Message, release
+from lanternfall.runtime.archive import LiveLog, LogReader, Message, release
 from lanternfall.runtime.store import StoreAway, Table, table_config
 
 pytestmark = pytest.mark.live
@@ -70,6 +70,23 @@ async def test_nothing_leaves_the_live_log_until_two_archives_have_it(rig):
     assert await rig.append(100) == 100
     assert (await rig.live.state()).size_bytes > 2**19
     assert await rig.read() == rig.written
+
+
+async def test_an_archiver_that_is_overtaken_by_a_purge_fetches_whole_files(rig, monkeypatch):
+    await rig.append(450)
+    read = LiveLog.read
+
+    async def read_after_the_others(live, *arguments):
+        monkeypatch.setattr(LiveLog, "read", read)
+        for rank in (1, 2):
+            await rig.archivers[rank].flush()
+        assert (await rig.live.state()).first > 1050
+        return await read(live, *arguments)
+
+    monkeypatch.setattr(LiveLog, "read", read_after_the_others)
+    await rig.archivers[0].look()
+    assert archived(rig, 0) == archived(rig, 1)
+    assert len(rig.archives[0].shelf("log").files) <= len(rig.archives[1].shelf("log").files) + 1
 
 
 async def test_an_empty_archive_fills_from_a_peer(rig):

@@ -218,8 +218,11 @@ class Archiver:
             return intact
 
         while (first := await self._copy(name, first, last, state, read)) <= last:
-            await self._fill_hole(name, first, first, state)  # It is garbled, or has just been purged.
-            first += 1
+            # That message is garbled, or the other two archives were ahead and it has just been purged.
+            state = await self._live(name).state()
+            through = min(max(first, state.whole_from - 1), last)
+            await self._fill_hole(name, first, through, state)
+            first = through + 1
 
     async def _fill_hole(self, name: str, first: int, last: int, state: LiveState) -> None:
         """Copies that range from the peers' archives, or from what a damaged live log still has of it."""

@@ -1,7 +1,7 @@
 """Answers for one node's archive, through the store: to readers of a log, to other archivers, and to a backup."""
 
 import asyncio
-import logging
+import secrets
 from bisect import bisect_right
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -26,13 +26,13 @@ from lanternfall.runtime.archive import (
     Batch,
     Message,
     archiver_subject,
+    ask_archiver,
 )
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection
 
-log = logging.getLogger(__name__)
-
 _POLL_S = 0.2
+_FLUSH_POLL_S = 2.0
 _CACHED_FILES = 4  # A reader that is catching up takes a file in many batches.
 _MAX_CALLS = 256  # At once. Further callers are told to try again.
 
@@ -62,6 +62,19 @@ class Listing(Struct):
     store_id: str
     flushed: Flushed
     sizes: dict[str, list[tuple[Span, int]]]  # By stream.
+
+
+class _FlushAnswer(Struct):
+    listing: Listing | None  # `None` while the flush goes on, so that its caller can tell slow from dead.
+
+
+async def ask_to_flush(connection: StoreConnection, rank: int) -> Listing:
+    """Returns once that archive has all that the live store had at this call, however long that takes."""
+    caller = secrets.token_bytes(8)
+    while True:
+        answer = await ask_archiver(connection, "flush", rank, caller, _FlushAnswer)
+        if answer.listing:
+            return answer.listing
 
 
 class Library:
@@ -137,6 +150,7 @@ class Service:
         flush: Callable[[], Awaitable[Flushed]],
     ) -> None:
         self._connection, self._rank, self._library, self._flush = connection, rank, library, flush
+        self._flushes: dict[bytes, asyncio.Task[Listing]] = {}  # By caller.
         self._calls: set[asyncio.Task[None]] = set()
 
     async def keep_answering(self) -> None:
@@ -144,7 +158,8 @@ class Service:
             "read": (ArchiveQuery, _in_a_thread(self._library.read)),
             "extent": (Extent, _in_a_thread(self._library.extent)),
             "piece": (Piece, _in_a_thread(self._library.piece)),
-            "flush": (None, self._flush_and_list),
+            "rank": (None, _in_a_thread(lambda _: self._rank)),
+            "flush": (bytes, self._flush_for),
         }
         while True:
             with suppress(StoreAway, NatsError, OSError):
@@ -157,7 +172,15 @@ class Service:
                     await rest(_POLL_S)
             await rest(_POLL_S)
 
-    async def _flush_and_list(self, _: None) -> Listing:
+    async def _flush_for(self, caller: bytes) -> _FlushAnswer:
+        if caller not in self._flushes:
+            self._flushes = {each: task for each, task in self._flushes.items() if not task.done()}
+            self._flushes[caller] = asyncio.create_task(self._flush_and_list())
+            self._flushes[caller].add_done_callback(lambda task: task.cancelled() or task.exception())
+        done, _ = await asyncio.wait([self._flushes[caller]], timeout=_FLUSH_POLL_S)
+        return _FlushAnswer(done.pop().result() if done else None)
+
+    async def _flush_and_list(self) -> Listing:
         return self._library.listing(self._rank, await self._flush())
 
     async def _take(self, kind: Any, handle: Callable[[Any], Awaitable[object]], request: Msg) -> None:
