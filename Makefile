@@ -3,7 +3,7 @@ BIN := .venv/bin
 UV := .tools/bin/uv
 NATIVE := src/lanternfall/native lab/lanternfall_lab/native
 
-.PHONY: peers test-real setup demo bench lint test lock
+.PHONY: test-quick peers test-real setup demo bench lint test lock
 
 setup: .venv/built
 
@@ -40,6 +40,10 @@ lint: setup
 
 test: lint
 	$(BIN)/pytest -q -n auto --durations 10
+
+# Leaves out the tests that start clusters.
+test-quick: lint
+	$(BIN)/pytest -q -n auto -m "not live"
 
 # Other people's programs, each in an environment of its own. Nothing else needs them.
 peers: setup .peers/routers .peers/dynamo

@@ -11,7 +11,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-_MAX_WORKERS = 8  # With more, the run would still last as long as its longest test.
+_MAX_WORKERS = 20  # With more, the run would still last as long as its longest group of tests.
 _WORKER_BYTES = 1.5e9  # With a cluster.
 # Fixtures that are clusters, whose users go to one worker so that it starts once.
 _SHARED = ("cluster", "frontends")

@@ -241,7 +241,7 @@ def test_real_pods_and_schedulers_report_the_term_that_they_obey():
     stage.run_for(5)
     stage.cluster.hosts["here-pod-0"].node.on_message("controller-0", Prices(7, {}))
     stage.run_for(10)
-    assert stage.cluster.hosts["here-scheduler-0"].node._prices_term == 8
+    assert stage.cluster.hosts["here-scheduler-0"].node.demand._prices_term == 8
     stage.cluster.hosts["here-scheduler-0"].node.on_message("controller-0", Prices(20, {}))
     stage.run_for(10)
     assert stage.cluster.hosts["here-pod-0"].node._term == 21

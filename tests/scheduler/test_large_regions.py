@@ -17,7 +17,7 @@ from lanternfall.scheduler.routing.scoring import OverlapScores
 from lanternfall.scheduler.state.decode_pool import CurrentRole
 from lanternfall.scheduler.state.pods import ClusterState, PodState
 from lanternfall.scheduler.state.prefix_index import PrefixIndex
-from lanternfall_lab.fuzz.run import _cpu_limit as cpu_limit
+from lanternfall_lab.fuzz.run import cpu_limit
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host
 
