@@ -44,6 +44,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [noisy-engines](noisy-engines.md): early frames for streams that are short of slack, and telling noise from a slowdown.
 - [room-for-jitter](room-for-jitter.md): why live servers missed what the simulator held: margins of milliseconds, and too few schedulers.
 - [large-regions](large-regions.md): why long prompts failed among 288 servers, and what 1,440 cost a scheduler and the store.
+- [cells](cells.md): cells and aggregators against one pool a region, simulated, and the design that follows.
 - [splitting-the-scheduler](splitting-the-scheduler.md): which file has which job, and how the split was checked.
 - [travelling-offers](travelling-offers.md): how up to three pods and a gate agree to one plan.
 - [one-regional-cache](one-regional-cache.md): keeping one copy of each prefix in a region.
