@@ -170,7 +170,7 @@ def test_it_is_the_same_in_a_zone_whose_clocks_are_about_to_change(hours, fleet,
             patch.setenv("TZ", zone)
             time.tzset()
             return preprocessor.parse(
-                HttpRequest(time.monotonic(), headers=headers, body=body), account, True
+                HttpRequest(time.monotonic(), headers=headers, body=body), account, CHAT
             )
 
     (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%H') | int + 1) }}")

@@ -1,4 +1,4 @@
-"""One call of the shipped client is one request, whatever the path does to it, and ends when it is told to."""
+"""One call of the shipped client gives one reply, whatever the path does to it, and ends when it is told to."""
 
 import asyncio
 import gzip
@@ -105,8 +105,7 @@ def text_of(chunks):
     ("dropped", "requests"),
     [
         (b"last-event-id", 1),
-        (b"(last-event-id|x-is-resume|x-delivered-text)", 1),
-        (b"(last-event-id|x-is-resume|x-delivered-text|x-call-key)", 2),
+        (b"(last-event-id|x-is-resume|x-delivered-text)", 2),
     ],
 )
 async def test_a_resume_that_lost_its_header_is_not_spliced_on(proxy, call, dropped, requests):
@@ -356,35 +355,6 @@ async def test_a_reply_that_is_too_long_for_a_header_is_sent_back_if_there_is_ro
 
 async def swallow(head, far, near):
     await far.read()
-
-
-@both_clients
-@pytest.mark.parametrize("stream", [True, False])
-@pytest.mark.parametrize("again_at", ["the same scheduler", "another"])
-async def test_a_call_whose_whole_answer_is_lost_is_still_one_request(
-    rig, proxy, call, stream, again_at, monkeypatch
-):
-    async def swallow_once(head, far, near):
-        proxy.answer = proxy.pass_on
-        await swallow(head, far, near)
-
-    monkeypatch.setattr("lanternfall.api.resume.calls._ASK_S", 30)  # So that a busy machine has time.
-    proxy.answer = swallow_once
-    urls = [proxy.url] + [(await rig.start("b")).url] * (again_at == "another")
-    chunks = await call(urls, ASK | {"stream": stream})
-    assert (text_of(chunks), {chunks[-1].id.encode()}) == (REPLY, proxy.request_ids)
-
-
-@both_clients
-async def test_a_call_that_has_had_no_answer_says_that_it_has_no_later_event(proxy, call):
-    async def swallow_once(head, far, near):
-        proxy.answer = proxy.pass_on
-        await swallow(head, far, near)
-
-    heads, proxy.answer = [], swallow_once
-    proxy.on_request = lambda head, body: heads.append(head.lower()) or head + body
-    await call([proxy.url], ASK | {"stream": True})
-    assert [b"x-is-latest: 1" in head for head in heads if head.startswith(b"post")] == [False, True]
 
 
 @both_clients

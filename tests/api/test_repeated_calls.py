@@ -4,7 +4,7 @@ import pytest
 
 from lanternfall.records.usage import Query, export_usage
 from tests.api.rig import FAR, completion, eventually
-from tests.api.test_one_call import ASK, REPLY, Proxy, call_async, swallow, text_of
+from tests.api.test_one_call import ASK, REPLY, Proxy, both_clients, swallow, text_of
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
@@ -18,10 +18,12 @@ async def billed(rig, site, request_ids, key="ada"):
             return sum(row.requests for row in rows), sum(row.completion_tokens for row in rows)
 
 
+@both_clients
+@pytest.mark.parametrize("stream", [True, False])
 @pytest.mark.parametrize(
     "lost", ["", "a", "ab"], ids=["only the answer", "its scheduler", "its neighbour too"]
 )
-async def test_the_shipped_client_is_billed_once_for_a_call_whose_answer_was_lost(rig, lost):
+async def test_the_shipped_client_is_billed_once_for_a_call_whose_answer_was_lost(rig, call, stream, lost):
     first, neighbour, far = await rig.start_in_two_regions()
     proxy = await Proxy(first).start()
 
@@ -33,7 +35,7 @@ async def test_the_shipped_client_is_billed_once_for_a_call_whose_answer_was_los
         proxy.server.close()
 
     proxy.answer = swallow_and_kill
-    chunks = await call_async([proxy.url, far.url], ASK | {"stream": True})
+    chunks = await call([proxy.url, far.url], ASK | {"stream": stream})
     request_ids = {chunks[-1].id, *(each.decode() for each in proxy.request_ids)}
     assert (text_of(chunks), len(request_ids)) == (REPLY, 2)
     assert await billed(rig, far, request_ids) == (1, 20)

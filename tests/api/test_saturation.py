@@ -7,7 +7,7 @@ import pytest
 
 from lanternfall.api import server
 from lanternfall.api.http.connection import HttpRequest
-from lanternfall.api.server import LoopSaturation
+from lanternfall.api.liveness import LoopSaturation
 from tests.api.rig import completion, eventually, expected
 
 ON_TIME, LONG_TURN, PAUSE = (
@@ -72,7 +72,7 @@ async def test_a_saturated_scheduler_refuses_only_its_largest_tenants_new_reques
     await running.until(lambda heard: heard.tokens)
     with monkeypatch.context() as every_sweep_is_late:
         every_sweep_is_late.setattr("lanternfall.api.liveness.LATE_SWEEP_S", 0.01)
-        every_sweep_is_late.setattr(server, "_MIN_BUSY_CPU_S", -1)
+        every_sweep_is_late.setattr("lanternfall.api.liveness._MIN_BUSY_CPU_S", -1)
         await eventually(lambda: site.api_server._saturation.is_saturated(time.thread_time()))
         refused = (await site.open(completion())).response
         assert refused.status_code == 429 and {"retry-after", "x-move-to"} <= refused.headers.keys()

@@ -320,7 +320,7 @@ class Journey:
         if self._can_move and not self._redirects:
             headers["X-Follows-Hints"] = "1"
         # A caller that gave an event id itself may have had later events.
-        if (self.begun or "X-Sent-Before" in headers) and "last-event-id" not in first.headers:
+        if self.begun and "last-event-id" not in first.headers:
             headers["X-Is-Latest"] = "1"
         content = self._ask_to_resume(headers) if self.begun else first.content
         self._timeout = limits
