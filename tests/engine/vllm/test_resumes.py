@@ -279,8 +279,8 @@ async def test_a_resume_from_an_earlier_event_goes_on_where_the_engine_repeats_i
 @pytest.mark.parametrize("more", [{}, {"logprobs": 1}], ids=str)
 @pytest.mark.parametrize("repeats_itself", [False, True])
 async def test_an_unstreamed_reply_that_completed_is_never_answered_with_another(rig, more, repeats_itself):
-    site, body = await rig.start(), completion(20, stream=False, **SAMPLED, **more)
     rig.set_all(repeats_itself=repeats_itself)
+    site, body = await rig.start(), completion(20, stream=False, **SAMPLED, **more)
     first = await site.run(body, x_resumable_whole="1")
     event_id, number = first.response.headers["x-resume-from"], int(bool(rig.engines[1].calls))
     crowd_out_kept_replies(rig.sites[1])
@@ -293,8 +293,9 @@ async def test_an_unstreamed_reply_that_completed_is_never_answered_with_another
 
 async def test_a_resume_follows_plain_sampling_to_the_pod_that_continued_it(rig):
     """The first pod still has its own attempt, with tokens that were never delivered."""
+    rig.set_all(repeats_itself=False)
     site, body = await rig.start(), completion(100)
-    rig.set_all(repeats_itself=False, token_s=0.02, breaks_after=8)
+    rig.set_all(token_s=0.02, breaks_after=8)
     heard = await (await site.open(body)).until(lambda heard: heard.tokens)
     first, other = sorted(rig.engines, key=lambda engine: not engine.calls)
     first.fails_with, other.breaks_after = 500, None
@@ -446,8 +447,9 @@ async def test_no_token_follows_a_move_until_that_is_safely_on_record(rig, monke
 
 
 async def test_a_resume_that_hangs_up_leaves_no_attempt_that_is_still_catching_up(rig):
-    _, heard, number = await begin(rig)
+    site, heard, number = await begin(rig)
     await heard.response.aclose()
+    await eventually(lambda: not (site.core.open_streams or site.records.writer.unsaved_facts))
     lose_pod(rig, number)
     rig.set_all(repeats_itself=True, token_s=1000)
     other = rig.pods[1 - number]

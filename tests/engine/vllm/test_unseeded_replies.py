@@ -115,8 +115,9 @@ async def test_a_resume_that_finds_no_attempt_is_not_continued_if_its_client_may
 
 async def test_plain_sampling_outlives_its_connection_and_its_engine_together(rig):
     del rig.engines[1]
+    rig.set_all(repeats_itself=False)
     site = await rig.start()
-    rig.set_all(repeats_itself=False, token_s=0.02, breaks_after=30)
+    rig.set_all(token_s=0.02, breaks_after=30)
     heard = await (await site.open(BODY)).until(lambda heard: heard.tokens)
     await heard.response.aclose()
     await eventually(lambda: not rig.pods[0].jobs_now)
@@ -161,7 +162,7 @@ async def test_plain_sampling_that_has_completed_is_not_continued_in_another_way
     (event_id, count), number = heard.marks[2], int(bool(rig.engines[1].calls))
     monkeypatch.setattr(Preprocessor, "_delivered", lambda *_: array("I", heard.tokens[:count]).tobytes())
     crowd_out_kept_replies(rig.sites[1])
-    again = await resume_without_its_pod(rig, number, event_id, BODY, x_is_latest="1")
+    again = await resume_without_its_pod(rig, number, event_id, BODY)
     assert (again.tokens, again.ending) == ([], "resume_mismatch")
 
 

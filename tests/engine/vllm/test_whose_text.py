@@ -7,7 +7,6 @@ from typing import Any
 import pytest
 
 from lanternfall.api.prompt.tokenizer import IncrementalDetokenizer, Tokenizer
-from lanternfall.api.reply.delivery import OutputProcessor
 from lanternfall.api.reply.text import StopMatcher
 from tests.api.rig import TOKENIZER
 from tests.engine.vllm.agents import added_up
@@ -112,7 +111,7 @@ async def test_a_kept_reply_is_cut_at_the_stop_string_in_its_last_token(rig, mon
     plain = await site.run(body)
     body["stop"] = TOKENIZER.texts[plain.tokens[9]][1:]
     whole = await site.run(body, x_deadline_ms="4000")
-    monkeypatch.setattr(OutputProcessor, "deliver", lambda *_: None)
+    monkeypatch.setattr(site.core, "submit", lambda _: None)
     # Shortly before it would give up, a resume that no pod has served looks for a kept reply.
     late = await site.run(body, last_event_id=whole.marks[0][0])
     assert late.text and whole.text.endswith(late.text)

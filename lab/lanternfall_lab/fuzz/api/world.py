@@ -152,7 +152,8 @@ class World:
 
     def _build(self, role: Role, io: NodeIO, config: ClusterConfig) -> Node:
         host = cast(LoopHost, io)
-        host.wall_error_s = self.wall_errors_s.get(host.me.name, 0.0)
+        if self.servers:  # With no scheduler running, nobody could tell a node that its clock is wrong.
+            host.wall_error_s = self.wall_errors_s.get(host.me.name, 0.0)
         self._hosts.append(host)
         url = engine_urls(self.fleet).get(host.me.name)
         build = cast(Build, partial(vllm_pod, url=url) if url else Cores().for_role(role))

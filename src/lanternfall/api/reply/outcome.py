@@ -209,14 +209,21 @@ class Outcome:
         self.leg = replace(self.leg, reason=reason, keeper=keeper)
         self._records.writer.end(self._next_fact(), then)
 
-    def end(self, ending: Ending, reason: str, *, is_after_fault: bool) -> None:
-        """Records a failure or a hang-up. A resume that was never recorded has sent nothing, and needs no end."""
+    def end(
+        self, ending: Ending, reason: str, *, is_after_fault: bool, then: Callable[[], None] | None = None
+    ) -> None:
+        """Records a failure or a hang-up. A resume that was never recorded has sent nothing, and needs no end.
+
+        If the leg is recorded, `then` is called as for a completion.
+        """
         self.ending = ending
         self.leg = replace(self.leg, reason=reason)
         if is_after_fault and self.leg.is_latest and not self.keeps_branch:
             # Its client has been told of the failure, whatever the old attempt goes on to do.
             self._begin_attempt()
-        if self.is_recorded:
+        if self.is_recorded and then:
+            self._records.writer.end(self._next_fact(), then)
+        elif self.is_recorded:
             self.record()
 
     def _next_fact(self) -> Fact:

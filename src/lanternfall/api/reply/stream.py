@@ -226,7 +226,15 @@ class ResponseStream:
     # Its endings, other than a completion.
 
     def fail(self, error: ApiError, ending: Ending = "failed") -> None:
-        self._abandon(ending, error.code)
+        # A resume must know that the reply has ended. None is served once it has timed out, so that need not wait.
+        is_resumable = self.accepted and self.parsed.is_resumable and self.outcome.is_recorded
+        if is_resumable and ending == "failed" and error.code != DEADLINE.code:
+            self._abandon(ending, error.code, then=partial(self._send_error, error))
+        else:
+            self._abandon(ending, error.code)
+            self._send_error(error)
+
+    def _send_error(self, error: ApiError) -> None:
         if not self.accepted:
             self.connection.refuse(error)
         elif not self.parsed.has_events:
@@ -254,10 +262,11 @@ class ResponseStream:
         if not self.closed:  # Otherwise only its ending was still held.
             self._abandon("cancelled", HUNG_UP.code)
 
-    def _abandon(self, ending: Ending, reason: str) -> None:
+    def _abandon(self, ending: Ending, reason: str, then: Callable[[], None] | None = None) -> None:
         self._owner.withdraw(self)
         if self.accepted:
-            self.outcome.end(ending, reason, is_after_fault=ending == "failed" and reason != DEADLINE.code)
+            is_after_fault = ending == "failed" and reason != DEADLINE.code
+            self.outcome.end(ending, reason, is_after_fault=is_after_fault, then=then)
         self._close(ending, reason)
 
     def _withdraw_for_good(self) -> None:
