@@ -93,6 +93,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
 - [a-full-disk](a-full-disk.md): a store that stayed dead, and green, after its disk had room again.
+- [settling-from-the-log](settling-from-the-log.md): verdicts, waivers and usage totals from a settler with no disk and no lease.
 - [saying-unknown](saying-unknown.md): completed replies that were recorded as failed, and why a verdict needs every scheduler.
 - [wrapping-a-real-engine](wrapping-a-real-engine.md): making a vLLM server look like any other pod.
 - [the-engines-own-answer](the-engines-own-answer.md): sampling across a failover, a seed that kills vLLM, and Hugging Face's prompts.
@@ -398,7 +399,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A final record lacked a move, and showed a plan that never existed](bugs/bug-new-a-completion-overtook-its-move.md)
 - [A final record lost its move, since a holder logged its copies out of order](bugs/bug-new-a-held-move-was-overtaken.md)
 - [A holder confirmed a batch of copies and never logged it](bugs/bug-new-a-history-sent-ahead-voided-a-batch.md)
-- [Without the store, a final request was shown with another plan](bugs/bug-new-another-plan-without-the-store.md) (**partly fixed**)
+- [Without the store, a final request was shown with another plan](bugs/bug-new-another-plan-without-the-store.md)
 - [A reply had the cache hit of an abandoned attempt](bugs/bug-new-the-hit-of-an-abandoned-attempt.md)
 - [After two resumes at once, a final record had no plan](bugs/bug-new-twin-resumes-left-no-plan.md)
 - [A final record lost its move when the holder of its copies changed](bugs/bug-new-a-change-of-holder-lost-a-move.md)
@@ -444,7 +445,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Data that was set aside on every disk was not given back under `up`](bugs/bug-new-set-aside-data-was-not-given-back.md)
 - [A final record said `completed` though its client was told of an error](bugs/bug-new-a-completion-outranked-a-later-error.md) (**partly fixed**)
 - [A resume was held to a reply that its client had left](bugs/bug-new-a-resume-was-held-to-a-reply-it-had-left.md)
-- [A scheduler that had lost its disk vouched that it took no resume](bugs/bug-new-an-empty-disk-vouched-for-a-bill.md) (**partly fixed**)
+- [A scheduler that had lost its disk vouched that it took no resume](bugs/bug-new-an-empty-disk-vouched-for-a-bill.md)
 - [A reply's text could differ from the engine's own](bugs/bug-new-text-differed-from-the-engines.md)
 - [`up --engine` took a tokenizer whose added tokens were not the engine's](bugs/bug-new-a-copy-with-other-added-tokens.md)
 - [A scheduler that had stalled left an attempt running that nobody could resume](bugs/bug-new-a-stalled-scheduler-left-an-attempt-running.md)
@@ -527,7 +528,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A resume from the last event lost its count of reasoning tokens](bugs/bug-new-a-resume-lost-its-reasoning-tokens.md)
 - [A backup that was copied over a store disk made look-ups fail](bugs/bug-new-a-backup-copied-over-a-disk.md) (**partly fixed**)
 - [A scheduler that was added to `up` kept a key that the fleet file had dropped](bugs/bug-new-an-added-node-kept-a-dropped-key.md) (**partly fixed**)
-- [A final answer had the old transport of a stream that was made again on the same pod](bugs/bug-new-a-move-to-the-same-pod-was-hidden.md) (**partly fixed**)
-- [A resume that hung up hid the plan of the one that completed](bugs/bug-new-a-hang-up-hid-the-plan-that-completed.md) (**partly fixed**)
+- [A final answer had the old transport of a stream that was made again on the same pod](bugs/bug-new-a-move-to-the-same-pod-was-hidden.md)
+- [A resume that hung up hid the plan of the one that completed](bugs/bug-new-a-hang-up-hid-the-plan-that-completed.md)
 - [A test's overload could end before anything had to be shed](bugs/bug-new-a-test-shed-nothing.md)
-- [An added scheduler that stopped for a later fleet file did not sign off](bugs/bug-new-an-added-scheduler-did-not-sign-off.md) (**partly fixed**)
+- [An added scheduler that stopped for a later fleet file did not sign off](bugs/bug-new-an-added-scheduler-did-not-sign-off.md)

@@ -1,6 +1,6 @@
 # New: A resume that hung up hid the plan of the one that completed
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the audit in `make test`, once
 
@@ -15,5 +15,7 @@ An independent tester then had a hang-up with a plan of its own do the same, 7 t
 
 **Cost.** None. That order compares the fleet's time at different schedulers, so it can be wrong for resumes that begin closer together than those agree.
 
-**Known issue.** If a client has two resumes open at once, or goes back to an earlier event, a final answer can still name the pods of a resume that hung up, though its usage is right, so keep one connection and resume from your last event, as our client does.
+**What remained.** If a client has two resumes open at once, or goes back to an earlier event, a final answer can still name the pods of a resume that hung up, though its usage is right, so keep one connection and resume from your last event, as our client does.
 A reviewer found that in about 2% of made-up histories, and not on real processes. In about 1% the timeline's last plan was not the answer's. The test after the one above is expected to fail.
+
+**Closed** by [the new records](../settling-from-the-log.md). The plan is now that of the connection that decides the outcome (`tests/records/test_lookups.py::test_the_plan_is_the_one_that_the_reply_ended_under`).

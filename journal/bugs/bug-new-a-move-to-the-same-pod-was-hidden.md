@@ -1,6 +1,6 @@
 # New: A final answer had the old transport of a stream that was made again on the same pod
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the core, with the audit
 
@@ -15,4 +15,6 @@ Comparing the plans' reasons was tried, and did not show the move. To show every
 
 **Cost.** None.
 
-**Known issue.** If a stream is made again on the pods that it already had, by a transport that it has had before, and the record of that is cut off when it is resumed elsewhere, its final answer has the earlier `plan`, though the right pods and usage.
+**What remained.** If a stream is made again on the pods that it already had, by a transport that it has had before, and the record of that is cut off when it is resumed elsewhere, its final answer has the earlier `plan`, though the right pods and usage.
+
+**Closed** by [the new records](../settling-from-the-log.md). Plans are numbered, and an event id names its plan's number. An answer has `plan: null` if that very plan is not on record (`tests/api/test_outcomes.py`).

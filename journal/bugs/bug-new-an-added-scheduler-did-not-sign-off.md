@@ -1,6 +1,6 @@
 # New: An added scheduler that stopped for a later fleet file did not sign off
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** two independent testers of [the fix that stops it](bug-new-an-added-node-kept-a-dropped-key.md)
 
@@ -15,4 +15,6 @@ To wait up to 5 s for those mended both in three live runs, but came too late to
 
 **Cost.** It exits with 0, and not 2.
 
-**Known issue.** If an added scheduler starts before an `up` whose file has changed in more than tenants and objectives, it stops without signing off, and hang-ups stay `unknown` until you start it again.
+**What remained.** If an added scheduler starts before an `up` whose file has changed in more than tenants and objectives, it stops without signing off, and hang-ups stay `unknown` until you start it again.
+
+**Closed** by [the new records](../settling-from-the-log.md). No outcome waits for a scheduler any more, so there is nothing to sign off from (`tests/api/test_outcomes.py::test_a_scheduler_that_is_gone_is_not_waited_for`).

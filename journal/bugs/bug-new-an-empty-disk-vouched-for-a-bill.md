@@ -1,6 +1,6 @@
 # New: a scheduler that had lost its disk vouched that it took no resume
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the request log
 
@@ -17,5 +17,7 @@ record becomes final with `usage_in_doubt`, since nothing more can be learnt. So
 **Cost.** A scheduler cannot tell an old disk from its own. So on real engines any crash within a resumable request's deadline, and before its record is final, marks that
 record, though nearly all such records are right. That look-up asks twice. `TellOutcome` has one more field.
 
-**Known issue.** On real engines, if the scheduler that completed a resume loses its disk while it is cut off, the final record can have the length of the first connection's reply, so check `usage_in_doubt` before you bill. No record of the right length is left anywhere. The expected failure is
+**What remained.** On real engines, if the scheduler that completed a resume loses its disk while it is cut off, the final record can have the length of the first connection's reply, so check `usage_in_doubt` before you bill. No record of the right length is left anywhere. The expected failure is
 `test_the_usage_of_a_resume_survives_its_schedulers_disk`.
+
+**Closed** by [the new records](../settling-from-the-log.md). Schedulers keep no records now. A resume is served only once two recorders have it, so one lost disk hides neither it nor its end (`tests/records/test_recorder_faults.py`).

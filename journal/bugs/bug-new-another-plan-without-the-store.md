@@ -1,6 +1,6 @@
 # New: Without the store, a final request was shown with another plan
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the promise check
 
@@ -20,4 +20,6 @@ it withholds a status and a bill that are right, which `test_without_the_store_a
 **Cost.** While the store is away, most resumed requests get `503` if they have been shown as final already, or if any scheduler has started or left since they arrived. A scheduler that still has the
 final answer in memory gives it. One more field in `TellOutcome`, which the wire version allows, and about 7 MB at a scheduler that answers many look-ups.
 
-**Known issue.** While the store is away, a final request that could not be resumed, and whose stream lasted over 90 s or whose scheduler has restarted, can be shown with `final: false`, `plan: null` and a shorter `timeline`, though with the same status, usage, pods and transport, so keep the final answer once you have it.
+**What remained.** While the store is away, a final request that could not be resumed, and whose stream lasted over 90 s or whose scheduler has restarted, can be shown with `final: false`, `plan: null` and a shorter `timeline`, though with the same status, usage, pods and transport, so keep the final answer once you have it.
+
+**Closed** by [the new records](../settling-from-the-log.md). A connection's end now repeats all of its plans and times, so it gives the same answer alone. A resume's facts alone get `503` (`tests/api/test_outcomes.py`, `tests/records/test_lookups.py`).

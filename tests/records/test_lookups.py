@@ -149,8 +149,9 @@ async def test_a_completion_that_may_have_a_rival_is_in_doubt(rig):
 async def test_without_the_store_only_a_completion_is_reported(rig):
     log = MemoryLog(rig.store, away)
     assert (await rig.look_up(REF, View([ended(REF)], False, False), log=log))["status"] == "completed"
-    with pytest.raises(StoreAway):
-        await rig.look_up(REF, View([HUNG_UP], False, False), log=log)
+    for fact in (HUNG_UP, resumed()):  # That resume may have followed a verdict with another plan.
+        with pytest.raises(StoreAway):
+            await rig.look_up(REF, View([fact], False, False), log=log)
 
 
 async def test_a_request_whose_records_made_room_has_expired(rig):

@@ -57,7 +57,8 @@ class Lookups:
         has_store = whole_since_ms is not None and view.has_store
         if request.arrived_ms < (whole_since_ms or 0) and not _has_first_open(view.facts):
             raise Expired  # The facts that are left might add up to another answer than its verdict gave.
-        if view.facts:
+        # Without the store, a resume's facts alone may be a repeat of a reply that has another verdict there.
+        if any(has_store or not fact.leg for fact in view.facts):
             found = outcome([*running, *_others(view.facts, running)])
             if has_store and (verdict := await self._await_verdict(request, found)):
                 return answer_of(request, verdict, is_final=True)
