@@ -310,6 +310,10 @@ class Rig:
         """Two neighbours, and one that is far away."""
         return [await self.start("a"), await self.start("b"), await self.start("c", region=FAR)]
 
+    @property
+    def sites(self) -> list[Site]:
+        return list(self._sites.values())
+
     def connects(self, sender: RigNode, receiver: RigNode) -> bool:
         sides = [self.cut_off & {node.me.name, node.me.region} for node in (sender, receiver)]
         return self.nodes.get(sender.me.name) is sender and sides[0] == sides[1]
@@ -323,6 +327,13 @@ class Rig:
             while not (answer := (await site.look_up(request_id, key)).json()).get("final"):
                 await asyncio.sleep(0.05)
         return answer
+
+    async def pass_time(self, seconds: float) -> None:
+        """A settler takes a jump of hours for an outage, and gives the recorders ten more minutes."""
+        self.clock.ahead_s += seconds
+        if seconds > 3600:
+            await asyncio.sleep(0.5)
+            self.clock.ahead_s += 700
 
     def kill(self, site: Site) -> None:
         """Nothing more is said or written. It stays in the member list."""
@@ -342,7 +353,8 @@ class Rig:
         self.nodes.clear()
         for task in self._tasks.values():
             task.cancel()
-        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+        _, stuck = await asyncio.wait(self._tasks.values(), timeout=5) if self._tasks else ((), ())
+        assert not stuck, stuck
 
     async def _start_records(self) -> None:
         """The recorders start in the past, since one speaks only for the time from a second after its start."""
