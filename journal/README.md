@@ -121,6 +121,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Measuring and checking
 
+- [resolving-a-resume](resolving-a-resume.md): one resolver on the records in place of asking every scheduler, and a reply as a pipeline.
 - [modelling-the-records](modelling-the-records.md): four small models of the records, and the holes that they found in its rules.
 - [peak-workload](peak-workload.md): what `peak` is made of, and which parts are assumed.
 - [tuning-the-baselines](tuning-the-baselines.md): showing each published rule at its best.
@@ -289,7 +290,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 ### Untrue reports
 
 - [U1: A scheduler's own refusals were not counted](bugs/bug-u1-refusals-for-cpu-are-not-counted.md)
-- [U2: A reply that was resumed after it had been written was counted twice](bugs/bug-u2-resumed-reply-counted-twice.md) (**partly fixed**)
+- [U2: A reply that was resumed after it had been written was counted twice](bugs/bug-u2-resumed-reply-counted-twice.md)
 - [U3: Two alerts were silent in the outage that they name](bugs/bug-u3-alerts-silent-in-their-outage.md)
 - [U4: Some options were accepted and ignored](bugs/bug-u4-openai-options-are-ignored.md)
 - [U5: The shipped client ignored the SDK's `timeout`](bugs/bug-u5-client-ignores-sdk-timeout.md)
@@ -355,7 +356,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The reported latency left out the wait of an ending](bugs/bug-new-latency-leaves-out-a-held-ending.md)
 - [A region whose pods stalled for seconds at a time accepted requests that it could not finish](bugs/bug-new-long-stalls-are-noticed-late.md)
 - [A store disk that had lost its `floors` passed for one of 0.2.0](bugs/bug-new-lost-floors-hide-a-vanished-file.md)
-- [A call whose `200` was lost became two requests](bugs/bug-new-lost-status-line.md) (**partly fixed**)
+- [A call whose `200` was lost became two requests](bugs/bug-new-lost-status-line.md)
 - [A machine whose fleet file was copied afresh ignored the published tenants](bugs/bug-new-machines-disagree-on-tenants.md)
 - [The shipped nginx started a deadline again](bugs/bug-new-nginx-restarts-a-deadline.md)
 - [One table's long election kept a cut-off region listed](bugs/bug-new-one-election-delays-every-expiry.md)
@@ -395,7 +396,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A final record had the usage of a reply that no client received](bugs/bug-new-two-completions-of-one-reply.md) (**partly fixed**)
 - [A stream that moved back to its first pod had a final record with no plan](bugs/bug-new-a-move-back-left-no-plan.md)
 - [The upgrade changed answers that were already final](bugs/bug-new-the-upgrade-changed-final-answers.md)
-- [Two resumes at once reported different cache hits](bugs/bug-new-two-resumes-report-two-hits.md) (**partly fixed**)
+- [Two resumes at once reported different cache hits](bugs/bug-new-two-resumes-report-two-hits.md)
 - [Between far regions, a look-up said that the store was unavailable](bugs/bug-new-a-far-store-was-taken-for-away.md)
 - [A final record lacked a move, and showed a plan that never existed](bugs/bug-new-a-completion-overtook-its-move.md)
 - [A final record lost its move, since a holder logged its copies out of order](bugs/bug-new-a-held-move-was-overtaken.md)
@@ -413,9 +414,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One resume just before the deadline could void a bill](bugs/bug-new-a-hurried-resume-voided-a-bill.md)
 - [A restarted scheduler reused its connection ids](bugs/bug-new-connection-ids-were-reused.md)
 - [A restarted scheduler overlooked the resume that it had crashed with](bugs/bug-new-a-crashed-resume-was-overlooked.md)
-- [A long resume never learnt the hit of a completion that a short fault had hidden](bugs/bug-new-a-resume-asked-once-for-its-hit.md) (**partly fixed**)
-- [A client that went back to an event before a partition was sent the reply that it had left](bugs/bug-new-going-back-past-a-partition.md) (**partly fixed**)
-- [After a crash, a resume with a call key waited until its deadline](bugs/bug-new-a-call-key-made-resumes-wait.md) (**partly fixed**)
+- [A long resume never learnt the hit of a completion that a short fault had hidden](bugs/bug-new-a-resume-asked-once-for-its-hit.md)
+- [A client that went back to an event before a partition was sent the reply that it had left](bugs/bug-new-going-back-past-a-partition.md)
+- [After a crash, a resume with a call key waited until its deadline](bugs/bug-new-a-call-key-made-resumes-wait.md)
 - [A store node ran on without its keeper](bugs/bug-new-a-store-node-outlives-its-keeper.md)
 - [A misnamed replacement ended the rightful store node of that name](bugs/bug-new-a-misnamed-store-node-ended-the-rightful-one.md)
 - [After the fleet grew, a store node with a smaller disk never came back](bugs/bug-new-a-small-disk-never-came-back.md)

@@ -18,4 +18,4 @@ client was reading that. In a partition it could begin another reply, which was 
 
 **Cost.** None.
 
-**Known issue.** On real engines that do not repeat themselves, if you send `X-Call-Key`, send `X-Is-Latest: 1` with every resume, as our client does, or a scheduler's crash leaves the resume waiting until its deadline.
+**Since closed.** [Resolving a resume from its records](../resolving-a-resume.md) replaced this mechanism, and removed what was left of the bug.

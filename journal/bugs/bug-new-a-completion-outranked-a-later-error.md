@@ -22,4 +22,4 @@ Every node sees the same in both, and only one is `completed`. Likewise two trie
 
 **Cost.** Such a request is final only after its deadline. A failed resume that knew of the completion [leaves it standing](bug-new-a-failed-resume-voided-a-bill.md).
 
-**Known issue.** On real engines, if one connection completes a reply into a proxy during a partition, the request stays `unknown` when a resume without `X-Is-Latest` then fails, hangs up on another reply or goes back to an earlier event, or when two tries from one event are both served, so send `X-Is-Latest` and `X-Sent-Before` as our client does, and do not bill from `last_known`.
+**Known issue.** On real engines, if one connection completes a reply into a proxy, and a resume without `X-Is-Latest` then fails on another reply, or two uncounted tries from one event are both served, the request becomes final only after six hours, as `completed` with `usage_in_doubt`, so send `X-Is-Latest` and `X-Sent-Before` as our client does.

@@ -19,4 +19,4 @@ fail a reply that can be served. To report `null` would still differ from the re
 
 **Cost.** On simulated pods, such a resume asks the schedulers and the store a few more times (five in 10 s). If it ran for over 0.5 s it ends a round trip later, and at most 0.3 s.
 
-**Known issue.** If a reply was completed, and is resumed from before its first token at a scheduler that stays cut off from its record until the resume ends, the client is told the `cached_tokens` of the second prefill and the record keeps that of the first, so bill from the record.
+**Since closed.** [Resolving a resume from its records](../resolving-a-resume.md) replaced this mechanism, and removed what was left of the bug.

@@ -22,4 +22,4 @@ The far side would have to tell the near side before it sent a token, and then a
 
 **Cost.** If that resume's scheduler was killed, the wait lasts until the deadline.
 
-**Known issue.** On real engines, a client that has resumed with `X-Is-Latest` during a partition, and goes back to an event before that while that scheduler is out of reach or in the last 1.5 s before its deadline, can be sent other tokens than it had, so never go back once you have sent that header, as our client never does.
+**Since closed.** [Resolving a resume from its records](../resolving-a-resume.md) replaced this mechanism, and removed what was left of the bug.

@@ -34,6 +34,6 @@ whose second case is expected to fail. The review has no script for it.
 scheduler waits up to 0.3 s more, or the longest round trip if its time is short, which the simulator does not model. A scheduler keeps up to
 75,000 keys, its peers' included, for ten minutes or until the call's deadline, if that is later. Some such bound must remain.
 
-**Known issue.** If no byte of an answer reaches the shipped client, and the scheduler that wrote it is then out of reach together with both
+**Since closed.** [Resolving a resume from its records](../resolving-a-resume.md) replaced this mechanism, and removed what was left of the bug.
 its copies, at a neighbour and in another region (or each has seen 75,000 calls since), the call is sent again and a reply
 that had already been completed is billed twice.

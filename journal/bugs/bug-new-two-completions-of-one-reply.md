@@ -31,7 +31,7 @@ reply, waits 0.75 s for a silent scheduler. With the store away too, a completio
 remembers up to 65,536 completions. `AskOutcome` and a record's outline each have one more field.
 That first look-up also waits for each scheduler's disk to sync, for at most 31 ms at its peers and 31 ms at its own. The files take up to 24 MiB, and reading them when full adds about a second to a start. Every scheduler has three more threads.
 
-**Known issue.** On real engines, a final record can have another length than its client received if the scheduler that took the resume stays cut off for over six hours (the record then has `usage_in_doubt`), or if a reply that is already final is resumed at a scheduler that has since restarted without a working disk, or been shown 65,536 other completions before their deadlines, and can reach no other scheduler and no store. A scheduler that is cut off cannot be told from one that will never be back, so any bound on the wait allows the first. The
+**Known issue.** On real engines, a final record can have another length than its client received if the region that took the resume stays cut off for over six hours. The record then has `usage_in_doubt`.
 second is left where the disk was lost, rolled back, or had not taken the completion before the restart, and at the bound. A scheduler that has lost its disk cannot know that it was shown anything, so it
 would have to refuse every resume while it is cut off. One whose disk or table is full could decline to answer, but then one bad disk, or one busy tenant, would keep every bill in the fleet open until its deadline. Neither was built.
 The expected failures are `test_a_scheduler_that_is_back_after_a_day_still_corrects_the_usage`, `test_so_does_one_that_lost_its_disk` and, in `tests/api/test_shown.py`,

@@ -19,4 +19,4 @@ The rest cannot be fixed. A scheduler that is cut off hears the same whether or 
 
 **Cost.** One more question to every scheduler for each such resume. A very short reply ends a round trip later, and at most 0.3 s.
 
-**Known issue.** If two resumes from before the first token run at once, as with a client that hedges, and their schedulers do not hear each other within 0.3 s or have clocks that disagree, each reports its own pod's `cached_tokens` and the record has only one of those, so bill from the record.
+**Since closed.** [Resolving a resume from its records](../resolving-a-resume.md) replaced this mechanism, and removed what was left of the bug.

@@ -25,6 +25,6 @@ it asks about only one of them.
 **Cost.** A look-up for each resume that completes. If neither the store nor the first scheduler answers, it is counted.
 Tokens that a broken connection lost before the end are still counted each time that they are written.
 
-**Known issue.** A completed reply whose end is fetched again at a scheduler that can hear neither the store nor the scheduler that completed it is counted twice in `vllm:request_success_total`, the token metrics and its tenant's totals, so bill from the records, which count it once.
+**Since closed.** [Resolving a resume from its records](../resolving-a-resume.md) replaced this mechanism, and removed what was left of the bug.
 With a partition of 36 s, 1,620 completed requests were counted as 1,652. No fix was built. To count nothing on silence would miss most resumes after a scheduler's death, which looks the same.
 To ask again until all have answered would keep a question open for each such resume, and make the metric late. `test_a_reply_whose_end_is_fetched_again_across_a_partition_is_counted_once` is expected to fail.

@@ -42,6 +42,6 @@ reply that had completed. The review's `end_of_reply_cannot_be_fetched` and `los
 holds up to 64 KiB more, out of the room for prompts, while that is less than half full.
 A late resume costs two questions to every scheduler, and hears `resume_timed_out` up to 0.3 s later if one is silent.
 
-**Known issue.** A client that loses the end of a completed reply, and resumes in the last 1.5 s before its deadline or too late for a pod to make it again,
+**Known issue.** A client that loses the end of a completed reply, and resumes in the last 1.5 s before its deadline or too late for a pod to make it again, gets `resume_timed_out` if its record and a scheduler that has the reply cannot both be reached in time: because they are silent or far away, or it is very long, was crowded out of memory or was lost with both its holders.
 gets `resume_timed_out` if no scheduler that has the reply answers in time: because they are silent, or are far away in the last half second, or it
 is very long, was crowded out of memory or was lost with both its holders.

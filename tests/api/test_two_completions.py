@@ -476,6 +476,14 @@ async def test_a_resume_that_cannot_be_saved_times_out_before_its_deadline(rig, 
     assert (resumed.tokens, resumed.ending) == ([], "resume_timed_out")
 
 
+async def test_a_resume_that_cannot_be_saved_is_told_to_try_another_scheduler(rig, east):
+    _, event_id = await begin(east)
+    rig.cut_off = {"a"}
+    resumed = await east.open(STREAMED, last_event_id=event_id, **LATEST)
+    async with asyncio.timeout(20):
+        assert b": move-to *" in (await resumed.until(lambda heard: b"move-to" in heard.raw)).raw
+
+
 async def test_only_tokens_keep_an_id_recent(rig, east):
     first, event_id = await begin(east)
     await hang_up(east, first)

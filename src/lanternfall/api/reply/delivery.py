@@ -220,12 +220,7 @@ class OutputProcessor:
             stream.fail(replace(_REFUSAL_ERRORS[why], move_to=stream.move_to))
 
     def hint(self, request: Request, move_to: str) -> None:
-        """Suggests another scheduler. In a stream the hint is an SSE comment, which other clients skip."""
-        stream: ResponseStream = request.client
-        if not stream.accepted:
-            stream.move_to = move_to
-        elif stream.parsed.is_resumable and not stream.connection.congested:
-            stream.connection.send(b": move-to %b\n" % move_to.encode())
+        request.client.suggest_moving(move_to)
 
     def let_go(self, request: Request, why: str = CUT_OFF) -> None:
         """Any client that can resume takes a broken connection for its cue, whereas an error would end its call."""

@@ -220,6 +220,13 @@ class ResponseStream:
             except Exception:
                 self.fail_for_a_bug()
 
+    def suggest_moving(self, move_to: str) -> None:
+        """Suggests another scheduler. In a stream the hint is an SSE comment, which other clients skip."""
+        if not self.accepted:
+            self.move_to = move_to
+        elif self.parsed.is_resumable and not (self.closed or self.connection.congested):
+            self.connection.send(b": move-to %b\n" % move_to.encode())
+
     def pad(self) -> None:
         self.connection.pad(self.parsed.request.id, self._plan_header())
 

@@ -25,6 +25,7 @@ from lanternfall.api.errors import ApiError
 from lanternfall.api.reply.stream import LATE_MARGIN_S, ReplyServices, ResponseStream
 from lanternfall.api.resume import rules
 from lanternfall.api.resume.ids import Dating, ResumeToken
+from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.peers import KeepReply
 from lanternfall.protocol.reply import UNKNOWN_EXTENT
 from lanternfall.protocol.request import Resume
@@ -36,6 +37,7 @@ _CLOCK_SLACK_MS = 2000  # An event's time is read on other clocks than the one t
 _WORLD_TRIP_S = 0.3  # There and back.
 _LAST_WAIT_SHARE = 0.2  # Of the time that is left, for a resume that comes too late for any margin.
 _FIRST_TOKEN_S = 0.15  # A latest resume with no token by then looks for a kept reply too.
+_SUGGEST_MOVING_S = 1.5
 _VIEW_TRIPS, _MIN_VIEW_S = 4, 0.75  # A view that takes longer than these is held up by a fault.
 _ASK_AGAIN_S, _AWAIT_ENDS_S = 0.25, 3.0  # An open leg whose client has left ends within moments, if it can.
 _UNPACED_RESUMES, _PACE_S, _MAX_COUNTED_REQUESTS = 200, 0.5, 20_000
@@ -174,7 +176,7 @@ class Resolver:
         stream = self._stream
         self._on_stop = _OnStop.CHECK
         self._attach(replace(self._resume, is_sure=True))
-        if not await stream.outcome.save(min(self._recent_until_ms, self._usable_until_ms)):
+        if not await self._save(min(self._recent_until_ms, self._usable_until_ms)):
             self._take_back()
             self._setbacks = asyncio.Queue()
             stream.outcome.give_up_being_latest()
@@ -310,11 +312,21 @@ class Resolver:
             timeout.reschedule(max(at_s, asyncio.get_running_loop().time() + self._left_s))
 
     async def _open(self) -> None:
-        if await self._stream.outcome.save(self._usable_until_ms):
+        """Lets tokens flow once the resume is on record. If it fails the stream, that cancels the calling task."""
+        if await self._save(self._usable_until_ms):
             self._stream.release()
         else:
             self._stream.fail(errors.DEADLINE)
-            raise asyncio.CancelledError
+
+    async def _save(self, not_after_ms: int) -> bool:
+        """If this scheduler reaches no recorders, another may."""
+        hint = asyncio.get_running_loop().call_later(
+            _SUGGEST_MOVING_S, self._stream.suggest_moving, ANY_OTHER
+        )
+        try:
+            return await self._stream.outcome.save(not_after_ms)
+        finally:
+            hint.cancel()
 
     def _attach(self, resume: Resume) -> None:
         if not self._stream.is_over:

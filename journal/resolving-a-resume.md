@@ -1,0 +1,45 @@
+# Resolving a resume, and a reply as a pipeline
+
+## The problem
+
+A resume had no home. The HTTP layer, the server, the stream and the output processor each decided a part of it, with up to four tasks and
+timers at once. To learn what other connections had been sent, it asked every scheduler, and so did a repeated call, a late resume and a resume that lacked its cache hit.
+Silence passed for "nothing", which was the root of eleven open bugs. One figure, `cached_tokens`, had seven state fields, and one class wrote OpenAI's JSON, matched stop
+strings, signed ids, paced the socket and wrote records.
+
+The records now make one thing certain: a resume that was served is on record first. This entry is about what the API server builds on that.
+
+## The resolver
+
+`api/resume/resolver.py` runs one coroutine for each resume, under one timeout. `rules.py` is the pure part.
+
+| Question | Options | Choice |
+|---|---|---|
+| Save the resume and then claim its pod, or both at once? | In turn is simpler. But the core's own reactions (letting go when it has no pod, the exact deadline) would not cover the wait, and the pause would be the sum of two waits | Both at once. The stream holds its tokens, by the same counter that holds them after a move |
+| How does a latest resume learn that its pod has *stopped* the attempt, which a tenant can arrange, and not *failed*? | Ask the pod first: one more round trip, and a race that a tenant could aim for. Put a flag in `Resume`: the core would have to know of branches | One callback, `attempt_stopped`. The resolver takes the request back, reads the records and submits it again from the last token sent |
+| How is a restarted pod told from one that has forgotten? | By the id's age, since a pod keeps a reply for 30 s. But a replay or a slow reader renews an id without renewing the pod's copy | The id carries 16 bits of the pod's incarnation. If the member list lags, the resume is checked, which is the safe side |
+| A latest resume is being checked, and the records are out of reach | Wait, as any checked resume does. The shipped client would then stall in a partition whenever its attempt had not begun | After about a second it fails over on a new branch. Only a fault keeps the records away, and a fault may branch |
+| A client says `X-Is-Latest`, but its event is old and a dead scheduler's leg has no end | Refuse, as the model does | Make the reply again on the same branch, held to every digest on record. It is not marked latest, so it drops no leg from the bill |
+| Where is a finished reply kept? | Only at its pod: one lost node loses it. At every scheduler if it ends just in time, as before: a broadcast | At its scheduler and one keeper, both named in the record. A late resume from afar now needs two round trips, where it needed one or none |
+| Which cache hit does a resume report? | Its own pod's, which after a second prefill is the first one's cache. Or ask everyone, as before | That in its event id, or `null`. The verdict takes the hit of any standing leg that made a token |
+| Who counts a resumed completion in the metrics? | The settler: exact, but on another node, and 35 s late on real engines | The scheduler, once a view shows that no earlier leg completed. In a partition it waits, for up to ten minutes, where it used to guess |
+| A repeated call | Ask everyone for the first try's id, as before | A new request. The settler waives the second completion |
+
+## Wrong guesses
+
+- **A rank of "event's rank + 1 + tries" seemed to order a client's tries.** It does not once the client goes back: a later try from an earlier event ranked lower, and
+  was refused although its reply had completed. The campaign found it. The rank is now one more than the larger of the two.
+- **A kept reply that matches the resume's event seemed safe to send.** The campaign found a wrong token: a first connection, cut off, completed a short reply on another attempt, while a checked
+  resume had already sent 33 tokens of the old one. A kept reply must now begin with every standing leg's digest, and a checked resume uses none without a complete view.
+- **"Keep the branch for one placement" seemed enough.** A remade reply that diverges is placed again, and may fail, with no fault at all. The branch is kept until a new token arrives.
+- **Any failed latest leg seemed a rival of a completion.** A timeout tells its client that the outcome is open, so it is not one.
+- **A late try seemed to be stopped by the rule on latest legs.** A ported test showed a later try that had failed without `X-Is-Latest`. That now stops a checked resume too.
+
+## The pipeline
+
+A source gives neutral events, a dialect's encoder spells them, and a writer signs and sends them. The encoder returns a pattern with holes and not bytes, so the native writer
+still writes a plain token's event with no Python call. An encoder whose events differ from one to the next, as numbered ones will, gives no pattern and keeps its counters in a mark
+that each event id carries. Ids have a version.
+
+Responses were compared with the last release's in 128 combinations of route, streaming, resuming, token ids, usage and ending. With ids, times and keep-alives masked, the bytes
+and header names were identical. Passthrough replies are compared with an engine's own by the existing tests.
