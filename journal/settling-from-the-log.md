@@ -71,7 +71,10 @@ the 542 compressed bytes a request.
   held an `open` and an `end` each, about 1.6 million units against a bound of one million. Pages are used in turn, so a cache a little too small
   reloads nearly all of them. A pending request now keeps only each connection's last fact, and the bound is two million. Beyond it a settler stays right, but gets much slower.
 - **`final` came a second after the reply,** where the manual had promised it at once. Letting a look-up write the verdict itself would not do, since only
-  the settler knows of waivers. So a look-up waits for a verdict that is due at once, until 3 s after the ending.
+  the settler knows of waivers. So a look-up waits for a verdict that is due at once, until 3 s after the ending. Live, in three regions, such a look-up took 1.4 s at the
+  median and 2.0 s at p90, and all 117 were final.
+- **The membership alone was not enough.** A node that cannot reach the store stays listed by the peers that hear it, and would keep its partitions for ever.
+  The next node in line now watches its checkpoints, and settles beside it for ten minutes if they stop.
 - **An outcome could show an earlier plan with the same pods.** Plans are now numbered, and an event id names its plan.
 
 ## What was given up

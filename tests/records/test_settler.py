@@ -4,13 +4,15 @@ import asyncio
 from collections import Counter
 from contextlib import suppress
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
+from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import Member
 from lanternfall.records.facts import Resumes
 from lanternfall.records.log import PARTITIONS, Entry, Kind, Pages, partition_of
-from lanternfall.records.settling import partitions_of
+from lanternfall.records.settling import Pace, Progress, partitions_of, settle_own_share
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, append_verdicts
 from lanternfall.records.waivers import CHUNK_BYTES, FIRST_CREDIT_TOKENS, KEY_BYTES, Calls
@@ -298,3 +300,20 @@ def test_every_partition_has_one_settler_among_the_nodes_that_carry_no_requests(
     assert owners(scheduler, pod, gate, controller, far) == {"c": {0, 2}, "g": {1, 3}}
     assert owners(scheduler, pod, far) == {"f": {0, 1, 2, 3}}
     assert owners(scheduler, pod) == {"s": {0, 1, 2, 3}}
+
+
+async def test_a_neighbour_stands_in_for_a_listed_node_that_settles_nothing(rig):
+    members = {
+        name: Member(name, role, "us-east", 1) for name, role in (("c", "controller"), ("s", "scheduler"))
+    }
+    config = SimpleNamespace(fleet=load_fleet("laptop"))
+    node = SimpleNamespace(io=SimpleNamespace(me=members["s"]), members=members, config=config)
+    pace = Pace(round_s=0.001, idle_s=0.02, choose_s=0.001)
+    await rig.ship(ended(REF))
+    settling = asyncio.create_task(settle_own_share(node, rig.log, rig.table, Progress(), pace))
+    async with asyncio.timeout(30):
+        while not rig.verdicts():
+            await asyncio.sleep(0.01)
+    settling.cancel()
+    await asyncio.wait([settling])
+    assert rig.verdicts()[REF.id].status == "completed"

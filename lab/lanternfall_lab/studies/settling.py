@@ -42,7 +42,6 @@ REPLY_S = 17.0  # 350 tokens, at 50 ms each.
 SCHEDULERS = 100
 TENANTS = 10_000
 MODELS = 12
-LOG_BYTES = 16 * 2**30
 START_MS = 1_799_366_400_000  # A midnight.
 
 
@@ -173,7 +172,7 @@ async def measure(
     tune_garbage_collector()
     table, traffic = UsageTable(connection), Traffic(Resumes[options.resumes])
     async with connection.kept():
-        await feed(StoreLog(connection, LOG_BYTES), traffic, options)
+        await feed(StoreLog(connection, options.log_mib * 2**20), traffic, options)
         shipped_s = time.monotonic()
         while await exported_tokens(table) != traffic.tokens:
             if time.monotonic() > shipped_s + 600:
@@ -205,6 +204,9 @@ def main() -> None:
     parser.add_argument("--requests", type=int, default=1_320_000)
     parser.add_argument("--rate", type=float, default=22_000)
     parser.add_argument("--hours", type=float, default=0)
+    parser.add_argument(
+        "--log-mib", type=int, default=16_384, help="A small log makes settlers read the archive."
+    )
     parser.add_argument("--resumes", choices=[each.name for each in Resumes], default="SAME_REPLY")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:

@@ -9,6 +9,7 @@ import logging
 import zlib
 from collections import Counter
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -29,8 +30,8 @@ from lanternfall.runtime.store import StoreAway
 log = logging.getLogger(__name__)
 
 SETTLING_ROLES = ("controller", "link", "scheduler")
-_CHOOSE_S = 1.0
 _AFTER_BUG_S = 10.0
+_STAND_IN_IDLE_ROUNDS = 20  # Ten minutes. It then watches again whether the owner is back.
 _MAX_READS = 16  # In one round. Verdicts are then written, even if the end of the log has not been reached.
 _MAX_UNCOUNTED = 50_000
 _PAGES_AT_ONCE = 32
@@ -48,6 +49,7 @@ class Pace:
     round_s: float = 0.5
     usage_s: float = 5.0  # Between checkpoints, while there are verdicts to count.
     idle_s: float = 30.0  # And while there are none.
+    choose_s: float = 1.0  # Between looks at the membership.
     max_held: int = MAX_HELD
 
 
@@ -78,40 +80,74 @@ class Progress:
         ]
 
 
-def partitions_of(name: str, members: Collection[Member], store_regions: Collection[str]) -> set[int]:
-    """Returns that node's share. Nodes that carry no requests go first, and then those beside a store node."""
+def partitions_of(
+    name: str, members: Collection[Member], store_regions: Collection[str], rank: int = 0
+) -> set[int]:
+    """Returns that node's share. Nodes that carry no requests go first, and then those beside a store node.
+
+    With a `rank` of 1 it returns the partitions that the node stands by for.
+    """
 
     def cost(member: Member) -> tuple[bool, bool]:
         return member.role == "scheduler", member.region not in store_regions
 
-    able = [member for member in members if member.role in SETTLING_ROLES]
-    least = min(map(cost, able), default=None)
-    names = sorted(member.name for member in able if cost(member) == least)
-    return {partition for partition in range(PARTITIONS) if names and names[partition % len(names)] == name}
+    able = sorted((cost(member), member.name) for member in members if member.role in SETTLING_ROLES)
+    cheapest = sum(each == able[0][0] for each, _ in able)
+    return {n for n in range(PARTITIONS) if able and able[(n % cheapest + rank) % len(able)][1] == name}
+
+
+def _checkpoint_key(partition: int) -> str:
+    return f"checkpoint.{partition}"
 
 
 async def read_checkpoint(table: Table, partition: int) -> tuple[Checkpoint, int]:
     """Returns it with its revision."""
-    entry = await table.get(f"checkpoint.{partition}")
+    entry = await table.get(_checkpoint_key(partition))
     return (
         _decode_checkpoint(zlib.decompress(entry.value)) if entry.revision else Checkpoint()
     ), entry.revision
 
 
-async def settle_own_share(node: Node, records: Log, table: Table, progress: Progress) -> None:
-    """Settles the partitions that the membership gives this node, until it is cancelled."""
+async def settle_own_share(
+    node: Node, records: Log, table: Table, progress: Progress, pace: Pace | None = None
+) -> None:
+    """Settles the partitions that the membership gives this node, and stands by for those of the node before it."""
     beside_store = set(store_regions(node.config.fleet))
+    pace = pace or Pace()
+    adopted: set[int] = set()
 
-    def share() -> set[int]:
-        return partitions_of(node.io.me.name, node.members.values(), beside_store)
+    def share(rank: int = 0) -> set[int]:
+        return partitions_of(node.io.me.name, node.members.values(), beside_store, rank)
 
-    await keep_settling(records, table, share, progress)
+    async def stand_by(partition: int) -> None:
+        """A node that cannot reach the store stays in the member lists of the peers that still hear it."""
+        revision, unchanged_s = -1, 0.0
+        while True:
+            await rest(pace.idle_s / 2)
+            if partition not in share(rank=1):
+                unchanged_s = 0.0
+                continue
+            with suppress(StoreAway):
+                before, revision = revision, (await table.get(_checkpoint_key(partition))).revision
+                unchanged_s = unchanged_s + pace.idle_s / 2 if revision == before else 0.0
+            if unchanged_s > pace.idle_s:
+                log.warning("standing in for a settler that saves nothing", extra={"partition": partition})
+                adopted.add(partition)
+                await rest(_STAND_IN_IDLE_ROUNDS * pace.idle_s)
+                adopted.remove(partition)
+                unchanged_s = 0.0
+
+    async with asyncio.TaskGroup() as group:
+        for partition in range(PARTITIONS):
+            group.create_task(stand_by(partition))
+        await keep_settling(records, table, lambda: share() | adopted, progress, pace)
 
 
 async def keep_settling(
     records: Log, table: Table, share: Callable[[], set[int]], progress: Progress, pace: Pace | None = None
 ) -> None:
     """Runs a settler for each partition that is in `share`, for as long as it is."""
+    pace = pace or Pace()
     tasks: dict[int, asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as group:
         while True:
@@ -119,9 +155,9 @@ async def keep_settling(
             for partition in sorted(tasks.keys() - wanted):
                 tasks.pop(partition).cancel()
             for partition in sorted(wanted - {number for number, task in tasks.items() if not task.done()}):
-                runner = PartitionRunner(records, table, partition, progress, pace or Pace())
+                runner = PartitionRunner(records, table, partition, progress, pace)
                 tasks[partition] = group.create_task(runner.run())
-            await rest(_CHOOSE_S)
+            await rest(pace.choose_s)
 
 
 class PartitionRunner:
@@ -206,7 +242,7 @@ class PartitionRunner:
             self._saved_chunks = number + 1
         if stored.through < settler.through:
             value = zlib.compress(pack(settler.checkpoint()), 1)
-            if await self._table.put(f"checkpoint.{self._partition}", value, revision=revision):
+            if await self._table.put(_checkpoint_key(self._partition), value, revision=revision):
                 self._saved_through = settler.through
                 await self._log.release(self._partition, settler.needed_from)
         self._progress.saved_s[self._partition] = asyncio.get_running_loop().time()
