@@ -195,6 +195,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full."
 
+      - alert: LanternfallStoreKeepsLastCopy
+        expr: lanternfall_store_set_aside_copies > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has set data aside that the store may lack."
+
       - alert: LanternfallSchedulerDiskFull
         expr: max_over_time(lanternfall_request_log_unlogged_records[2m]) > 0
         for: 3m

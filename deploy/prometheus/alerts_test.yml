@@ -249,6 +249,27 @@ tests:
           - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: ticket }
             exp_annotations: { summary: "The disk of a is nearly full." }
 
+  - name: StoreKeepsLastCopy stays quiet
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_store_set_aside_copies{job="lanternfall",region="us-east",instance="a"}'
+        values: 0x60 1x30
+    alert_rule_test:
+      - eval_time: 80m
+        alertname: LanternfallStoreKeepsLastCopy
+
+  - name: StoreKeepsLastCopy fires
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_store_set_aside_copies{job="lanternfall",region="us-east",instance="a"}'
+        values: 0x10 1x80
+    alert_rule_test:
+      - eval_time: 80m
+        alertname: LanternfallStoreKeepsLastCopy
+        exp_alerts:
+          - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: ticket }
+            exp_annotations: { summary: "a has set data aside that the store may lack." }
+
   - name: SchedulerDiskFull stays quiet
     interval: 1m
     input_series:

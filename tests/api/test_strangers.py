@@ -12,7 +12,7 @@ import pytest
 from lanternfall.cluster import admin
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.up import tls_from
-from lanternfall.cluster.store import rejoin
+from lanternfall.cluster.store import rejoin, waiting_port
 from lanternfall.cluster.store.replicas import Replica
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime import tls as listening
@@ -171,10 +171,10 @@ async def test_a_crowd_of_handshakes_does_not_stop_the_event_loop(tmp_path):
 
 
 async def test_callers_make_way_at_a_store_node_that_waits_to_be_let_in(call, tmp_path, monkeypatch):
-    monkeypatch.setattr(rejoin, "MAX_CALLERS", 3, raising=False)
-    monkeypatch.setattr(rejoin, "TIMEOUT_S", 60)
+    monkeypatch.setattr(waiting_port, "MAX_CALLERS", 3)
+    monkeypatch.setattr(waiting_port, "TIMEOUT_S", 60)
     node = rejoin.Admission(StoreSite("store-0", 0, (), (), "127.0.0.1", 1, 1, tmp_path, b"secret"))
-    async with await asyncio.start_server(node._greet, "127.0.0.1", port := PORTS.take()):
+    async with await asyncio.start_server(node.port.greet, "127.0.0.1", port := PORTS.take()):
         callers = [await call(port) for _ in range(5)]
         for oldest in callers[:2]:
             await until_dropped(oldest)
@@ -187,10 +187,10 @@ async def test_a_store_node_describes_its_replicas_only_to_its_own_cluster(tmp_p
         return rejoin.Admission(StoreSite("store-0", 0, (), (), "127.0.0.1", 1, 1, tmp_path, secret))
 
     node = node_with(b"secret")
-    node.replicas = {"requests": Replica()}
-    async with await asyncio.start_server(node._greet, "127.0.0.1", port := PORTS.take()):
-        for secret, told in ((b"secret", node.replicas), (b"guess", {})):
-            assert await node_with(secret)._replicas_of(f"127.0.0.1:{port}", node.me) == told
+    node.comparison.replicas = {"requests": Replica()}
+    async with await asyncio.start_server(node.port.greet, "127.0.0.1", port := PORTS.take()):
+        for secret, told in ((b"secret", node.comparison.replicas), (b"guess", None)):
+            assert await node_with(secret)._survey.replicas_of(f"127.0.0.1:{port}", node.me) == told
 
 
 async def test_a_connection_that_is_accepted_as_its_port_closes_is_served_or_ended():

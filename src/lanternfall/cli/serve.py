@@ -331,7 +331,7 @@ def store(
     """Run one node of the store. Store nodes talk to each other 2,000 ports above their clients' port."""
     from lanternfall.cluster.local.layout import make_state_directory, read_secret
     from lanternfall.cluster.store.archive.options import ArchiveOptions
-    from lanternfall.cluster.store.rejoin import run_alone
+    from lanternfall.cluster.store.start import run_alone
     from lanternfall.config.loader import load_fleet
     from lanternfall.runtime.tls import Tls
 

@@ -26,8 +26,8 @@ from lanternfall.cluster.local.supervisor import HURRY, Supervisor, SupervisorPi
 from lanternfall.cluster.manifest import BootstrapConfig, keep_published
 from lanternfall.cluster.pods import pod_health, vllm_pod
 from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
-from lanternfall.cluster.store.rejoin import become_store
 from lanternfall.cluster.store.server import store_site
+from lanternfall.cluster.store.start import become_store
 from lanternfall.config import plugins
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet

@@ -65,10 +65,10 @@ def _unless_moved(value: bytes, length: str | None) -> bytes:
 
 class _Client(Client):
     async def _close(self, status: int, do_cbs: bool = True) -> None:
-        """nats-py first sends what is pending. If the server has hung up, uvloop refuses, and nothing is closed."""
+        """nats-py first sends what is pending. If the server has hung up, that fails, and nothing is closed."""
         try:
             await super()._close(status, do_cbs)
-        except RuntimeError:
+        except (RuntimeError, OSError):
             self._status, self._pending, self._pending_data_size = Client.DISCONNECTED, [], 0
             await super()._close(status, do_cbs)
 

@@ -26,7 +26,9 @@ _BACKLOG = 4096
 # A turn accepts more the longer the last one took. With no bound, a flood of connections would take the whole loop.
 _MIN_ACCEPTS_PER_TURN, _ACCEPTS_PER_S = 32, 2000
 
-Purpose = Literal["api", "operator", "dashboard", "peers", "store-client", "store-route", "store-replicas"]
+Purpose = Literal[
+    "api", "operator", "dashboard", "peers", "store-client", "store-route", "store-pacer", "store-replicas"
+]
 
 
 def key_for(purpose: Purpose, secret: bytes) -> str:

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import struct
 from collections.abc import Iterator
 from pathlib import Path
 from random import Random
@@ -18,17 +19,16 @@ from lanternfall.cluster.store.disk import (
     checksum_key,
     checksum_of,
     damage_note,
+    found_if_new,
     groups_in,
-    is_sealed,
-    is_vouched_for,
     logged_writes,
+    mark_if_all_new,
     read_config,
     read_positions,
     records_in,
     records_of,
-    seal,
     streams_in,
-    vouch_if_all_new,
+    terms_kept,
 )
 from lanternfall.cluster.store.peers import DiskStatus
 from lanternfall.cluster.store.rejoin import Admission
@@ -94,8 +94,8 @@ async def examined(
     nowhere = [f"127.0.0.1:{port}" for port in (1, 2, 3)]
     node = Admission(StoreSite("store-0", 0, nowhere, nowhere, "127.0.0.1", 1, 1, disk, b"secret"))
     await node.examine()
-    node.compare_with(Reader(peer).read() if peer else {})
-    me, replicas = node.me, node.replicas
+    node.comparison.compare_with(Reader(peer).read() if peer else {})
+    me, replicas = node.me, node.comparison.replicas
     groups = [path.parent.name for path in disk.glob("*/$SYS/*/*/meta.inf") if stream in path.read_text()]
     return me.disk_status, me.positions.get(groups[0]) if groups else None, replicas.get(stream)
 
@@ -180,18 +180,6 @@ async def test_a_disk_with_no_seal_or_no_logs_is_blank(stopped_disks, tmp_path, 
     assert (await examined(disk))[0] == DiskStatus.BLANK
 
 
-def test_only_disks_that_are_all_new_are_vouched_for_and_only_once(tmp_path):
-    first, second = tmp_path / "first", tmp_path / "second"
-    first.mkdir()
-    second.mkdir()
-    vouch_if_all_new([first])
-    assert is_vouched_for(first)
-    seal(first)
-    assert is_sealed(first)
-    vouch_if_all_new([first, second])
-    assert not (is_vouched_for(first) or is_vouched_for(second) or is_sealed(second))
-
-
 def test_each_messages_checksum_is_computed_as_the_server_did(stopped_disks):
     blocks = [block for stream in streams_in(stopped_disks["latest"]) for block in blocks_in(stream)]
     records = [
@@ -235,7 +223,29 @@ def test_all_that_the_server_wrote_counts_as_intact(stopped_disks, tmp_path):
         assert read_config(stream) is None
 
 
-def test_a_disk_whose_data_has_been_set_aside_is_not_new(tmp_path):
-    (tmp_path / "damaged-1").mkdir()
-    vouch_if_all_new([tmp_path])
-    assert not is_vouched_for(tmp_path)
+@pytest.mark.parametrize("folder", ["jetstream", "damaged-1"])
+def test_no_disk_is_marked_as_new_beside_one_that_has_data(tmp_path, folder):
+    (tmp_path / "first" / folder).mkdir(parents=True)
+    (tmp_path / "second").mkdir()
+    mark_if_all_new([tmp_path / "first", tmp_path / "second"])
+    assert not found_if_new(tmp_path / "second")
+
+
+def test_a_log_that_is_compacted_while_it_is_read_does_not_seem_shorter(tmp_path, monkeypatch):
+    (snapshots := tmp_path / "jetstream/$SYS/_js_" / META_GROUP / "snapshots").mkdir(parents=True)
+
+    def compact(_: Path) -> dict[int, memoryview]:
+        (snapshots / "snap.1.4").write_bytes(struct.Struct("<QQI").pack(1, 4, 0))
+        return {}
+
+    monkeypatch.setattr("lanternfall.cluster.store.disk._log_entries", compact)
+    assert read_positions(tmp_path, {}) == {META_GROUP: LogPosition(True, 1, 4)}
+
+
+def test_a_deaf_servers_terms_are_put_back_though_it_is_cancelled(tmp_path):
+    (term := tmp_path / "jetstream/$SYS/_js_/group/tav.idx").parent.mkdir(parents=True)
+    term.write_bytes(b"1")
+    with pytest.raises(asyncio.CancelledError), terms_kept(tmp_path, {"group"}):
+        term.write_bytes(b"9")
+        raise asyncio.CancelledError
+    assert term.read_bytes() == b"1"

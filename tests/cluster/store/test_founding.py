@@ -5,12 +5,15 @@ import json
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.cluster.store import disk
-from lanternfall.cluster.store.streams import stream_configs
-from lanternfall.runtime.store import StoreAway, Table, ask_store_id, store_id_in
-from tests.cluster.live import eventually
+from lanternfall.cluster.store.streams import open_all, stream_configs
+from lanternfall.runtime.store import UNOPENED, StoreAway, Table, ask_store_id, store_id_in, table_config
+from tests.cluster.live import eventually, small_fleet
 from tests.cluster.store import test_last_copies
+from tests.cluster.store.test_empty_logs import empty
+from tests.cluster.store.test_last_copies import Store
 from tests.cluster.store.test_store import patiently
 
 store = test_last_copies.store
@@ -18,6 +21,10 @@ store = test_last_copies.store
 
 def stamped_id(root) -> str:
     return json.loads((root / "sealed").read_bytes())["store_id"]
+
+
+def has_logged_all(root) -> bool:
+    return all(each.last_index for each in disk.read_positions(root, {}).values())
 
 
 def test_a_store_from_before_there_were_ids_is_known_by_its_first_revision():
@@ -39,10 +46,16 @@ async def test_a_new_store_has_every_stream_and_one_id_which_outlasts_a_wipe(sto
 
 
 @pytest.mark.live
-async def test_a_stream_that_is_made_while_a_node_is_away_takes_no_write_until_that_one_has_it(store):
+@pytest.mark.parametrize("nodes", [3, 5])
+async def test_a_stream_that_a_minority_never_saw_takes_no_write_and_survives_a_wipe_and_a_restart_of_all(
+    start_cluster, nodes
+):
+    store = Store(start_cluster(replace(small_fleet(regions=1), stores=nodes)))
     store.until_all_hold([])
-    await store.freeze(2)
     async with store.at(0) as connection:
+        await patiently(open_all, connection)
+        eventually(lambda: all(map(has_logged_all, store.disks)), within_s=60)
+        await store.freeze(*range(nodes // 2 + 1, nodes))
         table = Table(connection, "vault")
         while not disk.groups_of(store.disks[0], {"vault"}):
             with pytest.raises(StoreAway):
@@ -50,7 +63,24 @@ async def test_a_stream_that_is_made_while_a_node_is_away_takes_no_write_until_t
             await asyncio.sleep(0.1)
         with pytest.raises(TimeoutError):
             await patiently(table.put, "promise", b"<early>", within_s=5)
-        with store.stopped(signal.SIGKILL, 0, 1, 2):
+        with store.stopped(signal.SIGKILL, *range(nodes)):
             store.erase(1)
-        await patiently(table.put, "promise", b"<kept>")
+        await patiently(table.put, "promise", b"<kept>", within_s=120)
     assert all(disk.groups_of(root, {"vault"}) for root in store.disks)
+
+
+@pytest.mark.live
+async def test_streams_that_were_being_made_and_are_each_logged_on_another_node_stop_nothing(store):
+    await store.append(range(3))
+    async with store.at(0) as connection:
+        for name in "ab":
+            config = table_config(name) | {"num_replicas": 3, "subjects": [f"{UNOPENED}.{name}"]}
+            await patiently(connection.ask, f"$JS.API.STREAM.CREATE.{name}", json.dumps(config).encode())
+        eventually(lambda: all(len(disk.groups_of(root, {"a", "b"})) == 2 for root in store.disks))
+        with store.stopped(signal.SIGKILL, 0, 1, 2):
+            for name, nodes in (("a", (1, 2)), ("b", (0, 2))):
+                for node in nodes:
+                    empty(store.disks[node], name)
+        for name in "ab":
+            await patiently(Table(connection, name).put, "key", b"", within_s=120)
+    store.until_all_hold(range(3))

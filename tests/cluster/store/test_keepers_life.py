@@ -11,7 +11,7 @@ from unittest.mock import AsyncMock, Mock
 import psutil
 import pytest
 
-from lanternfall.cluster.store import keeper
+from lanternfall.cluster.store import disk, keeper
 from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, ask_status
 from tests.cluster.bare import free_port_pair
 
@@ -48,17 +48,15 @@ def is_alive(process: psutil.Process) -> bool:
 
 @asynccontextmanager
 async def open_node(folder: Path, own: str, peer: str) -> AsyncIterator[psutil.Process]:
-    """It is started by hand, since `up`'s nodes ignore SIGHUP, and vouched for, so that it needs no peers."""
-    folder.mkdir(exist_ok=True)
+    """It is started by hand, since `up`'s nodes ignore SIGHUP, and marked as new, so that it needs no peers."""
+    (folder / "disk").mkdir(parents=True)
+    disk.mark_if_all_new([folder / "disk"])
     (secret := folder / "secret").write_text("0123456789abcdef" * 4)
     command = [sys.executable, "-m", "lanternfall", "store", "--name=s", f"--secret-file={secret}"]
     command += [f"--store={own},{peer},127.0.0.1:2", f"--state={folder / 'disk'}"]
     with psutil.Popen(command) as node:
         try:
             async with asyncio.timeout(40):
-                while not ((status := await ask_status(own)) and status.absent):
-                    await asyncio.sleep(0.1)
-                (folder / "disk/vouched").touch()
                 while not ((status := await ask_status(own)) and status.server_name):
                     await asyncio.sleep(0.1)
             await asyncio.sleep(2)

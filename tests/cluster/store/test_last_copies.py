@@ -3,11 +3,13 @@
 import asyncio
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import sys
 import urllib.error
+import zlib
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from itertools import chain, product
@@ -18,8 +20,9 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.manifest import read_manifest
-from lanternfall.cluster.store.disk import blocks_in, current_era, groups_of
-from lanternfall.runtime.store import StoreAway, StoreConnection, Table
+from lanternfall.cluster.store.disk import blocks_in, groups_of
+from lanternfall.runtime.archive import LogReader
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table, open_stream
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually, health, named, small_fleet
@@ -45,13 +48,48 @@ class Store:
             yield table.connection
 
     async def append(self, numbers: Sequence[int], size_bytes: int = 0, node: int = 0) -> None:
-        config = {"name": "log", "subjects": ["log.*"], "num_replicas": len(self.disks), "allow_direct": True}
+        config = {"name": "log", "subjects": ["log.*"], "allow_direct": True, "first_seq": 1}
         async with self.at(node) as connection:
             for n in numbers:
-                while "error" in await patiently(
-                    connection.ask, f"log.{n}", MARKS[n] + os.urandom(size_bytes)
-                ):
-                    await patiently(connection.ask, "$JS.API.STREAM.CREATE.log", json.dumps(config).encode())
+                body = zlib.compress(MARKS[n] + os.urandom(size_bytes), 0)  # So that the mark can be seen.
+                while "error" in await patiently(connection.ask, f"log.{n}", body):
+                    await patiently(open_stream, connection, config)
+
+    async def leader_of_log(self) -> int:
+        async with self.at(0) as connection:
+            await patiently(connection.confirm_leader, "log")
+            return self.names.index(await leader_of(connection, "log"))
+
+    def log_of(self, node: int) -> str:
+        return (self.cluster.state / "logs" / f"{self.names[node]}.log").read_text()
+
+    def until_it_asks_for_a_restore(self, node: int, why: str) -> None:
+        eventually(
+            lambda: f"to run `lanternfall store restore`, since {why}" in self.log_of(node), within_s=60
+        )
+
+    def restore(self, *sources: Path) -> None:
+        """Founds a new store on those sources, or else on the nodes' own disks."""
+        with self.stopped(signal.SIGKILL, *range(len(self.disks))):
+            lost = self.cluster.state / "lost"
+            for disk in self.disks:
+                shutil.copytree(disk, lost / disk.name)
+            for node in range(len(self.disks)):
+                self.erase(node)
+            options = [f"--from={each}" for each in sources or [lost]]
+            command = [sys.executable, "-m", "lanternfall", "store", "restore", f"--state={self.disks[0]}"]
+            subprocess.run([*command, *options], check=True, timeout=60)
+
+    async def archived(self) -> set[int]:
+        """The records that a reader of the log finds, in the store or in its archive."""
+        async with self.at(0) as connection:
+            batch = await patiently(LogReader(connection, "log").read_all)
+        return {n for n, mark in enumerate(MARKS) if any(mark in each.body for each in batch.messages)}
+
+    def until_kept_aside(self, node: int) -> None:
+        """Returns once that node has warned that it keeps messages which the store lacks."""
+        log = self.cluster.state / "logs" / f"{self.names[node]}.nats.log"
+        eventually(lambda: re.search(r"is kept, since .* of log", log.read_text()), within_s=90)
 
     async def denied(self, numbers: Sequence[int], node: int = 0) -> list[int]:
         """By the first answer that the store gives about each."""
@@ -161,7 +199,7 @@ async def test_a_byte_that_flips_under_a_running_leader_is_copied_again(store):
 
 
 @pytest.mark.parametrize("teacher_is_erased", [True, False], ids=["teacher erased", "teacher rolled back"])
-async def test_what_only_a_half_learned_disk_has_is_given_back_before_anyone_is_answered(
+async def test_nobody_is_answered_until_what_only_a_half_learned_disk_has_is_restored(
     store, tmp_path, teacher_is_erased
 ):
     await store.append(range(1))
@@ -194,11 +232,14 @@ async def test_what_only_a_half_learned_disk_has_is_given_back_before_anyone_is_
     assert len(copied) > 1
     copied.append(7)  # Only its Raft log has that one.
 
-    assert not await store.denied(copied, node=2)
+    for node in (0, 1):
+        store.until_it_asks_for_a_restore(node, "store-0 may have the last copy")
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(store.denied(copied, node=2), 10)  # Longer than an election takes.
+    store.restore()
+    assert await store.archived() >= set(copied)
     async with store.at(2) as connection:
         assert (await patiently(Table(connection, "vault").get, "promise")).value == b"<kept>"
-    store.until_all_hold(copied)
-    assert not list(store.disks[0].glob("half-learned-*"))
 
 
 async def test_a_node_that_was_away_has_caught_up_when_it_opens_its_port(store):
@@ -233,49 +274,24 @@ async def test_a_node_that_must_vote_before_it_has_caught_up_answers_no_read_fro
 
     absent = read_manifest(store.cluster.path).stores[2]
     eventually(lambda: f"has no answer from {absent}" in why())
-    await store.freeze(0)
-    (store.disks[1] / "vouched").touch()
+    helpers = psutil.Process(named(store.cluster, store.names[0]).pid).children()
+    (pacer,) = (each for each in helpers if "pacer.py" in " ".join(each.cmdline()))
+    pacer.suspend()  # So that its node answers, but commits nothing.
+    with store.stopped(signal.SIGKILL, 2):
+        store.erase(2)
     eventually(lambda: greeting(store.cluster, 1) == b"INFO")
     assert "DIRECT" in json.dumps(settings_of(store.disks[1])["cluster"])
     assert not allows_direct_reads(store.disks[1])
-    store.signal(signal.SIGCONT, 0, 2)
+    pacer.resume()
     eventually(lambda: allows_direct_reads(store.disks[1]))
     async with store.at(1) as connection:
         assert (await patiently(Table(connection, "vault").get_newer, "key", 0)).value == b"<old>"
 
 
-async def test_a_stream_that_one_node_never_saw_survives_a_wipe_and_its_holders_restart(store):
-    async with store.at(0) as connection:
-        await patiently(Table(connection, "control").put, "first", b"")
-    await store.freeze(2)
-    await store.append(range(3))
-    eventually(lambda: MARKS[2] in stored_at(store.disks[0], "log"))
-    with store.stopped(signal.SIGKILL, 0, 1, 2):
-        store.erase(1)
-    assert not await store.denied(range(3))
-    store.until_all_hold(range(3))
-
-
-@pytest.mark.parametrize("has_an_empty_log", [False, True])
-async def test_a_stream_that_two_of_five_never_saw_survives_a_wipe_and_a_restart_of_all(
-    start_cluster, has_an_empty_log
-):
-    store = Store(start_cluster(replace(small_fleet(regions=1), stores=5)))
-    for disk in store.disks:
-        eventually(lambda disk=disk: len(list(disk.glob("jetstream/$G/streams/outcomes-*"))) == 5)
-    await store.freeze(3, 4)
-    await store.append(range(3))
-    with store.stopped(signal.SIGKILL, *range(5)):
-        store.erase(1)
-        if has_an_empty_log:  # So the node that waits runs a server, to vote in that group.
-            (store.disks[3] / "jetstream/$SYS/_js_/S-R5F-unwritten").mkdir()
-    store.until_all_hold(range(3))
-
-
 async def test_five_nodes_each_have_everything_and_any_two_may_restart(start_cluster):
     store = Store(start_cluster(replace(small_fleet(regions=1), stores=5)))
     for disk in store.disks:
-        eventually(lambda disk=disk: len(list(disk.glob("jetstream/$G/streams/outcomes-*"))) == 5)
+        eventually(lambda disk=disk: len(list(disk.glob("jetstream/$G/streams/records-*"))) == 4)
     store.restart(1, 3)
     eventually(lambda: all(health(store.cluster, name) is not None for name in store.names), within_s=90)
 
@@ -484,35 +500,15 @@ def test_a_round_of_the_audit_finds_nothing(plan, tmp_path):
     assert counts["confirmed"] and counts["reads"] and not has_failed(counts), counts
 
 
-async def test_a_node_that_is_vouched_for_still_gives_back_what_was_set_aside(store):
+async def test_no_new_store_is_founded_beside_data_that_was_set_aside(store):
     await store.append(range(3))
     store.until_all_hold(range(3))
     with store.stopped(signal.SIGKILL, 0, 1, 2):
-        for disk in store.disks:
-            (disk / "jetstream").rename(disk / "damaged-1")
-            (disk / "vouched").write_text(str(current_era()))  # No other counts on an empty disk.
-    store.until_all_hold(range(3))
-    eventually(lambda: not any((disk / "damaged-1").exists() for disk in store.disks))
-
-
-@pytest.mark.parametrize("one_is_late", [False, True])
-async def test_what_several_have_set_aside_is_given_back_once(store, one_is_late):
-    """Or in a full log, the second copies would push out the first."""
-    await store.append(range(3))
-    store.until_all_hold(range(3))
-    with store.stopped(signal.SIGKILL, 0, 1, 2):
-        count = max(stored_at(disk, "log").count(b"<record") for disk in store.disks)
-        shutil.copytree(store.disks[0] / "jetstream", store.disks[0] / "later")
-        for disk in store.disks:
-            (disk / "jetstream").rename(disk / "damaged-1")
-    store.until_all_hold(range(3))
-    if one_is_late:
-        async with store.at(0) as connection:  # So that NATS forgets them.
-            config = (await patiently(connection.ask, "$JS.API.STREAM.INFO.log", b""))["config"]
-            update = json.dumps(config | {"duplicate_window": 10**8}).encode()
-            await patiently(connection.ask, "$JS.API.STREAM.UPDATE.log", update)
-        with store.stopped(signal.SIGTERM, 0, 1, 2):
-            (store.disks[0] / "later").rename(store.disks[0] / "damaged-2")
-        store.until_all_hold(range(3))
-    eventually(lambda: not any(list(disk.glob("damaged-*")) for disk in store.disks))
-    assert all(stored_at(disk, "log").count(b"<record") <= count for disk in store.disks)
+        store.erase(0)
+        store.erase(1)
+        (store.disks[2] / "jetstream").rename(store.disks[2] / "damaged-1")
+    for node in range(3):
+        store.until_it_asks_for_a_restore(node, "store-2 may have the last copy")
+    assert not any((disk / "jetstream").exists() for disk in store.disks)
+    store.restore(store.cluster.state / "lost/store-2/damaged-1")
+    assert await store.archived() == {0, 1, 2}

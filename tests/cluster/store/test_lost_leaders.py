@@ -4,50 +4,20 @@ import asyncio
 import shutil
 import signal
 import socket
-import time
-from datetime import UTC, datetime
-from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
 import pytest
 
-from lanternfall.cluster.store import disk, salvage
+from lanternfall.cluster.store import disk
 from lanternfall.cluster.store.monitor import hang_up
 from lanternfall.runtime.store import Table
 from lanternfall_lab.emulation.events import Partition
 from tests.cluster.live import eventually, small_fleet
-from tests.cluster.store.test_empty_logs import leader_of_log
 from tests.cluster.store.test_last_copies import MARKS, Store
-from tests.cluster.store.test_rejoin import greeting, stored_at
-from tests.cluster.store.test_replicas import TABLE, write
+from tests.cluster.store.test_rejoin import greeting
 from tests.cluster.store.test_store import leader_of, patiently
 from tests.cluster.store.test_unconfirmed_tails import write_blindly
 
 EXPECTED = "Nats-Expected-Last-Subject-Sequence"
-# The revision that the write expected, where the store has the key at 5, and whether it is given back.
-SWAPS = {
-    "another write has won": (4, False),
-    "another write has made the key": (0, False),
-    "the store lacks only this write": (5, True),
-    "the store lacks the one before it too": (7, True),
-}
-
-
-@pytest.mark.parametrize(("revision", "is_owed"), SWAPS.values(), ids=SWAPS)
-async def test_a_swap_that_only_a_log_has_is_given_back_unless_it_has_lost(
-    tmp_path, monkeypatch, revision, is_owed
-):
-    stored = {"seq": 5, "time": datetime.fromtimestamp(time.time() - 1, UTC).isoformat()}
-    headers = f"NATS/1.0\r\n{EXPECTED}: {revision}\r\n\r\n".encode()
-    swap = disk.Record(9, time.time_ns(), b"log.key", headers, memoryview(b"mine"))
-    write(tmp_path, [], TABLE)
-    disk.set_aside(tmp_path, "damaged")
-    write(tmp_path, [], TABLE)
-    monkeypatch.setattr(disk, "groups_in", lambda *_: {tmp_path: "log"})
-    monkeypatch.setattr(disk, "logged_writes", lambda *_, **__: [swap])
-    ask = AsyncMock(return_value={"message": stored})
-    await salvage.give_back(SimpleNamespace(ask=ask), tmp_path, {})
-    assert any(call.args[0] == "log.key" for call in ask.call_args_list) == is_owed
 
 
 @pytest.mark.live
@@ -78,7 +48,7 @@ async def test_it_drops_them_at_once_though_its_disk_has_lost_the_list_of_stream
     store = Store(cluster := start_cluster(small_fleet()))
     await store.append(range(1))
     store.until_all_hold(range(1))
-    deposed = await leader_of_log(store)
+    deposed = await store.leader_of_log()
     async with store.at(deposed) as cut_off, store.at(deposed - 1) as other:
         await patiently(cut_off.ask, "log.0", b"")
         cluster.apply(Partition(regions=(cluster.nodes("store")[deposed].region,), for_s=10))
@@ -92,6 +62,15 @@ async def test_it_drops_them_at_once_though_its_disk_has_lost_the_list_of_stream
     log = cluster.state / "logs" / f"{store.names[deposed]}.log"
     eventually(lambda: "dropping writes that were never confirmed" in log.read_text(), within_s=60)
     store.until_all_hold(range(2))
+
+
+def check_that_it_keeps(store: Store, node: int, numbers: range) -> None:
+    """The node warns that it has set those records aside, and a restore would find them."""
+    store.until_kept_aside(node)
+    kept = b"".join(
+        path.read_bytes() for path in store.disks[node].glob("half-learned-*/$G/streams/log/*/*.blk")
+    )
+    assert all(MARKS[n] in kept for n in numbers)
 
 
 def test_hanging_up_after_a_long_answer_raises_nothing():
@@ -119,13 +98,13 @@ def test_hanging_up_after_a_long_answer_raises_nothing():
         pytest.param(0, 2, 35, id="terms that are used again"),
     ],
 )
-async def test_a_half_learned_disk_gives_back_what_restored_peers_have_written_over(
+async def test_a_half_learned_disk_keeps_what_peers_that_were_rolled_back_have_written_over(
     start_cluster, tmp_path, unconfirmed, restarts, within_s
 ):
     store = Store(start_cluster(small_fleet(regions=1)))
     await store.append(range(1))
     store.until_all_hold(range(1))
-    learner = await leader_of_log(store)
+    learner = await store.leader_of_log()
     teachers = sorted({0, 1, 2} - {learner})
     for node in teachers:
         await store.freeze(node)
@@ -145,16 +124,14 @@ async def test_a_half_learned_disk_gives_back_what_restored_peers_have_written_o
         for node in teachers:
             store.erase(node)
             shutil.copytree(tmp_path / f"backup-{node}", store.disks[node], dirs_exist_ok=True)
-    eventually(lambda: all(MARKS[3] in stored_at(store.disks[node], "log") for node in teachers), within_s)
-    store.until_all_hold(range(4))
-    assert not await store.denied(range(4))
+    eventually(lambda: disk.leftovers(store.disks[learner]), within_s)
+    store.until_all_hold(range(1))
+    assert not await store.denied(range(1))
+    check_that_it_keeps(store, learner, range(4))
 
 
 @pytest.mark.live
-@pytest.mark.parametrize("is_heard", [True, False], ids=["it is heard", "they are vouched for"])
-async def test_it_gives_them_back_though_the_restored_peers_have_gone_on_without_it(
-    start_cluster, tmp_path, is_heard
-):
+async def test_it_keeps_them_though_those_peers_have_gone_on_without_it(start_cluster, tmp_path):
     """Their logs are then longer than its own, and would have had the same terms."""
     store = Store(start_cluster(small_fleet(regions=1)))
     await store.append(range(1))
@@ -173,17 +150,13 @@ async def test_it_gives_them_back_though_the_restored_peers_have_gone_on_without
         for node in (1, 2):
             store.erase(node)
             shutil.copytree(tmp_path / f"backup-{node}", store.disks[node], dirs_exist_ok=True)
-    if is_heard:
-        store.restart(0)
-    else:
-        eventually(lambda: greeting(store.cluster, 1) == greeting(store.cluster, 2) == b"old")
-        for node in (1, 2):
-            (store.disks[node] / "vouched").touch()
+    store.restart(0)
     eventually(lambda: greeting(store.cluster, 1) == greeting(store.cluster, 2) == b"INFO", within_s=120)
     await store.freeze(0)
     await store.append([4] * 20, node=1)
     (group,) = disk.groups_of(store.disks[1], {"log"})
     assert disk.terms_heard_of(store.disks[1])[group] > terms[group]
     store.restart(0)
-    store.until_all_hold(range(5))
-    assert not await store.denied(range(5))
+    store.until_all_hold([0, 4])
+    assert not await store.denied([0, 4])
+    check_that_it_keeps(store, 0, range(4))

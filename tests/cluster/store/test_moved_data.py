@@ -4,26 +4,21 @@ import asyncio
 import shutil
 import signal
 from pathlib import Path
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from lanternfall.cluster.store import disk, keeper, rejoin
-from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition
-from lanternfall.cluster.store.peers import DiskStatus, Loan, PeerStatus
+from lanternfall.cluster.store import disk, leftovers, start
+from lanternfall.cluster.store.peers import DiskStatus, PeerStatus
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.replicas import Reader
-from lanternfall.cluster.store.salvage import give_back
+from lanternfall.cluster.store.roster import Roster
 from lanternfall.cluster.store.server import StoreSite
-from tests.cluster.live import eventually
 from tests.cluster.store import test_last_copies
-from tests.cluster.store.test_giving_back import ANEW, history
-from tests.cluster.store.test_lending import for_ever
+from tests.cluster.store.test_other_histories import kept_aside
 from tests.cluster.store.test_replicas import ROOMY, span, write
 
 store = test_last_copies.store
-LOAN = Loan(set(), set(), set(), {"b"}, set())
 
 
 def site_at(root: Path) -> StoreSite:
@@ -31,44 +26,33 @@ def site_at(root: Path) -> StoreSite:
 
 
 def waits_at_its_start(root: Path, monkeypatch: pytest.MonkeyPatch) -> bool:
-    for name in ("lock_disk", "watch_this_process", "become_server", "keeper"):
-        monkeypatch.setattr(rejoin, name, Mock())
-    monkeypatch.setattr(rejoin, "behind_our_monitor", lambda site: site)
+    for name in ("lock_disk", "watch_this_process", "become_server", "keeper", "archiver"):
+        monkeypatch.setattr(start, name, Mock())
+    for name in ("behind_our_monitor", "behind_our_pacer"):
+        monkeypatch.setattr(start, name, lambda site, *_: site)
     monkeypatch.setattr(Admission, "run", run := AsyncMock())
-    start = Mock(wraps=rejoin.become_store)  # Here it returns.
-    start(site_at(root))
+    Mock(wraps=start.become_store)(site_at(root))  # Here it returns.
     return bool(run.called)
 
 
 @pytest.mark.parametrize("earlier", [0, 2], ids=["an empty folder", "earlier data"])
-def test_data_is_given_back_though_it_was_moved_into(tmp_path, monkeypatch, earlier):
+def test_data_is_kept_though_it_was_moved_into(tmp_path, monkeypatch, earlier):
     if earlier:
-        write(tmp_path, history(1, earlier), ROOMY)
+        write(tmp_path, span(1, earlier), ROOMY)
         shutil.move(tmp_path / "jetstream", tmp_path / "damaged-1")
     (tmp_path / "damaged-1").mkdir(exist_ok=True)
-    write(tmp_path, history(earlier + 1, 5), ROOMY)
+    write(tmp_path, span(3, 3, age_h=1), ROOMY)
     shutil.move(tmp_path / "jetstream", tmp_path / "damaged-1")
     waits_at_its_start(tmp_path, monkeypatch)
-    write(tmp_path, span(1001, 1001), ANEW)
-    ask = AsyncMock(return_value={"seq": 1})
-    asyncio.run(give_back(SimpleNamespace(ask=ask), tmp_path, Reader(tmp_path).read()))
-    assert [call.args[0] for call in ask.call_args_list] == [f"log.{n}" for n in range(1, 6)]
-    assert not disk.leftovers(tmp_path)
+    write(tmp_path, span(1, 2), ROOMY)
+    assert list(leftovers.sweep(tmp_path).values()) == [{"log": 1}]
 
 
-@pytest.mark.parametrize("fate", ["moved", "erased"])
-def test_a_voucher_for_data_that_has_gone_does_not_open_an_empty_disk(tmp_path, monkeypatch, fate):
-    disk.seal(tmp_path)
-    (tmp_path / "vouched").touch()
-    (tmp_path / "jetstream").rename(tmp_path / "damaged-1")
-    if fate == "erased":
-        (tmp_path / "damaged-1").rmdir()
-    assert waits_at_its_start(tmp_path, monkeypatch)
-
-
-def test_a_new_store_that_up_has_vouched_for_does_not_wait(tmp_path, monkeypatch):
-    disk.vouch_if_all_new([tmp_path])
+def test_only_a_new_store_that_up_has_marked_does_not_wait_and_only_once(tmp_path, monkeypatch):
+    disk.mark_if_all_new([tmp_path])
     assert not waits_at_its_start(tmp_path, monkeypatch)
+    shutil.rmtree(tmp_path / "jetstream")
+    assert waits_at_its_start(tmp_path, monkeypatch)
 
 
 # The streams that this disk and its peer have doubles in, and whether this one must be copied again.
@@ -78,9 +62,6 @@ DOUBLES = [
     ("", "a", False),
     ("ab", "a", True),
     ("a", "b", False),  # Or each would wait for the other.
-    pytest.param(
-        "a", "a", True, marks=pytest.mark.xfail(strict=True, reason="There is no whole disk to copy.")
-    ),
 ]
 
 
@@ -92,94 +73,50 @@ def test_a_disk_with_messages_in_two_files_makes_way_for_a_better_one(tmp_path, 
             if stream in doubled:
                 shutil.copy(files / "0.blk", files / "1.blk")
     node = Admission(site_at(tmp_path / "mine"))
-    node.replicas = node.reader.read()
-    node.compare_with(Reader(tmp_path / "theirs").read())
-    assert node._has_lost == makes_way
+    node.comparison.replicas = node.reader.read()
+    node.comparison.compare_with(Reader(tmp_path / "theirs").read())
+    assert node.comparison.has_lost == makes_way
 
 
-# Why it goes on, whether the store was made anew since, and whether its data is set aside before a server runs.
-CANNOT_TELL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Nothing tells it from the next case."
-)
-UNSEALED = {
-    "the others have committed": ("committed", False, True),
-    "they need it": ("needed", False, False),
-    "they need it, and are another store": pytest.param("needed", True, True, marks=CANNOT_TELL),
-    "they need it, and began an era while it was ahead": ("needed", True, False),
-    "it lends": ("lends", False, False),
-    "it lends to one that began an era while it was ahead": ("lends", True, False),
-    "it lends to another store": pytest.param("lends", True, True, marks=CANNOT_TELL),
-    "they may have committed with its loan": ("lent", False, False),
-    "they have committed again since its loan": ("repaid", False, True),
+async def test_if_every_disk_has_messages_in_two_files_the_node_asks_for_a_restore(tmp_path):
+    files = write(tmp_path, span(1, 5), ROOMY)
+    shutil.copy(files / "0.blk", files / "1.blk")
+    node = Admission(site_at(tmp_path))
+    node.me.has_compared = True
+    node.comparison.replicas = node.reader.read()
+    node._survey.replicas_of = AsyncMock(return_value=node.reader.read())
+    assert not await node.comparison.compare(
+        {"b": PeerStatus(DiskStatus.OLD), "c": PeerStatus(DiskStatus.OLD)}
+    )
+    assert "store restore`, since a backup was copied over" in node.me.explanation
+
+
+# The stores of this disk and of its two peers, and what it does. A space is a blank disk.
+IDS = {
+    "xxx": "goes on",
+    "x  ": "goes on",
+    " y ": "goes on",
+    "xyy": "sets aside",
+    "xy ": "waits",
+    " xy": "waits",
 }
 
 
-@pytest.mark.parametrize(("why", "is_anew", "sets_aside"), UNSEALED.values(), ids=UNSEALED)
-async def test_data_with_no_seal_is_set_aside_only_if_the_store_can_do_without_it(
-    tmp_path, monkeypatch, why, is_anew, sets_aside
-):
-    async def stop(*_: object) -> None:
-        raise EOFError
-
-    async def lend(*_: object) -> None:
-        lends.set()
-        await (stop() if why == "lends" else for_ever())
-
-    async def commit_with_loan_only() -> None:
-        await (stop() if lends.is_set() else lends.wait())
-
-    async def find_loan() -> Loan:
-        return await for_ever() if lends.is_set() else LOAN
-
+@pytest.mark.parametrize(("ids", "expected"), IDS.items())
+async def test_no_server_joins_nodes_of_another_store(tmp_path, ids, expected):
     (tmp_path / "jetstream").mkdir()
-    mine, theirs = ({META_GROUP: LogPosition(True, era * ERA_TERMS, 5)} for era in (1, 2))
-    report, lends = keeper.Report("b", logs=theirs, notes={2: {} if is_anew else mine}), asyncio.Event()
-    monkeypatch.setattr(keeper, "reports_with_logs", AsyncMock(return_value=[report]))
-    monkeypatch.setattr(disk, "read_positions", lambda *_: mine)
-    monkeypatch.setattr(rejoin, "list_streams", lend)
-    monkeypatch.setattr(StoreSite, "connection_to", lambda *_: Mock(kept=AsyncMock))
     node = Admission(site_at(tmp_path))
-    await node.examine()
-    commits = {"committed": AsyncMock(), "lent": commit_with_loan_only, "repaid": lends.wait}
-    node._commit_through_peers = commits.get(why, for_ever)
-    node._until_needed, node._learn = AsyncMock() if why == "needed" else for_ever, stop
-    node._find_stranded = for_ever if why in ("committed", "needed") else find_loan
-
-    async def ask_peers() -> dict[str, PeerStatus]:
-        await asyncio.sleep(0)
-        return {"b": PeerStatus(DiskStatus.RUNNING, server_name="b")}
-
-    node._ask_peers = ask_peers
-    with pytest.RaisesGroup(EOFError, flatten_subgroups=True, allow_unwrapped=True):
-        await asyncio.wait_for(node._rejoin_or_copy(), 30)
-    assert disk.has_data(tmp_path) != sets_aside
-    assert bool(disk.leftovers(tmp_path)) == node.me.has_leftovers == (sets_aside or lends.is_set())
-
-
-async def test_data_with_no_seal_is_given_back_though_its_server_deletes_it_as_it_lends(
-    tmp_path, monkeypatch
-):
-    async def delete(*_: object) -> None:
-        shutil.rmtree(tmp_path / "jetstream")
-        raise EOFError
-
-    write(tmp_path, history(1, 5), ROOMY)
-    monkeypatch.setattr(rejoin, "list_streams", delete)
-    monkeypatch.setattr(StoreSite, "connection_to", lambda *_: Mock(kept=AsyncMock))
-    node = Admission(site_at(tmp_path))
-    await node.examine()
-    node._find_stranded = AsyncMock(return_value=LOAN)
-    node._ask_peers = AsyncMock(return_value={"b": PeerStatus(DiskStatus.RUNNING, server_name="b")})
-    with pytest.RaisesGroup(EOFError, flatten_subgroups=True, allow_unwrapped=True):
-        await node._rescue_stranded()
-    write(tmp_path, span(1001, 1001), ANEW)
-    ask = AsyncMock(return_value={"seq": 1})
-    await give_back(SimpleNamespace(ask=ask), tmp_path, Reader(tmp_path).read())
-    assert [call.args[0] for call in ask.call_args_list] == [f"log.{n}" for n in range(1, 6)]
+    node.me.roster, *others = (Roster(("a", "b", "c"), store_id=each.strip()) for each in ids)
+    node._survey.rosters = AsyncMock(return_value=dict(zip("bc", others, strict=True)))
+    _, waiting = await asyncio.wait([task := asyncio.create_task(node._require_a_place())], timeout=0.5)
+    task.cancel()
+    assert ("waits" if waiting else "sets aside" if disk.leftovers(tmp_path) else "goes on") == expected
+    assert ("different stores" in node.me.explanation) == bool(waiting)
 
 
 @pytest.mark.live
-async def test_an_earlier_stores_data_is_given_back_though_it_has_no_seal(store, tmp_path):
+@pytest.mark.parametrize("is_needed", [False, True], ids=["the others can commit", "they cannot"])
+async def test_an_earlier_stores_data_is_kept_though_it_has_no_seal(store, tmp_path, is_needed):
     await store.append(range(4))
     store.until_all_hold(range(4))
     with store.stopped(signal.SIGTERM, 0, 1, 2):
@@ -188,8 +125,14 @@ async def test_an_earlier_stores_data_is_given_back_though_it_has_no_seal(store,
             store.erase(node)
     await store.append(range(4, 8))
     store.until_all_hold(range(4, 8))
-    with store.stopped(signal.SIGKILL, 0):
-        store.erase(0)
+    with store.stopped(signal.SIGKILL, *range(1 + is_needed)):
+        for node in range(1 + is_needed):
+            store.erase(node)
         shutil.copytree(tmp_path / "backup", store.disks[0] / "jetstream")
-    store.until_all_hold(range(8))
-    eventually(lambda: not disk.leftovers(store.disks[0]))
+    if is_needed:
+        store.until_it_asks_for_a_restore(0, "the nodes' disks are of different stores")
+        with store.stopped(signal.SIGKILL, 0):
+            (store.disks[0] / "jetstream").rename(store.disks[0] / "damaged-1")
+    store.until_kept_aside(0)
+    store.until_all_hold(range(4, 8))
+    assert kept_aside(store.disks[0]) == {0, 1, 2, 3}

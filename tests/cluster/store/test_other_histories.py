@@ -8,19 +8,20 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from lanternfall.cluster.store import disk, eras, keeper
+from lanternfall.cluster.store import eras
+from lanternfall.cluster.store.comparison import has_what_they_never_had
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition
-from lanternfall.cluster.store.keeper import Report, has_what_they_never_had
 from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, cold_era, groups_gone_on, groups_to_join
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.replicas import Reader
+from lanternfall.cluster.store.reports import Report
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime.store import Table
 from tests.cluster.live import eventually
 from tests.cluster.store import test_last_copies
 from tests.cluster.store.test_empty_logs import empty
-from tests.cluster.store.test_last_copies import Store
-from tests.cluster.store.test_rejoin import greeting, stored_at
+from tests.cluster.store.test_last_copies import MARKS, Store
+from tests.cluster.store.test_rejoin import stored_at
 from tests.cluster.store.test_replicas import ROOMY, TABLE, keys, span, write
 from tests.cluster.store.test_store import patiently
 
@@ -51,6 +52,11 @@ def test_what_gives_a_disk_away(tmp_path, mine, theirs, limits, term, expected):
     assert has_what_they_never_had(replicas, logs, reader, [report, report], 2) == expected
 
 
+def kept_aside(root: Path) -> set[int]:
+    kept = b"".join(path.read_bytes() for path in root.glob("damaged-*/$G/streams/log/msgs/*.blk"))
+    return {n for n, mark in enumerate(MARKS) if mark in kept}
+
+
 def restore(store: Store, node: int, backup: Path) -> None:
     store.erase(node)
     if backup.exists():
@@ -77,9 +83,10 @@ async def test_one_disk_of_a_later_backup_takes_nothing_from_the_two_that_run(st
     store.until_all_hold(range(4, 8))
     with store.stopped(signal.SIGKILL, 0):
         restore(store, 0, tmp_path / "tuesday")
-    store.until_all_hold(range(8))
-    eventually(lambda: not disk.leftovers(store.disks[0]))
-    assert not await store.denied(range(8))
+    store.until_kept_aside(0)
+    store.until_all_hold(range(4, 8))
+    assert not await store.denied(range(4, 8))
+    assert kept_aside(store.disks[0]) >= {0, 1, 2, 3}
 
 
 async def leave_a_history(store: Store, tmp_path: Path, fate: str) -> None:
@@ -126,7 +133,9 @@ async def test_nor_does_it_if_the_others_restart_with_it(store, tmp_path, fate, 
     with store.stopped(signal.SIGKILL, *restarted):
         restore(store, 2, tmp_path / "tuesday")
     assert not await store.denied(range(4, 8))
-    store.until_all_hold(range(8))
+    store.until_kept_aside(2)
+    store.until_all_hold(range(4, 8))
+    assert kept_aside(store.disks[2]) >= {0, 1, 2, 3}
     async with store.at(2) as connection:
         assert (await patiently(Table(connection, "control").get, "both")).value == b"<wednesday>"
     for name in store.names[:2]:
@@ -135,10 +144,8 @@ async def test_nor_does_it_if_the_others_restart_with_it(store, tmp_path, fate, 
 
 @pytest.mark.live
 @pytest.mark.parametrize("lacks", ["a log", "everything"])
-async def test_a_disk_of_an_earlier_store_gives_back_all_that_it_has_where_a_peer_lacks(
-    store, tmp_path, lacks
-):
-    """Its vote is needed. If it heard the new store's list of streams, NATS would delete its own."""
+async def test_a_disk_of_an_earlier_store_keeps_all_that_it_has_where_a_peer_lacks(store, tmp_path, lacks):
+    """Two disks are bad. If that one heard the new store's list of streams, NATS would delete its own."""
     await store.append(range(4))
     store.until_all_hold(range(4))
     with store.stopped(signal.SIGTERM, 0, 1, 2):
@@ -150,25 +157,24 @@ async def test_a_disk_of_an_earlier_store_gives_back_all_that_it_has_where_a_pee
     with store.stopped(signal.SIGKILL, 0, 1, 2):
         empty(store.disks[1]) if lacks == "a log" else store.erase(1)
         restore(store, 2, tmp_path / "earlier")
+    if (
+        lacks == "a log"
+    ):  # NATS elects nobody on one log without every vote, so only a restore brings it back.
+        eventually(lambda: "a majority to commit to" in store.log_of(2) and kept_aside(store.disks[2]))
+        assert kept_aside(store.disks[2]) == {0, 1, 2, 3}
+        store.restore(store.cluster.state / "lost" / store.names[0])
+        assert await store.archived() == {4, 5, 6, 7}
+        return
+    store.until_it_asks_for_a_restore(2, "the nodes' disks are of different stores")
+    with store.stopped(signal.SIGKILL, 2):
+        (store.disks[2] / "jetstream").rename(store.disks[2] / "damaged-1")
     assert not await store.denied(range(4, 8))
-    store.until_all_hold(range(8))
+    store.until_kept_aside(2)
+    store.until_all_hold(range(4, 8))
+    assert kept_aside(store.disks[2]) == {0, 1, 2, 3}
     eventually(
         lambda: all(eras.read(each).keys() >= eras.read(store.disks[0]).keys() for each in store.disks)
     )
-
-
-@pytest.mark.live
-async def test_nor_if_it_is_vouched_for(store, tmp_path):
-    await leave_a_history(store, tmp_path, "restored")
-    await store.freeze(1)
-    with store.stopped(signal.SIGKILL, 2):
-        restore(store, 2, tmp_path / "tuesday")
-    eventually(lambda: greeting(store.cluster, 2) == b"old")
-    (store.disks[2] / "vouched").touch()
-    eventually(lambda: not disk.is_vouched_for(store.disks[2]))
-    store.signal(signal.SIGCONT, 1)
-    assert "is refused" in (store.cluster.state / "logs" / f"{store.names[2]}.log").read_text()
-    store.until_all_hold(range(8))
 
 
 def logs_in(meta_era: int, era: int | None, *, looks_whole: bool = True) -> dict[str, LogPosition]:
@@ -214,29 +220,18 @@ def waiting_with(root: Path, messages: list, era: int, limits: dict = ROOMY) -> 
     write(root, messages, limits)
     node = Admission(StoreSite("a", 0, "abc", "abc", "", 0, 0, root, b"secret"))
     node.me.disk_status, node.me.positions, node.me.has_compared = DiskStatus.OLD, logs_in(era, era), True
-    node.replicas = node.reader.read()
+    node.comparison.replicas = node.reader.read()
     return node
 
 
 TUESDAY = span(1, 9) + span(10, 12, age_h=1)
 
 
-async def test_vouching_is_refused_though_the_open_peer_has_compacted_its_logs(tmp_path, monkeypatch):
-    async def reports_with_logs(_, seqs=None):
-        return [Report("peer", peer.read(), logs=logs_in(2, 2), dates=peer.dates_up_to(seqs or {}))]
-
-    write(tmp_path / "peer", span(1, 25), ROOMY)
-    peer = Reader(tmp_path / "peer")
-    monkeypatch.setattr(keeper, "reports_with_logs", reports_with_logs)
-    assert await waiting_with(tmp_path / "behind", span(1, 12), 1)._may_take_the_word()
-    assert not await waiting_with(tmp_path / "tuesday", TUESDAY, 1)._may_take_the_word()
-
-
 async def compare(node: Admission, peer: Admission) -> None:
     node.me.has_compared = False
-    async with await asyncio.start_server(peer._greet, "127.0.0.1", 0) as server:
+    async with await asyncio.start_server(peer.port.greet, "127.0.0.1", 0) as server:
         address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        node.me.has_compared = await node._compare({address: peer.me})
+        node.me.has_compared = await node.comparison.compare({address: peer.me})
 
 
 async def test_a_later_backup_does_not_join_with_its_own_messages_beside_an_empty_disk(tmp_path):
@@ -246,7 +241,7 @@ async def test_a_later_backup_does_not_join_with_its_own_messages_beside_an_empt
     for node, peer in ((tuesday, current), (current, tuesday), (behind, current)):
         await compare(node, peer)
         assert node.me.has_compared
-        assert node._has_lost == (node is tuesday)
+        assert node.comparison.has_lost == (node is tuesday)
 
 
 def after_a_cold_start(root: Path, messages: list, limits: dict, ends: dict[str, LogPosition]) -> Admission:
@@ -262,15 +257,9 @@ async def test_nor_if_only_a_table_differs_and_they_share_no_number_in_it(tmp_pa
     tuesday = waiting_with(tmp_path / "tuesday", keys("a", start=3), 1, TABLE)
     current = after_a_cold_start(tmp_path / "current", keys("a", start=2) + keys("b", start=4), TABLE, MONDAY)
     await compare(tuesday, current)
-    assert tuesday._has_lost
+    assert tuesday.comparison.has_lost
     await compare(current, tuesday)
-    assert not current._has_lost and current._left_behind
-
-
-async def test_nor_is_it_then_vouched_for(tmp_path, monkeypatch):
-    report = Report("peer", logs=logs_in(2, 2), notes={2: MONDAY})
-    monkeypatch.setattr(keeper, "reports_with_logs", AsyncMock(return_value=[report]))
-    assert not await waiting_with(tmp_path, keys("a", start=3), 1, TABLE)._may_take_the_word()
+    assert not current.comparison.has_lost and current.comparison._left_behind
 
 
 async def test_a_disk_of_an_earlier_store_does_not_join_beside_an_empty_disk(tmp_path):
@@ -278,8 +267,8 @@ async def test_a_disk_of_an_earlier_store_does_not_join_beside_an_empty_disk(tmp
     current = after_a_cold_start(tmp_path / "current", span(1001, 1025), ROOMY | {"first_seq": 1001}, {})
     current.me.positions["its own"] = current.me.positions.pop("group")
     await compare(earlier, current)
-    assert earlier._has_lost
-    earlier._logs_of_open_peers = AsyncMock(return_value={})
+    assert earlier.comparison.has_lost
+    earlier._survey.logs_of_running = AsyncMock(return_value={})
     assert await earlier._can_make_way([current.me])
 
 
@@ -287,9 +276,9 @@ async def test_a_cold_start_notes_the_furthest_of_all_logs(tmp_path):
     node = waiting_with(tmp_path, [], 1)
     node.me.era, node.me.positions = 5, dict(MONDAY)
     ahead = PeerStatus(DiskStatus.OLD, positions=logs_in(1, 1), era=5)
-    assert not await node._compare_histories({"b": ahead, "c": PeerStatus(DiskStatus.OLD, era=5)})
+    assert not await node.comparison._compare_histories({"b": ahead, "c": PeerStatus(DiskStatus.OLD, era=5)})
     assert not eras.read(tmp_path)  # That one had yet to read its disk.
-    assert await node._compare_histories({"b": ahead, "c": PeerStatus(DiskStatus.BLANK, era=5)})
+    assert await node.comparison._compare_histories({"b": ahead, "c": PeerStatus(DiskStatus.BLANK, era=5)})
     assert eras.read(tmp_path) == {5: logs_in(1, 1)}
 
 
@@ -309,48 +298,6 @@ NOTES = {
 @pytest.mark.parametrize(("logs", "notes", "expected"), NOTES.values(), ids=NOTES)
 def test_what_the_notes_of_eras_give_away(logs, notes, expected):
     assert (eras.left_at(logs, logs_in(3, 3), notes) is not None) == expected
-
-
-async def vouch_beside(node: Admission, era: int, reports: list[Report], monkeypatch) -> bool:
-    node.me.era = era
-    monkeypatch.setattr(keeper, "reports_with_logs", AsyncMock(return_value=reports))
-    return await node._may_take_the_word()
-
-
-async def test_an_honest_disk_is_vouched_for_after_a_stale_one_was(tmp_path, monkeypatch):
-    stale = Report("a", logs=MONDAY, notes={2: MONDAY})
-    assert await vouch_beside(waiting_with(tmp_path / "b", [], 1), 3, [stale], monkeypatch)
-    # A keeper gets only the notes that it lacks.
-    gone_on = Report("a", logs=logs_in(3, 3), notes=eras.read(tmp_path / "b") | stale.notes)
-    assert await vouch_beside(waiting_with(tmp_path / "c", [], 1), 4, [gone_on], monkeypatch)
-    further = waiting_with(tmp_path / "further", [], 1)
-    further.me.positions["group"] = further.me.positions["group"]._replace(last_index=10)
-    assert not await vouch_beside(further, 4, [gone_on], monkeypatch)
-
-
-# The logs of a node that is vouched for and of its open peers, and how many nodes the store has.
-MAY_HAVE_BEGUN = {
-    "it sees too few": ([logs_in(1, 1), MONDAY], 5),
-    "the peer is empty": ([logs_in(1, 1), {}], 3),
-    "one group has gone on": ([logs_in(1, 1), MONDAY | {"group": logs_in(2, 2)["group"]}], 3),
-}
-
-
-@pytest.mark.parametrize(("voters", "nodes"), MAY_HAVE_BEGUN.values(), ids=MAY_HAVE_BEGUN)
-def test_the_note_of_an_era_that_may_have_begun_stands(tmp_path, voters, nodes):
-    eras.amend(tmp_path, [2], voters, nodes)
-    assert not eras.read(tmp_path)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a vouch amends the note of an era.")
-async def test_an_honest_disk_is_not_copied_after_its_like_joined_a_stale_one(tmp_path, monkeypatch):
-    stale = Report("a", logs=MONDAY, notes={2: MONDAY})
-    monkeypatch.setattr(keeper, "reports_with_logs", AsyncMock(return_value=[stale]))
-    b, c = (waiting_with(tmp_path / name, [], 1) for name in "bc")
-    is_open = PeerStatus(DiskStatus.RUNNING, server_name="a")
-    await b._compare_histories({"a": is_open, "c": c.me})
-    c._see_if_left([Report("a", logs=logs_in(2, 2), notes=eras.read(tmp_path / "b") | stale.notes)])
-    assert not c._was_left
 
 
 def test_no_flipped_bit_makes_up_a_note(tmp_path):

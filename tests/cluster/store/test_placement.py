@@ -32,7 +32,8 @@ def test_a_file_that_names_no_regions_keeps_its_places_and_is_told_of_better_one
 def test_two_clouds_are_too_few_and_one_needs_no_warning():
     laptop = load_fleet("laptop")
     assert laptop.stores == 3 and "three clouds" in placement_warning(laptop)
-    assert not placement_warning(replace(laptop, regions=laptop.regions[:2]))
+    respelled = replace(laptop.regions[1], cloud=" AWS")
+    assert not placement_warning(replace(laptop, regions=(laptop.regions[0], respelled)))
 
 
 @pytest.mark.parametrize("regions", [("us-east",), ("us-east", "us-west", "mars")])

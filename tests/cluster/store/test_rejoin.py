@@ -103,7 +103,7 @@ async def test_a_node_that_has_lost_a_file_or_cannot_read_one_copies_everything_
     kill(cluster, victim)
     eventually(lambda: named(cluster, victim.name).pid != victim.pid and greeting(cluster, 2) == b"INFO")
     assert all(f"<value {n}>".encode() in stored_at(disk, "vault") for n in range(4))
-    assert not list(disk.glob("damaged-*"))
+    eventually(lambda: not list(disk.glob("damaged-*")))
 
     (group,) = (path.parent for path in disk.glob("*/$SYS/*/*/meta.inf") if "vault" in path.read_text())
     eventually(lambda: next(group.glob("snapshots/snap.*[0-9]"), None))
@@ -189,7 +189,7 @@ async def test_a_node_that_cannot_tell_that_it_has_lost_a_file_does_not_go_befor
 
 
 @pytest.mark.live
-async def test_a_restarted_node_waits_for_an_absent_one_until_the_operator_vouches_for_it(start_cluster):
+async def test_a_restarted_node_waits_for_an_absent_one_until_that_is_replaced(start_cluster):
     cluster = start_cluster(small_fleet(regions=1))
     _, restarted, absent = cluster.nodes("store")
     disk = cluster.state / "disks" / restarted.name
@@ -197,15 +197,13 @@ async def test_a_restarted_node_waits_for_an_absent_one_until_the_operator_vouch
         await patiently(table.put, "promise", b"<kept>")
         eventually(lambda: b"<kept>" in stored_at(disk, "control"))
         os.kill(absent.pid, signal.SIGSTOP)
-        (disk / "vouched").touch()  # Too early to count: anything may happen to the disk afterwards.
         kill(cluster, restarted)
         eventually(lambda: named(cluster, restarted.name).pid != restarted.pid)
         await asyncio.sleep(3)
         assert eventually(lambda: greeting(cluster, 1)) == b"old"
-        (disk / "vouched").touch()
+        strike(cluster, "wipe", absent.name)
         await patiently(table.put, "afterwards", b"")
         assert (await patiently(table.get, "promise")).value == b"<kept>"
-    assert not (disk / "vouched").exists()
 
 
 @pytest.mark.live

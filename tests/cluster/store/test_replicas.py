@@ -5,7 +5,6 @@ import os
 import struct
 import time
 from pathlib import Path
-from types import SimpleNamespace
 from typing import NamedTuple
 from unittest.mock import AsyncMock
 
@@ -15,17 +14,15 @@ from lanternfall.cluster.store import rejoin
 from lanternfall.cluster.store.disk import (
     checksum_key,
     checksum_of,
-    leftovers,
     mend_header_lengths,
     read_positions,
     records_in,
     records_of,
     seal,
-    set_aside,
 )
-from lanternfall.cluster.store.keeper import Keeper, Report
+from lanternfall.cluster.store.keeper import Keeper
 from lanternfall.cluster.store.replicas import Reader, streams_lacking
-from lanternfall.cluster.store.salvage import give_back
+from lanternfall.cluster.store.reports import Report
 from lanternfall.cluster.store.server import StoreSite
 
 RECORD_BYTES, HOUR_NS, NOW_NS = 1000, 3600 * 10**9, time.time_ns()
@@ -69,6 +66,13 @@ AGEING = {"max_age": 48 * HOUR_NS}
 
 # Its messages, the other's, the stream's limits, and whether it has lost any.
 CASES = {
+    "the archiver may have made room": (
+        span(10, 29),
+        span(1, 29),
+        {"max_bytes": 40_000, "discard": "new"},
+        False,
+    ),
+    "it is too small for that": (span(10, 29), span(1, 29), {"max_bytes": 50_000, "discard": "new"}, True),
     "its oldest file has gone": (span(10, 29), span(1, 29), ROOMY, True),
     "the other is behind, and still has that file": (span(10, 29), span(1, 12), ROOMY, True),
     "the other is far behind, so a large message may have made room": (
@@ -140,60 +144,10 @@ def test_a_full_stream_that_a_crash_has_cut_back_has_lost_nothing_that_made_room
     assert streams_lacking(Reader(tmp_path / "mine").read_with_logs(), theirs)
 
 
-async def test_a_record_whose_subject_is_spoiled_is_not_given_back_for_ever(tmp_path):
-    """No stream would take it, so the node would never be let in."""
-    asked = []
-
-    async def ask(subject, *_):
-        asked.append(subject)
-        assert subject == "log.1"
-        return {"seq": 1}
-
-    write(tmp_path, [], ROOMY)
-    write_log(tmp_path, [(1, b""), (2, b"lo\xe7.1"), (3, b"log. "), (4, b"log.1")])
-    set_aside(tmp_path, "damaged")
-    write(tmp_path, [], ROOMY)
-    await give_back(SimpleNamespace(ask=ask), tmp_path, {})
-    assert asked == ["log.1"]
-
-
-async def given_back(disk: Path) -> list[tuple[str, bytes]]:
-    ask = AsyncMock(return_value={"seq": 1})
-    await give_back(SimpleNamespace(ask=ask), disk, {})
-    return [call.args[:2] for call in ask.call_args_list]
-
-
 def flip(path: Path, at: int, bit: int = 1) -> None:
     content = bytearray(path.read_bytes())
     content[at] ^= bit
     path.write_bytes(content)
-
-
-@pytest.mark.parametrize("place", ["Raft log", "stream"])
-async def test_no_bad_bit_is_given_back_or_hides_the_records_after_it(tmp_path, place):
-    async def after_flipping(at: int | None) -> list[tuple[str, bytes]]:
-        disk, seqs = tmp_path / str(at), (1, 2, 3)
-        write(disk, [Message(seq, f"log.{seq}", keep_s=9) for seq in seqs if place == "stream"], ROOMY)
-        write_log(disk, [(seq, b"log.%d" % seq) for seq in seqs if place == "Raft log"])
-        if at is not None:
-            flip(max(disk.rglob("*.blk"), key=lambda path: path.stat().st_size), at)
-        set_aside(disk, "damaged")
-        write(disk, [], ROOMY)
-        return await given_back(disk)
-
-    _, *others = await after_flipping(None)
-    assert len(others) == 2
-    for at in (*range(110), 500):
-        assert await after_flipping(at) == others, at
-
-
-async def test_a_record_that_is_spoiled_in_its_stream_is_given_back_from_the_raft_log(tmp_path):
-    files = write(tmp_path, [Message(0, "log.1")], ROOMY)
-    write_log(tmp_path, [(1, b"log.1")])
-    flip(files / "0.blk", 500)
-    set_aside(tmp_path, "damaged")
-    write(tmp_path, [], ROOMY)
-    assert await given_back(tmp_path) == [("log.1", bytes(RECORD_BYTES - 35))]
 
 
 def test_a_bad_bit_in_a_term_does_not_raise_a_logs_rank(tmp_path):
@@ -201,17 +155,6 @@ def test_a_bad_bit_in_a_term_does_not_raise_a_logs_rank(tmp_path):
     (path,) = tmp_path.rglob("*.blk")
     flip(path, path.stat().st_size // 2 + 30, 64)
     assert read_positions(tmp_path, {})["group"][1:] == (1, 1)
-
-
-async def test_a_stream_whose_configuration_is_spoiled_is_kept_until_the_store_has_it(tmp_path):
-    write(tmp_path, [Message(1, "log.1")], ROOMY)
-    write(tmp_path, [Message(1, "other.1")], ROOMY, "other")
-    set_aside(tmp_path, "damaged")
-    write(tmp_path, [], ROOMY, "other")
-    assert [subject for subject, _ in await given_back(tmp_path)] == ["other.1"]
-    write(tmp_path, [], ROOMY)
-    assert [subject for subject, _ in await given_back(tmp_path)] == ["log.1"]
-    assert not leftovers(tmp_path)
 
 
 def test_what_made_room_is_not_missed_once_the_stream_has_grown(tmp_path):

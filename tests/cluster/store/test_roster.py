@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import pytest
 
+from lanternfall.cluster.store.disk import mark_if_all_new
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.roster import Roster, objection, read_roster, voter_id
@@ -51,7 +52,7 @@ async def test_a_node_does_not_go_on_beside_a_waiting_one_of_its_name(tmp_path):
         addresses = "127.0.0.1:1", f"127.0.0.1:{twin.sockets[0].getsockname()[1]}", "127.0.0.1:2"
         site = StoreSite("A", 0, addresses, addresses, "127.0.0.1", 1, 1, tmp_path, SECRET, is_by_hand=True)
         with pytest.raises(InputError, match="is named A too"):
-            await Admission(site)._ask_peers()
+            await Admission(site)._survey.ask()
 
 
 @pytest.mark.live
@@ -114,7 +115,7 @@ async def test_a_stranger_is_refused_and_the_true_replacement_is_let_in(tmp_path
 @pytest.mark.live
 @pytest.mark.parametrize("name", ["A", "E"], ids=["under that one's name", "under its own"])
 async def test_a_node_that_got_in_while_a_peer_was_silent_ends_only_if_that_one_has_its_name(tmp_path, name):
-    """The peer is played by a socket, and the node is vouched for, so that it gets in without four others."""
+    """The peer is played by a socket, and the node is marked as new, so that it gets in without four others."""
 
     async def greet(_, writer):
         writer.write(b'INFO {"server_name":"A"}\r\n' * is_awake)
@@ -122,15 +123,14 @@ async def test_a_node_that_got_in_while_a_peer_was_silent_ends_only_if_that_one_
 
     is_awake, own = False, f"127.0.0.1:{free_port_pair(2000)}"
     (tmp_path / "secret").write_bytes(SECRET)
+    (tmp_path / "disk").mkdir()
+    mark_if_all_new([tmp_path / "disk"])
     async with await asyncio.start_server(greet, "127.0.0.1", free_port_pair(2000)) as peer:
         command = [sys.executable, "-m", "lanternfall", "store", f"--secret-file={tmp_path / 'secret'}"]
         command += [f"--store={own},127.0.0.1:{peer.sockets[0].getsockname()[1]},127.0.0.1:1"]
         with subprocess.Popen([*command, f"--name={name}", f"--state={tmp_path / 'disk'}"]) as node:
             try:
                 async with asyncio.timeout(40):
-                    while not ((status := await ask_status(own)) and status.absent):
-                        await asyncio.sleep(0.1)
-                    (tmp_path / "disk/vouched").touch()
                     while not ((status := await ask_status(own)) and status.server_name):
                         await asyncio.sleep(0.1)
                 await asyncio.sleep(1.5)

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.request_log.archive import Archive
-from lanternfall.cluster.store import rejoin, server
+from lanternfall.cluster.store import server, start
 from lanternfall.cluster.store.disk import streams_in
 from lanternfall.cluster.store.server import restricted_server
 from lanternfall.config.errors import InputError
@@ -68,6 +68,6 @@ async def test_the_log_does_not_grow_past_the_smallest_disk(store, caplog, monke
 def test_a_disk_with_no_room_for_raft_logs_beside_a_full_log_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=290 * 2**20))
     for name in ("lock_disk", "log_to", "signal", "become_store"):
-        monkeypatch.setattr(rejoin, name, Mock())
+        monkeypatch.setattr(start, name, Mock())
     with pytest.raises(InputError, match="360 MiB must be free"):
-        rejoin.run_alone("s", [f"127.0.0.1:{port}" for port in (1, 2, 3)], tmp_path, b"", None, None)
+        start.run_alone("s", [f"127.0.0.1:{port}" for port in (1, 2, 3)], tmp_path, b"", None, None)

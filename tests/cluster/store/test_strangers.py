@@ -77,6 +77,7 @@ def test_the_monitor_tells_only_of_health_has_room_for_a_probe_and_ends_with_the
         address = "127.0.0.1", node.ports["monitor"]
         idle = [stack.enter_context(socket.create_connection(address, 3)) for _ in range(100)]
         assert (node.status_of("/healthz"), node.status_of("/connz")) == (200, 404)
+        assert node.status_of("/metrics") == 200
         with suppress(ConnectionResetError):
             assert idle[0].recv(1) == b""
     children = node.process.children()

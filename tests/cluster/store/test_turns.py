@@ -7,33 +7,35 @@ import os
 import shutil
 import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext
+from copy import copy
 from itertools import permutations, product
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.local.layout import LOOPBACK, FreePorts
-from lanternfall.cluster.store.disk import META_GROUP, LogPosition, is_sealed, note_learning
+from lanternfall.cluster.store import rejoin
+from lanternfall.cluster.store.disk import META_GROUP, LogPosition, is_sealed
 from lanternfall.cluster.store.peers import (
     DiskStatus,
     PeerStatus,
     ask_status,
-    awaits_leftovers,
     groups_that_need,
     groups_to_join,
+    has_last_copy,
     holds_all,
     keeps_out,
     may_learn_first,
     must_start_again,
     restarts_before,
-    stranded_groups,
 )
 from lanternfall.cluster.store.queries import until_level
 from lanternfall.cluster.store.rejoin import Admission
+from lanternfall.cluster.store.roster import Roster
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads
 from tests.cluster.store.test_replicas import write_log
 
@@ -155,18 +157,27 @@ def test_a_learner_goes_on_only_if_a_teacher_shows_its_last_entry(ends, expected
     assert must_start_again(me, [OPEN, OPEN], [{"a": each} for each in ends]) == expected
 
 
-LEFTOVERS = {
-    "a teacher waits for a learner that is past it": (teaching(2), [half_learned(3), BLANK], True),
-    "and then until that has given back": (teaching(2), [OWING, BLANK], True),
-    "but not for one that is behind": (teaching(3), [half_learned(2), BLANK], False),
-    "a founder waits too": (BLANK, [OWING, BLANK], True),
-    "a majority does not, since that peer waits for it": (teaching(2), [OWING, OPEN], False),
+def with_a_stream(status: PeerStatus) -> PeerStatus:
+    return replace(status, positions={"stream": status.positions[META_GROUP]})
+
+
+LAST_COPIES = {
+    "a learner is past its teacher": (
+        with_a_stream(half_learned(3)),
+        [with_a_stream(teaching(2)), BLANK],
+        True,
+    ),
+    "it is behind": (with_a_stream(half_learned(2)), [with_a_stream(teaching(3)), BLANK], False),
+    "it has no teacher": (with_a_stream(half_learned(3)), [BLANK, BLANK], True),
+    "it was only founding a store": (half_learned(3), [BLANK, BLANK], False),
+    "it has set data aside, and no other disk has any": (OWING, [BLANK, BLANK], True),
+    "it has set data aside, and has a teacher": (OWING, [teaching(2), BLANK], False),
 }
 
 
-@pytest.mark.parametrize(("me", "peers", "expected"), LEFTOVERS.values(), ids=LEFTOVERS)
-def test_clients_are_kept_out_while_a_peer_may_have_the_last_copy(me, peers, expected):
-    assert awaits_leftovers(me, peers) == expected
+@pytest.mark.parametrize(("node", "others", "expected"), LAST_COPIES.values(), ids=LAST_COPIES)
+def test_who_may_have_the_last_copy(node, others, expected):
+    assert has_last_copy(node, others, []) == expected
 
 
 WHOLE, SUSPECT = LogPosition(True, 1, 5), LogPosition(False, 1, 5)
@@ -200,17 +211,6 @@ def test_a_node_joins_running_peers_only_if_they_cannot_lead_and_have_nothing_th
     assert not groups_that_need(copying, [{}, {}])
     assert groups_that_need({"a": LogPosition()}, [{}, {}]) == {"a"}
     assert not groups_that_need({"a": LogPosition()}, [mine, {}])
-
-
-def test_a_vote_is_lent_only_to_the_latest_log_of_a_group_that_no_majority_has():
-    earlier, later = LogPosition(True, 1, 3), LogPosition(True, 1, 4)
-    logs = {"w": {"a": later, "b": later}, "x": {"a": earlier, "b": later}, "y": {"b": later}, "z": {}}
-    assert stranded_groups(logs) == {"a": {"w"}}
-
-
-@pytest.mark.parametrize("latest", [LogPosition(True, 1, 3), LogPosition()], ids=["equal logs", "no logs"])
-def test_a_vote_is_lent_to_all_that_tie_since_each_region_knows_them_by_other_addresses(latest):
-    assert stranded_groups({"w": {"a": latest}, "x": {"a": latest}, "y": {}, "z": {}}) == {"a": {"w", "x"}}
 
 
 def test_restricted_servers_take_turns_to_restart_only_if_they_need_each_other():
@@ -264,7 +264,7 @@ async def waiting(
 
     def greet(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         peer = peers[taken.index(writer.get_extra_info("sockname")[1]) - 1]
-        writer.write(bytes(peer))
+        writer.write(bytes(replace(peer, roster=Roster(tuple(places[:3])))))
         writer.close()
         asked[0] += 1
 
@@ -278,8 +278,10 @@ async def waiting(
         site = StoreSite("store", 0, places[:3], places[3:], LOOPBACK, taken[0], taken[3], disk, b"secret")
         node = Admission(site)
         if me:
-            node.me, node.examine = me, lambda: asyncio.sleep(reading_s)
-        admitting, has_listened.site = asyncio.create_task(node.run()), site
+            for field in me.__struct_fields__:
+                setattr(node.me, field, copy(getattr(me, field)))
+            node.examine = lambda: asyncio.sleep(reading_s)
+        admitting, has_listened.site, has_listened.me = asyncio.create_task(node.run()), site, node.me
         try:
             yield has_listened
         finally:
@@ -305,8 +307,9 @@ async def test_a_restored_node_is_not_let_in_together_with_one_that_was_down_for
 
 @pytest.mark.live
 async def test_a_blank_node_stops_learning_while_a_peer_is_old(tmp_path):
-    me, peers = PeerStatus(DiskStatus.BLANK), [RUNNING, BLANK]
-    async with waiting(tmp_path, me, peers) as has_listened:
+    peers = [RUNNING, BLANK]
+    async with waiting(tmp_path, BLANK, peers) as has_listened:
+        me = has_listened.me
         await until((tmp_path / "jetstream").exists)
         assert replace(PeerStatus.parse(bytes(me)), waits_for="") == LEARNING
         peers[1] = MONDAY
@@ -324,16 +327,30 @@ async def test_a_node_answers_on_its_port_while_it_reads_its_disk(tmp_path):
         assert status == old(1)
 
 
-@pytest.mark.live
-@pytest.mark.parametrize("began_empty", [True, False])
-async def test_a_founder_sets_aside_only_what_it_was_learning(tmp_path, began_empty):
-    if began_empty:
-        note_learning(tmp_path)
-    (tmp_path / "jetstream").mkdir()
-    (tmp_path / "jetstream/data").touch()
-    note_learning(tmp_path)
+@pytest.mark.parametrize("seal", [b"learning", None], ids=["it was learning", "it has lost its seal"])
+async def test_no_store_is_founded_over_a_blank_disks_writes(tmp_path, seal):
     write_log(tmp_path, [(1, b"log.1")])
+    if seal:
+        (tmp_path / "sealed").write_bytes(seal)
     async with waiting(tmp_path, None, [BLANK, BLANK]) as has_listened:
         await has_listened()
-        await until(lambda: (tmp_path / "jetstream/data").exists() != began_empty)
-    assert len(list(tmp_path.glob("half-learned-*/data"))) == began_empty
+        assert "store may have the last copy" in has_listened.me.explanation
+    assert (tmp_path / "jetstream/$SYS/_js_/group").exists() and not (tmp_path / "nats.conf").exists()
+
+
+async def test_a_slow_node_joins_a_group_that_its_peers_named_before_they_opened(tmp_path, monkeypatch):
+    earlier, later = LogPosition(True, 1, 3), LogPosition(True, 1, 4)
+    logs = {META_GROUP: later, "a": later, "b": later}
+    rest = [
+        PeerStatus(DiskStatus.BLANK, 1),
+        PeerStatus(DiskStatus.OLD, 3, {META_GROUP: earlier}, has_compared=True),
+    ]
+    closed = [PeerStatus(DiskStatus.OLD, rank, logs, has_compared=True) for rank in (0, 2)]
+    opened = [PeerStatus(DiskStatus.RUNNING, server_name=name) for name in ("first", "second")]
+    monkeypatch.setattr(rejoin, "commit_to_all", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(StoreSite, "connection_to", lambda *_: Mock(kept=nullcontext))
+    node = Admission(StoreSite("me", 4, list("abcde"), [], "", 0, 0, tmp_path, b""))
+    node.me.disk_status, node.me.positions = DiskStatus.OLD, {META_GROUP: later}
+    node._survey.hear_all = AsyncMock(side_effect=[closed + rest, opened + rest])
+    assert await asyncio.wait_for(node._rejoin(), 30)
+    assert node.me.joined == logs.keys()

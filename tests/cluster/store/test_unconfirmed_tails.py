@@ -21,7 +21,6 @@ from lanternfall.cluster.store.peers import superseded_from
 from lanternfall.runtime.store import StoreConnection
 from lanternfall_lab.emulation.events import Partition
 from tests.cluster.live import small_fleet
-from tests.cluster.store.test_empty_logs import leader_of_log
 from tests.cluster.store.test_last_copies import Store
 from tests.cluster.store.test_store import patiently
 
@@ -75,7 +74,7 @@ async def test_another_disk_may_be_replaced_soon_after_a_leader_was_cut_off(star
     store = Store(cluster := start_cluster(small_fleet()))
     await store.append(range(1))
     store.until_all_hold(range(1))
-    deposed = await leader_of_log(store)
+    deposed = await store.leader_of_log()
     async with store.at(deposed) as cut_off, store.at(deposed - 1) as other:
         await store.append(range(1, 2), node=deposed)
         await patiently(cut_off.ask, "log.0", b"")
@@ -99,7 +98,7 @@ async def test_a_leader_that_was_cut_off_confirms_writes_when_it_is_back_and_ano
     store = Store(cluster := start_cluster(small_fleet()))
     await store.append(range(1))
     store.until_all_hold(range(1))
-    deposed = await leader_of_log(store)
+    deposed = await store.leader_of_log()
     async with store.at(deposed) as cut_off, store.at(deposed - 1) as other:
         await store.append(range(1, 2), node=deposed)
         await patiently(cut_off.ask, "log.0", b"")

@@ -59,7 +59,8 @@ from lanternfall.cluster.manifest import (
 from lanternfall.cluster.pods import vllm_pod
 from lanternfall.cluster.roles import check_up_can_run, find_emulation, run_core, run_node
 from lanternfall.cluster.settings.fleet_file import FleetFile, publish_when_possible
-from lanternfall.cluster.store.disk import require_capacity, vouch_if_all_new
+from lanternfall.cluster.store import seed
+from lanternfall.cluster.store.disk import mark_if_all_new, require_capacity
 from lanternfall.cluster.store.placement import note_count
 from lanternfall.cluster.store.server import store_admin, stores_served_by
 from lanternfall.config.errors import InputError
@@ -277,7 +278,9 @@ class Machine:
         # A store node that finds its link emulator closed waits a second to try again.
         await self._until_ready()
         if len(setup.layout.hosts) == 1:
-            vouch_if_all_new([setup.directory("disks", store.name) for store in setup.layout.stores])
+            disks = [setup.directory("disks", store.name) for store in setup.layout.stores]
+            if not any(map(seed.is_present, disks)):
+                mark_if_all_new(disks)
         for spec in reversed(mine):  # Each store dials those after it.
             if spec.role == "store":
                 supervisor.start(spec)

@@ -1,7 +1,12 @@
 """Runs a node of the store: a NATS server, which is started only once its vote can do no harm.
 
-`disk` reads what the node has stored, and `replicas` compares that with another node's. `rejoin` keeps the node out
-of elections until that is safe, by what its `peers` say and by its `queries` to them, and `salvage` gives back what
-only a discarded copy had. `server` is NATS itself. It is ended by `watchdog` when the disk refuses a write, and by
-`keeper` when the disk has lost one. `monitor` answers for its health.
+`start` is the way in. `disk` reads what the node has stored, and `replicas` has the rule for what counts as lost.
+`rejoin` keeps the node out of elections until that is safe: it takes a `survey` of its `peers`, makes a
+`comparison` with their `reports`, and sends `queries` to the store, while `waiting_port` answers theirs. A blank
+disk goes through `learning`. Data that was set aside stays among the `leftovers` until it is known to be kept
+elsewhere.
+
+`server` is NATS itself, and `streams` lists what it holds. It is ended by `watchdog` when the disk refuses a write,
+and by `keeper` when the disk has lost one. `pacer` holds its routes to a `quota`, and `monitor` answers for its
+health.
 """

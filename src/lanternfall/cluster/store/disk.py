@@ -5,8 +5,7 @@ describes the disk, for `rejoin` to compare with the other nodes, and never look
 way to ask a stopped node, so its files are parsed here. `tests/cluster/store/test_disk.py` checks that against what
 the installed server writes.
 
-A node that has caught up writes the file `sealed`. Without it, the disk counts as blank. The file `vouched` says
-that an operator, or `up` on a new store, knows the disk to be current, so that the node need not wait.
+A node that has caught up writes the file `sealed`, with the store's id. Without it, the disk counts as blank.
 
 A disk that could never hold the request log is refused at the start. One that is full for now is waited for,
 since a server that was started on it would fail again at its first write.
@@ -30,6 +29,7 @@ from typing import NamedTuple
 import msgspec
 
 from lanternfall.cluster.store import s2
+from lanternfall.cluster.store.monitor import SET_ASIDE_LABELS
 from lanternfall.config.errors import InputError
 from lanternfall.native.highway import highway_hash
 from lanternfall.runtime.process import read_if_present, write_atomically
@@ -39,7 +39,8 @@ log = logging.getLogger(__name__)
 
 META_GROUP = "_meta_"  # The Raft group that lists the streams. Each stream has another.
 
-_SEAL, _VOUCHER, _DATA = "sealed", "vouched", "jetstream"
+_SEAL, _DATA = "sealed", "jetstream"
+_NEW = "new"  # `up` has seen that every disk of the store is empty. It holds the first era.
 _GROUPS, _STREAMS = "$SYS/_js_", "$G/streams"
 _TERM = "tav.idx"  # In a group's folder: the latest term that it knows of, and its vote in that term.
 _SEAL_VERSION = 1
@@ -292,12 +293,6 @@ def intact_in(path: Path, content: memoryview, *, past_damage: bool = False) -> 
         at = following.start()
 
 
-def first_seq_in(path: Path) -> int:
-    """Unverified, and 0 if the file is empty."""
-    with path.open("rb") as file:
-        return int(_RECORD.unpack(file.read(_RECORD.size).ljust(_RECORD.size, b"\0"))[1]) & ~_NOT_A_MESSAGE
-
-
 def _is_intact(key: bytes, record: Record) -> bool:
     """The checksum covers a deletion's flag, but not where the headers end."""
     if record.headers and record.headers.find(b"\r\n\r\n") != len(record.headers) - 4:
@@ -432,8 +427,7 @@ def is_sealed(disk: Path) -> bool:
 
 
 def seal(disk: Path) -> None:
-    """Marks the disk as caught up. It removes `vouched`, so that no snapshot of a running node holds that."""
-    (disk / _VOUCHER).unlink(missing_ok=True)
+    """Marks the disk as caught up."""
     damage_note(disk).unlink(missing_ok=True)
     (disk / _DATA).mkdir(mode=0o700, exist_ok=True)
     stamp(disk)
@@ -451,12 +445,17 @@ def store_id(disk: Path) -> str:
 
     The data's own word comes first, since a backup of it may have been put beside another store's seal.
     """
-    if config := read_config(disk / _DATA / _STREAMS / FOUNDING_TABLE):
-        return store_id_in(msgspec.json.decode(config))
+    if found := id_in(disk / _DATA):
+        return found
     with suppress(ValueError, msgspec.DecodeError):  # The seal of an earlier release holds only a date.
         if is_sealed(disk):
             return msgspec.json.decode(read_if_present(disk / _SEAL) or b"", type=_Seal).store_id
     return ""
+
+
+def id_in(data: Path) -> str:
+    config = read_config(data / _STREAMS / FOUNDING_TABLE)
+    return store_id_in(msgspec.json.decode(config)) if config else ""
 
 
 def damage_note(disk: Path) -> Path:
@@ -464,32 +463,21 @@ def damage_note(disk: Path) -> Path:
     return disk / "unreadable"
 
 
-def is_vouched_for(disk: Path) -> bool:
-    return (disk / _VOUCHER).exists()
-
-
-def drop_old_voucher(disk: Path) -> None:
-    """A `vouched` file that was left beside a server's data says nothing of what has happened to the disk since.
-
-    Nor does it once that data has been moved or erased. Only `up` vouches for an empty disk, and it names an era.
-    """
-    if has_data(disk) or not (read_if_present(disk / _VOUCHER) or b"").isdigit():
-        (disk / _VOUCHER).unlink(missing_ok=True)
-
-
-def vouch_if_all_new(disks: list[Path]) -> None:
-    """Whoever sees every disk of a new store can spare its nodes the seconds that it takes them to agree."""
+def mark_if_all_new(disks: list[Path]) -> None:
+    """Spares the nodes of a new store the seconds that it takes them to agree that it is new."""
     if not any(has_data(disk) or leftovers(disk) for disk in disks):
         era = current_era()
         for disk in disks:
-            (disk / _VOUCHER).write_text(str(era))
+            (disk / _NEW).write_text(str(era))
 
 
-def found_if_vouched_for(disk: Path) -> int:
-    """Gives the new store's era, or 0 if it is not new."""
-    if not (voucher := read_if_present(disk / _VOUCHER) or b"").isdigit():
+def found_if_new(disk: Path) -> int:
+    """Returns the new store's era, or 0 if it is not new. The mark counts once, so no backup holds it."""
+    mark = read_if_present(disk / _NEW) or b""
+    (disk / _NEW).unlink(missing_ok=True)
+    if has_data(disk) or leftovers(disk) or not mark.isdigit():
         return 0
-    found_in(disk, era := min(int(voucher), current_era()))
+    found_in(disk, era := min(int(mark), current_era()))
     return era
 
 
@@ -515,15 +503,9 @@ def set_aside(disk: Path, label: str) -> None:
     damage_note(disk).unlink(missing_ok=True)
 
 
-def link_aside(disk: Path) -> None:
-    """Keeps the data's files among the leftovers too, in case NATS deletes them. It does so only once."""
-    with suppress(OSError):
-        shutil.copytree(disk / _DATA, disk / "damaged-0", copy_function=os.link)
-
-
 def leftovers(disk: Path) -> list[str]:
     """The data that has been set aside, and may hold the last copy of something."""
-    return sorted(path.name for label in ("damaged", "half-learned") for path in disk.glob(f"{label}-*"))
+    return sorted(path.name for label in SET_ASIDE_LABELS for path in disk.glob(f"{label}-*"))
 
 
 def lift_nested_leftovers(disk: Path) -> None:

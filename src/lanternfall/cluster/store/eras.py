@@ -1,14 +1,15 @@
 """How far the store's logs went when each era began, which gives away a disk of a history that it has left.
 
-A store that is restored or made anew begins an era. A disk of an earlier era that goes further than every disk did
-at that moment has writes which the store has gone on without. Raft's logs show that only until they are compacted,
-and messages only until they are replaced, so each node keeps a note, and gets from its peers those that it lacks.
+A store begins an era whenever it starts from cold, since all of its disks may have been rolled back, and it would
+then keep its id. A disk of an earlier era that goes further than every disk did at that moment has writes which
+the store has gone on without. Raft's logs show that only until they are compacted, and messages only until they are
+replaced, so each node keeps a note, and gets from its peers those that it lacks.
 
 A note that is wrong costs a copy, and only to a disk that has missed an era.
 """
 
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,7 +22,7 @@ MAX_ERAS = 1000  # Each note is under a kilobyte, and all must fit in one messag
 _FILE, _CRC_BYTES = "eras", 4
 
 Logs = dict[str, LogPosition]  # By Raft group.
-Notes = dict[int, Logs]  # By era: the furthest that any log went before it. Under minus an era: see `amend`.
+Notes = dict[int, Logs]  # By era: the furthest that any log went before it.
 
 
 def era_of(logs: Logs) -> int:
@@ -39,7 +40,7 @@ def read(root: Path) -> Notes:
 
 def add(root: Path, notes: Notes) -> None:
     if notes:
-        latest = dict(sorted((read(root) | notes).items(), key=lambda note: abs(note[0]))[-MAX_ERAS:])
+        latest = dict(sorted((read(root) | notes).items())[-MAX_ERAS:])
         write_if_room(root / _FILE, _with_crc(msgspec.msgpack.encode(latest)), durably=True)
 
 
@@ -47,22 +48,9 @@ def begin(root: Path, era: int, everyone: Iterable[Logs]) -> None:
     add(root, {era: _furthest(everyone)})
 
 
-def amend(root: Path, noted: Iterable[int], voters: Sequence[Logs], nodes: int) -> None:
-    """A node that is vouched for alone notes only its own logs, but the era goes on from its first leader's.
-
-    If most nodes vote and none of them has reached an era, it has confirmed nothing, and what they have is kept.
-    That is a note of its own, since peers ask only for those that they lack.
-    """
-    if 2 * sum(META_GROUP in logs for logs in voters) > nodes:
-        ends = _furthest(voters)
-        reached = max((each.era for each in ends.values()), default=0)
-        add(root, {-era: ends for era in noted if era > reached})
-
-
 def left_at(logs: Logs, theirs: Logs, their_notes: Notes) -> Logs | None:
     """The note from where their history parted from that of `logs`, if it has."""
-    for era, noted in sorted(their_notes.items()):
-        ends = _furthest([noted, their_notes.get(-era, {})])
+    for era, ends in sorted(their_notes.items()):
         if era_of(logs) < era <= era_of(theirs) and any(
             each.era < era and each.is_past(ends.get(group, LogPosition())) for group, each in logs.items()
         ):

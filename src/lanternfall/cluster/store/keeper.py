@@ -14,172 +14,33 @@ import shutil
 import signal
 import time
 from collections.abc import Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
 import msgspec
-from msgspec import Struct
 from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
-from nats.errors import NoRespondersError
 
 from lanternfall.cluster.local.supervisor import die_with
-from lanternfall.cluster.store import disk, eras, salvage
-from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out, superseded_from
+from lanternfall.cluster.store import disk, eras, leftovers, quota
+from lanternfall.cluster.store.peers import PeerStatus, ask_status, keeps_out
 from lanternfall.cluster.store.queries import add_copies, step_down_if_mute, until_level
-from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
-from lanternfall.cluster.store.roster import Roster, read_roster
+from lanternfall.cluster.store.replicas import Reader, Replica, streams_lacking
+from lanternfall.cluster.store.reports import WITH_LOGS, Report, add_logs, subject_of, superseded_tails
+from lanternfall.cluster.store.roster import read_roster
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads, lifelines
 from lanternfall.cluster.store.streams import open_all
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import DISK_SIZES, StoreAway
-from lanternfall.runtime.tls import key_for
 
 _LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
 _CPU_SHARE = 0.1
 _EXCHANGE_S, _EXCHANGE_BYTES_PER_S = 2.0, 10_000
-_STARTING_S, _ANSWER_S, _BEHIND_S = 2.0, 15.0, 3.0
+_BEHIND_S = 3.0
+_FIRST_SWEEP_S, _LAST_SWEEP_S = 2.0, 3600.0
 _ASKING_S, _TWIN_LOOKS = 5.0, 30
-_EVERY_KEEPER, _WITH_LOGS = "replicas.all", b"logs"
-
-
-class Report(Struct):
-    name: str = ""
-    replicas: Replicas = {}
-    roster: Roster = Roster()  # Only to one who asks this keeper alone.
-    logs: dict[str, disk.LogPosition] = {}  # If asked: by Raft group.
-    term_starts: dict[str, dict[int, int]] = {}  # The same.
-    term_ends: dict[str, dict[int, int]] = {}
-    dates: dict[str, tuple[int, int]] = {}  # See `Reader.dates_up_to`.
-    notes: eras.Notes = {}  # With its logs, or to a keeper that lacks them.
-    # From a node that waits, and votes on the list of streams. Its `logs` are those of its start.
-    logs_now: dict[str, disk.LogPosition] = {}
-
-
-def add_logs(report: Report, root: Path, reader: Reader, seqs: dict[str, int]) -> None:
-    """As they are now, to a report whose replicas have just been read."""
-    report.notes, report.dates = eras.read(root), reader.dates_up_to(seqs)
-    last_seqs = {name: replica.last_seq for name, replica in report.replicas.items()}
-    positions = disk.read_positions(root, last_seqs)
-    report.term_starts, report.term_ends = disk.term_starts(root), disk.term_ends(root)
-    in_use = disk.groups_of(root, set(last_seqs))
-    report.logs = {group: each for group, each in positions.items() if each.last_index or group in in_use}
-
-
-async def ask(
-    site: StoreSite, address: str, name: str, *, with_logs: bool = False, seqs: dict[str, int] | None = None
-) -> Report:
-    """An empty report if that node has no keeper, as under 0.2.0."""
-    connection = site.connection_to([address])
-    question = (_WITH_LOGS + msgspec.msgpack.encode(seqs or {})) * with_logs
-    async with connection.kept():
-        while not connection.is_up:
-            await rest(_POLL_S)
-        for _ in range(round(_STARTING_S / _POLL_S)):
-            with suppress(NoRespondersError):
-                reply = await connection.client.request(_subject(name), question, _ANSWER_S)
-                return msgspec.msgpack.decode(reply.data, type=Report)
-            await rest(_POLL_S)
-    return Report()
-
-
-def report_request(site: StoreSite) -> bytes:
-    """For a closed node's own port. A line of numbers follows."""
-    return f"{key_for('store-replicas', site.secret)}?\n".encode()
-
-
-async def ask_closed(site: StoreSite, address: str, seqs: dict[str, int]) -> Report | None:
-    """A node that is not open has no keeper, and answers for itself. `None` if it could not be asked."""
-    with suppress(OSError, msgspec.DecodeError):
-        async with asyncio.timeout(_ANSWER_S):
-            reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
-            with closing(writer):
-                await reader.readline()
-                writer.write(report_request(site) + msgspec.json.encode(seqs) + b"\n")
-                answer = await reader.read()  # 0.2.0 gives none.
-                return msgspec.json.decode(answer or b"{}", type=Report)
-    return None
-
-
-async def reports_with_logs(site: StoreSite, seqs: dict[str, int] | None = None) -> list[Report]:
-    """Of the peers that are open, and answer."""
-
-    async def report_of(address: str) -> Report:
-        with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
-            async with asyncio.timeout(_ANSWER_S):
-                if (peer := await ask_status(address)) and peer.server_name:
-                    return await ask(site, address, peer.server_name, with_logs=True, seqs=seqs)
-        return Report()
-
-    return [report for report in await asyncio.gather(*map(report_of, site.peers)) if report.name]
-
-
-def has_other_dates(reader: Reader, theirs: dict[str, tuple[int, int]]) -> bool:
-    """Whether a peer has another message under one of this disk's numbers. No one history has both."""
-    mine = reader.dates_up_to({name: seq for name, (seq, _) in theirs.items()})
-    return any(seq == theirs[name][0] and at_ns != theirs[name][1] for name, (seq, at_ns) in mine.items())
-
-
-def has_left(report: Report, logs: eras.Logs, reader: Reader) -> bool:
-    """Whether that peer's history and this disk's have parted. Dates tell where a note is missing."""
-    is_noted = eras.left_at(logs, report.logs, report.notes) is not None
-    return is_noted or has_other_dates(reader, report.dates)
-
-
-def has_what_they_never_had(
-    replicas: Replicas,
-    logs: dict[str, disk.LogPosition],
-    reader: Reader,
-    reports: Sequence[Report],
-    peers: int,
-) -> bool:
-    """For the streams and groups in which those peers have just committed without this node.
-
-    Its disk may be of a history that the store has left, by being restored or made anew. A needless doubt costs
-    only a copy.
-    """
-    if any(has_other_dates(reader, report.dates) for report in reports):
-        return True
-    if 2 * len(reports) < peers:  # None of these need have been among those that committed.
-        return False
-    for group, position in logs.items():
-        if all(position.is_past(report.logs.get(group, disk.LogPosition())) for report in reports):
-            return True
-    return len(reports) > 1 and any(
-        all(
-            (theirs := report.replicas.get(name))
-            and (theirs.last_seq < replica.last_seq or theirs.lacks_any(replica))
-            for report in reports
-        )
-        for name, replica in replicas.items()
-    )
-
-
-def has_replaced_commits(root: Path, logs: dict[str, disk.LogPosition], reports: Sequence[Report]) -> bool:
-    """Whether a peer has a later term where this disk has a confirmed entry. No one history has both."""
-    committed = disk.committed_indexes(root)
-    return any(
-        (index := superseded_from(position, [report.term_starts.get(group, {}) for report in reports]))
-        and index <= committed.get(group, 0)
-        for group, position in logs.items()
-    )
-
-
-async def superseded_tails(site: StoreSite) -> dict[str, int]:
-    """By Raft group, where a long run of entries begins that a later leader has replaced. Open peers say so."""
-    tails = disk.long_tails(site.disk)
-    reports = await reports_with_logs(site) if tails else []
-    return {
-        group: index
-        for group, tail in tails.items()
-        if (index := superseded_from(tail, [report.term_starts.get(group, {}) for report in reports]))
-        and tail.last_index - index >= disk.LONG_TAIL
-    }
-
-
-def _subject(name: str) -> str:
-    return f"replicas.{key_digest(name.encode())}"
+_EVERY_KEEPER = "replicas.all"
 
 
 def start(
@@ -268,6 +129,7 @@ class Keeper:
                 self._restart_if_replayed,
                 self._keep_every_stream_on_every_node,
                 self._open_streams,
+                self._follow_published_quota,
             )
             jobs = [group.create_task(chore()) for chore in chores]
             # After a crash NATS cuts each stream back to its snapshot, and replays the rest once there is a leader.
@@ -275,15 +137,26 @@ class Keeper:
             self._spoiled_at_start = self._reader.spoiled_files()
             if may_be_behind:
                 allow_direct_reads(self._site, self._server_pid)
-            jobs.append(group.create_task(self._give_back()))
+            jobs.append(group.create_task(self._sweep_leftovers()))
             await self._keep_looking()
             for job in jobs:
                 job.cancel()
 
-    async def _give_back(self) -> None:
-        """Only a node that was vouched for gets this far with data that it has set aside."""
-        if disk.leftovers(self._site.disk):
-            await salvage.give_back(self._connection, self._site.disk, self._reader.read())
+    async def _sweep_leftovers(self) -> None:
+        """Deletes the data that was set aside, once it is known to be kept elsewhere, and warns of the rest."""
+        wait_s = _FIRST_SWEEP_S
+        while disk.leftovers(self._site.disk):
+            with suppress(OSError):  # The server or the archiver may have removed a file that was being read.
+                kept = await asyncio.to_thread(leftovers.sweep, self._site.disk)
+                for folder, counts in kept.items():
+                    _say(leftovers.warning(self._site.disk / folder, counts))
+            await rest(wait_s)
+            wait_s = min(2 * wait_s, _LAST_SWEEP_S)
+
+    async def _follow_published_quota(self) -> None:
+        """Under `up` the links are those of the layout, and do not change."""
+        if self._site.is_by_hand:
+            await quota.follow_published(self._connection, self._site.disk)
 
     async def _open_streams(self) -> None:
         """Makes the streams that the store lacks, and stamps the disk with the store's id."""
@@ -425,8 +298,8 @@ class Keeper:
                 report.notes = {
                     era: ends for era, ends in eras.read(self._site.disk).items() if era not in known
                 }
-            if request.data.startswith(_WITH_LOGS):
-                seqs = msgspec.msgpack.decode(request.data.removeprefix(_WITH_LOGS), type=dict[str, int])
+            if request.data.startswith(WITH_LOGS):
+                seqs = msgspec.msgpack.decode(request.data.removeprefix(WITH_LOGS), type=dict[str, int])
                 add_logs(report, self._site.disk, self._reader, seqs)
             await request.respond(msgspec.msgpack.encode(report))
 
@@ -444,7 +317,7 @@ class Keeper:
         while True:
             with suppress(StoreAway, NatsError, OSError):
                 client = self._connection.client
-                for subject in (_EVERY_KEEPER, _subject(self._site.name)):
+                for subject in (_EVERY_KEEPER, subject_of(self._site.name)):
                     await client.subscribe(subject, cb=answer)
                 await client.subscribe(f"{DISK_SIZES}.{self._site.rank}", cb=tell_size)
                 inbox = await client.subscribe(client.new_inbox(), cb=hear)
@@ -457,11 +330,15 @@ class Keeper:
             await rest(_POLL_S)
 
     def _end_server(self, why: str, act: str = "stops") -> None:
-        line = f"This store node {act}, to start again and be compared with the others: {why}\n"
-        with suppress(OSError):
-            os.write(2, line.encode())
+        _say(f"This store node {act}, to start again and be compared with the others: {why}")
         if os.getppid() == self._server_pid:
             os.kill(self._server_pid, signal.SIGKILL)
             os.kill(
                 self._server_pid, signal.SIGTERM
             )  # A container's first process is immune to that SIGKILL.
+
+
+def _say(line: str) -> None:
+    """Writes to the server's log."""
+    with suppress(OSError):
+        os.write(2, f"{line}\n".encode())

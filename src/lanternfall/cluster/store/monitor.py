@@ -1,7 +1,8 @@
-"""Answers `/healthz` in place of NATS's monitor, which listens on loopback alone.
+"""Answers `/healthz` in place of NATS's monitor, which listens on loopback alone, and `/metrics`.
 
-That asks for no key, tells a great deal, and holds over a megabyte for each caller, however many there are. Here
-a few may stay, with a few kilobytes each, and the oldest makes way. NATS is asked one question at a time.
+NATS's monitor asks for no key, tells a great deal, and holds over a megabyte for each caller, however many there
+are. Here a few may stay, with a few kilobytes each, and the oldest makes way. NATS is asked one question at a
+time.
 
 Like `watchdog`, this runs as a script, in an interpreter of its own that imports nothing else of ours.
 """
@@ -11,8 +12,14 @@ import signal
 import socket
 import sys
 from contextlib import closing, suppress
+from pathlib import Path
 
 MAX_CALLERS = 64
+SET_ASIDE_LABELS = "damaged", "half-learned"  # How the names of such folders begin.
+SET_ASIDE_METRIC = "lanternfall_store_set_aside_copies"
+SET_ASIDE_HELP = (
+    "Copies of the store's data that this node has set aside, and not yet found to be kept elsewhere."
+)
 _HEAD_BYTES, _STAY_S, _REUSE_S = 4096, 5.0, 0.1
 _NOT_FOUND, _UNAVAILABLE = (
     b"HTTP/1.0 %b\r\nContent-Length: 0\r\n\r\n" % status
@@ -27,7 +34,8 @@ def hang_up(writer: asyncio.StreamWriter) -> None:
 
 
 class Monitor:
-    def __init__(self, nats_port: int) -> None:
+    def __init__(self, nats_port: int, disk: Path) -> None:
+        self._disk = disk
         self._nats_port = nats_port
         self._callers: list[asyncio.StreamWriter] = []  # Oldest first.
         self._asking: asyncio.Task[bytes] | None = None
@@ -42,12 +50,20 @@ class Monitor:
         with suppress(OSError, EOFError, asyncio.LimitOverrunError):
             async with asyncio.timeout(_STAY_S):
                 head = await reader.readuntil(b"\r\n\r\n")
-                is_known = head.startswith((b"GET /healthz ", b"GET /healthz?"))
-                writer.write(await self._health(writer) if is_known else _NOT_FOUND)
+                if head.startswith((b"GET /healthz ", b"GET /healthz?")):
+                    writer.write(await self._health(writer))
+                else:
+                    writer.write(self._metrics() if head.startswith(b"GET /metrics ") else _NOT_FOUND)
                 writer.close()
                 await writer.wait_closed()
         hang_up(writer)
         self._callers = [each for each in self._callers if each is not writer]
+
+    def _metrics(self) -> bytes:
+        count = sum(len(list(self._disk.glob(f"{label}-*"))) for label in SET_ASIDE_LABELS)
+        name = SET_ASIDE_METRIC
+        body = f"# HELP {name} {SET_ASIDE_HELP}\n# TYPE {name} gauge\n{name} {count}\n"
+        return f"HTTP/1.0 200 OK\r\nContent-Type: text/plain; version=0.0.4\r\n\r\n{body}".encode()
 
     async def _health(self, caller: asyncio.StreamWriter) -> bytes:
         """A caller that has made way waits no more, or a server that is slow would let them pile up."""
@@ -76,4 +92,4 @@ if __name__ == "__main__":
         signal.SIGHUP,
     ):  # If it ended first, it would kill the server.
         signal.signal(number, signal.SIG_IGN)
-    asyncio.run(Monitor(int(sys.argv[1])).serve(socket.socket(fileno=sys.stdin.fileno())))
+    asyncio.run(Monitor(int(sys.argv[1]), Path(sys.argv[2])).serve(socket.socket(fileno=sys.stdin.fileno())))

@@ -9,10 +9,10 @@ from collections.abc import Collection, Sequence
 from contextlib import closing, suppress
 from enum import StrEnum
 from statistics import median_high
-from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lanternfall.cluster.store.disk import META_GROUP, LogPosition
 from lanternfall.cluster.store.roster import Roster
@@ -38,7 +38,8 @@ class PeerStatus(Struct):
     has_compared: bool = False
     joined: set[str] = set()  # The groups in which it may already be voting.
     is_learning: bool = False  # A blank node, while its restricted server runs and so may vote.
-    has_leftovers: bool = False  # It has set data aside, and has yet to give back what only that had.
+    has_leftovers: bool = False  # It has set messages aside, which no store is yet known to have.
+    has_seed: bool = False  # `store restore` has written to its disk, and it has yet to found the new store.
     waits_for: str = ""  # For an operator.
     absent: list[str] = []  # The same: the peers that do not answer it.
     server_name: str = ""  # Only from a server that is open to clients.
@@ -61,6 +62,11 @@ class PeerStatus(Struct):
             self.waits_for = what
             log.info("waiting for %s", what)
 
+    def wait_for_operator(self, why: str) -> None:
+        if (what := f"an operator to run `lanternfall store restore`, since {why}") != self.waits_for:
+            self.waits_for = what
+            log.error("waiting for %s", what)
+
     def note_absent(self, addresses: list[str]) -> None:
         if addresses and addresses != self.absent:
             log.warning("no answer from the store node at %s", ", ".join(addresses))
@@ -76,21 +82,14 @@ class PeerStatus(Struct):
         return self.disk_status == DiskStatus.RUNNING
 
     @property
-    def votes_on_streams(self) -> bool:
-        """Whether it waits with a disk that looked whole, and has joined the group that lists the streams."""
-        is_whole = all(each.looks_whole for each in self.logs.values())
-        return self.disk_status == DiskStatus.OLD and META_GROUP in self.joined and is_whole
-
-    @property
     def logs(self) -> dict[str, LogPosition]:
         """The positions that are not empty."""
         return {group: each for group, each in self.positions.items() if each.last_index}
 
-    def may_know_more_than(self, other: "PeerStatus") -> bool:
-        return self.has_leftovers or any(
-            position.is_past(other.positions.get(group, LogPosition()))
-            for group, position in self.positions.items()
-        )
+    def forget_data(self) -> None:
+        """Call once its data has been set aside."""
+        self.positions = {}
+        self.roster = Roster(self.roster.addresses)
 
     def mark_suspect(self, groups: set[str]) -> None:
         for group in groups & self.positions.keys():
@@ -103,16 +102,6 @@ class PeerStatus(Struct):
             self.positions.get(META_GROUP, LogPosition()),
             self.rank,
         )
-
-
-class Loan(NamedTuple):
-    """Of a waiting node's vote. Peers are named by their addresses."""
-
-    stranded: set[str]  # The Raft groups that need it.
-    holders: set[str]  # Of their latest logs.
-    teachers: set[str]  # They have the latest list of streams. Any other, if elected, could delete one.
-    running: set[str]
-    groups: set[str]  # All that any node has.
 
 
 def known_groups(*statuses: PeerStatus) -> set[str]:
@@ -154,76 +143,6 @@ def groups_that_need(mine: dict[str, LogPosition], running: Sequence[dict[str, L
 
     whole_or_empty = (group for group, each in mine.items() if each.looks_whole or not each.last_index)
     return set(filter(is_needed, whole_or_empty))
-
-
-def stand_in_for_running(me: PeerStatus, peers: Collection[PeerStatus]) -> list[PeerStatus]:
-    """The waiting peers that count for a loan where too few run, since they may need this vote before they can.
-
-    They vote on the list of streams and this node does not, so two never lend to each other.
-    """
-    is_outside = me.disk_status == DiskStatus.OLD and META_GROUP not in me.joined
-    are_few = 2 * sum(peer.runs for peer in peers) <= len(peers)
-    return [peer for peer in peers if peer.votes_on_streams] if is_outside and are_few else []
-
-
-def may_need_a_lender(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
-    """Whether enough nodes vote, and the logs of the rest are known. One may stay closed until it is lent to."""
-    voters = sum(peer.runs for peer in peers) + len(stand_in_for_running(me, peers))
-    return 2 * voters > len(peers) and all(
-        each.has_compared for each in (me, *peers) if each.disk_status == DiskStatus.OLD
-    )
-
-
-def may_have_to_lend(peer: PeerStatus, groups: set[str]) -> bool:
-    """Whether it waits, and has no log to vote with in one of them."""
-    return peer.disk_status == DiskStatus.BLANK or (
-        peer.disk_status == DiskStatus.OLD and not groups <= peer.logs.keys()
-    )
-
-
-def latest_in(group: str, logs: dict[str, dict[str, LogPosition]]) -> set[str]:
-    """The peers with its latest log, though that be empty. No tie is broken, since a winner may need every vote."""
-    held = {peer: positions[group] for peer, positions in logs.items() if group in positions}
-    return {peer for peer in held if held[peer] == max(held.values())}
-
-
-def stranded_groups(logs: dict[str, dict[str, LogPosition]]) -> dict[str, set[str]]:
-    """Those of which no majority has any log, each with the peers that have the latest. `logs` are every peer's."""
-    return {
-        group: latest_in(group, logs)
-        for group in set().union(*logs.values())
-        if 2 * sum(bool(each.get(group, LogPosition()).last_index) for each in logs.values()) <= len(logs)
-    }
-
-
-def choose_loan(
-    me: PeerStatus, peers: dict[str, PeerStatus], running: dict[str, dict[str, LogPosition]]
-) -> Loan | None:
-    """`peers` are all of them, and `running` has the present logs of those that count. Both are by address."""
-    stand_ins = stand_in_for_running(me, peers.values())
-    if any((peer.runs or peer in stand_ins) and at not in running for at, peer in peers.items()):
-        return None
-    logs = {at: running.get(at) or peer.logs for at, peer in peers.items()}
-
-    def may_follow(group: str, holders: set[str]) -> bool:
-        if me.disk_status != DiskStatus.OLD or group not in me.positions:
-            return True
-        mine, theirs = me.positions[group], logs[min(holders)][group]
-        return group not in me.joined and (not mine.last_index or (mine.looks_whole and mine <= theirs))
-
-    def voters_in(group: str) -> set[str]:
-        return {at for at in running if peers[at].disk_status != DiskStatus.OLD or group in peers[at].joined}
-
-    holders = {
-        group: holding
-        for group, latest in stranded_groups(logs).items()
-        if (holding := latest & voters_in(group)) and may_follow(group, holding)
-    }
-    if not (holders and (teachers := latest_in(META_GROUP, logs) & running.keys())):
-        return None
-    chosen = holders[min(holders)]
-    stranded = {group for group in holders if holders[group] >= chosen}
-    return Loan(stranded, chosen, teachers, set(running), known_groups(me).union(*logs.values()))
 
 
 def restarts_before(peer: PeerStatus, me: PeerStatus) -> bool:
@@ -297,6 +216,18 @@ def must_start_again(
     return not all(is_held(group, mine) for group, mine in me.logs.items())
 
 
+def has_last_copy(
+    node: PeerStatus, others: Sequence[PeerStatus], open_ends: Sequence[dict[str, dict[int, int]]]
+) -> bool:
+    """Whether that node is blank, and yet may have a write that no disk which can teach has."""
+    if node.disk_status != DiskStatus.BLANK:
+        return False
+    if node.has_leftovers and all(each.disk_status == DiskStatus.BLANK for each in others):
+        return True
+    streams = {group: each for group, each in node.positions.items() if group != META_GROUP}
+    return must_start_again(replace(node, positions=streams), others, open_ends)
+
+
 def terms_of_learners(peers: Sequence[PeerStatus], groups: Collection[str]) -> dict[str, int]:
     """The latest in each group. Disks that were restored must not use them again, or logs could not be compared."""
     logs = [peer.positions for peer in peers if peer.disk_status == DiskStatus.BLANK]
@@ -327,27 +258,6 @@ def groups_gone_on(theirs: dict[str, LogPosition], everyone: Sequence[dict[str, 
     if META_GROUP not in theirs or not has_gone_on(META_GROUP):
         return set()
     return set(filter(has_gone_on, set().union(*everyone)))
-
-
-def most_run(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
-    return 2 * sum(status.disk_status == DiskStatus.RUNNING for status in (me, *peers)) > len(peers)
-
-
-def awaits_leftovers(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
-    """Whether the store would deny what only a peer has, if this node let clients in.
-
-    Once most nodes run, that peer needs them open. They had a majority without it, so they lack nothing.
-    """
-    return not most_run(me, peers) and any(
-        peer.disk_status == DiskStatus.BLANK and peer.may_know_more_than(me) for peer in peers
-    )
-
-
-def keep_clients_out(answers: Collection[PeerStatus], peers: int) -> bool:
-    """Whether a majority of the store runs, but none of it is open, since some have yet to give back."""
-    running = [peer for peer in answers if peer.disk_status == DiskStatus.RUNNING]
-    is_shut = not any(peer.server_name for peer in running)
-    return 2 * len(running) > peers and is_shut and any(peer.has_leftovers for peer in running)
 
 
 async def ask_status(address: str, within_s: float = TIMEOUT_S) -> PeerStatus | None:

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import Fleet
+from lanternfall.config.fleet import Fleet, Region
 from lanternfall.protocol.node import store_regions
 from lanternfall.runtime.process import read_if_present, write_atomically
 
@@ -14,26 +14,30 @@ _COUNT_FILE = "stores"
 _FORMER_COUNT = 3  # Of every built-in fleet, in the releases that left no such file.
 
 
+def _cloud_of(region: Region) -> str:
+    return region.cloud.strip().casefold()
+
+
 def spread_over_clouds(fleet: Fleet) -> list[str]:
     """Returns a region for each store node, each time from the cloud that has the fewest so far."""
     in_cloud, in_region = Counter[str](), Counter[str]()
     for _ in range(fleet.stores):
-        region = min(fleet.regions, key=lambda each: (in_cloud[each.cloud], in_region[each.name]))
-        in_cloud[region.cloud] += 1
+        region = min(fleet.regions, key=lambda each: (in_cloud[_cloud_of(each)], in_region[each.name]))
+        in_cloud[_cloud_of(region)] += 1
         in_region[region.name] += 1
     return list(in_region.elements())
 
 
 def _cloud_with_majority(fleet: Fleet) -> str | None:
-    ((cloud, count),) = Counter(fleet.region_named[name].cloud for name in store_regions(fleet)).most_common(
-        1
-    )
+    ((cloud, count),) = Counter(
+        _cloud_of(fleet.region_named[name]) for name in store_regions(fleet)
+    ).most_common(1)
     return cloud if 2 * count > fleet.stores else None
 
 
 def placement_warning(fleet: Fleet) -> str | None:
     """Returns a warning if the loss of one cloud would stop the store while the rest of the fleet runs."""
-    if len({region.cloud for region in fleet.regions}) == 1 or not (cloud := _cloud_with_majority(fleet)):
+    if len(set(map(_cloud_of, fleet.regions))) == 1 or not (cloud := _cloud_with_majority(fleet)):
         return None
     warning = f"Most of the store's nodes are on {cloud}, so an outage there stops the store."
     spread = replace(fleet, stores=max(fleet.stores, 3))

@@ -42,16 +42,10 @@ async def list_streams(connection: StoreConnection) -> set[str]:
 
 
 async def commit_to_all(
-    connection: StoreConnection,
-    on_waiting: Callable[[str], None],
-    but: Collection[str] = (),
-    so_far: set[str] | None = None,
+    connection: StoreConnection, on_waiting: Callable[[str], None], but: Collection[str] = ()
 ) -> set[str]:
-    """Returns the names of the streams, once each has confirmed a write that was sent during this call.
-
-    They are added to `so_far` as they do, for a caller that may give up and call again.
-    """
-    committed = set[str]() if so_far is None else so_far
+    """Returns the names of the streams, once each has confirmed a write that was sent during this call."""
+    committed = set[str]()
 
     async def commit(name: str) -> None:
         await _ask_leader(connection, f"$JS.API.STREAM.PURGE.{name}", PURGE_NOTHING)

@@ -55,8 +55,14 @@ class Limits(Struct):
     max_msgs_per_subject: int = -1
     max_bytes: int = -1
     max_age: int = 0  # In nanoseconds.
+    discard: str = "old"  # With "new", the archiver makes room, and leaves at least half of `max_bytes`.
     num_replicas: int = 0
     first_seq: int = 0  # The number that it began with.
+
+    @property
+    def kept_bytes(self) -> int:
+        """How much a log holds before its oldest messages may go."""
+        return self.max_bytes // 2 if self.discard == "new" else self.max_bytes
 
     @property
     def is_table(self) -> bool:
@@ -114,7 +120,7 @@ class Replica(Struct):
 
     def may_be_full(self, other: "Replica") -> bool:
         """Whether there is no room for the last message that has gone from its start."""
-        sizes = [each.limits.max_bytes for each in (self, other) if each.limits.max_bytes > 0]
+        sizes = [each.limits.kept_bytes for each in (self, other) if each.limits.max_bytes > 0]
         gone_bytes = other.largest_bytes if other.last_seq >= self.first_seq - 1 else MAX_MESSAGE_BYTES
         return bool(sizes) and self.size_bytes + gone_bytes > min(sizes)
 

@@ -6,6 +6,7 @@ gives a node its ports, and a probe that writes answers for its health.
 
 import asyncio
 import fcntl
+import json
 import math
 import os
 import shutil
@@ -15,7 +16,7 @@ import subprocess
 import sys
 import sysconfig
 from collections.abc import AsyncIterator, Callable, Collection, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
@@ -29,15 +30,12 @@ from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import LOOPBACK, FreePorts, Setup, Spec
 from lanternfall.cluster.local.supervisor import die_with
-from lanternfall.cluster.store import monitor
+from lanternfall.cluster.store import monitor, pacer, quota
 from lanternfall.cluster.store.archive.options import ArchiveOptions
-from lanternfall.cluster.store.disk import terms_kept
+from lanternfall.cluster.store.disk import leftovers, terms_kept
 from lanternfall.cluster.store.peers import ask_status
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
 from lanternfall.config.errors import InputError
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.quotas import LinkQuotas
-from lanternfall.protocol.node import store_regions
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import rest, write_atomically
 from lanternfall.runtime.store import MIN_FREE_BYTES, StoreAway, StoreConnection, Table
@@ -47,8 +45,6 @@ from lanternfall.runtime.tls import Tls, key_for
 _GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}
 _POLL_S, _HANDING_OVER_S, _LEADERLESS_S = 0.05, 3.0, 10.0
 _SYSTEM_USER = "admission"
-# Where the fleet is not known. Over 60 ms, the store's quota on a link of about 10 Gb/s.
-_CATCH_UP_BYTES = 2**20
 _NO_LIMIT_BYTES = 2**60
 _DIRECT_READS = "$JS.API.DIRECT.>"
 
@@ -71,7 +67,10 @@ class StoreSite:
     log_file: Path | None = None
     monitor_port: int | None = None
     # What it sends in one round trip to the peers that are copying from it.
-    catch_up_bytes: int = _CATCH_UP_BYTES
+    catch_up_bytes: int = quota.CATCH_UP_BYTES
+    quotas_bytes_per_s: Sequence[
+        float
+    ] = ()  # By rank: what it may send to each peer. Empty if that is not known.
     is_by_hand: bool = False  # An operator gave it its name and addresses, where `up` has a layout.
     # How far its streams went when it was let in, and then its clock. Of two namesakes, the later has more.
     admitted_at: tuple[int, int] = (0, 0)
@@ -114,12 +113,45 @@ def behind_our_monitor(site: StoreSite) -> StoreSite:
         return site
     with socket.create_server((site.bind_host, site.monitor_port)) as listener:
         nats_port = FreePorts(LOOPBACK).take()
-        command = [sys.executable, "-I", "-S", monitor.__file__, str(nats_port)]
+        command = [sys.executable, "-I", "-S", monitor.__file__, str(nats_port), str(site.disk)]
         with lifelines() as ends:  # Or the node would run on, and never again be seen to be healthy.
             subprocess.Popen(
                 command, stdin=listener.fileno(), pass_fds=ends, preexec_fn=partial(die_with, os.getpid())
             )
     return replace(site, monitor_port=nats_port)
+
+
+def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
+    """Starts the process that carries this node's routes. Returns the site with the ends that its servers use."""
+    if not site.peers:
+        return site
+    tls = site.tls
+    with ExitStack() as stack:
+        outer = stack.enter_context(socket.create_server((site.bind_host, site.route_port)))
+        dialling = [stack.enter_context(socket.create_server((LOOPBACK, 0))) for _ in site.route_addresses]
+        plan = pacer.Plan(
+            key_for("store-pacer", site.secret),
+            site.rank,
+            list(site.route_addresses),
+            list(site.quotas_bytes_per_s or [math.inf] * len(dialling)),
+            str(site.disk / quota.PUBLISHED_FILE),
+            outer.fileno(),
+            ports.take(),
+            [each.fileno() for each in dialling],
+            [str(tls.ca_file), str(tls.cert_file), str(tls.key_file)] if tls else [],
+        )
+        with lifelines() as ends:  # Or the node would run on, cut off from its peers.
+            process = subprocess.Popen(
+                [sys.executable, "-I", "-S", pacer.__file__],
+                stdin=subprocess.PIPE,
+                pass_fds=[*ends, plan.outer_fd, *plan.dialling_fds],
+                preexec_fn=partial(die_with, os.getpid()),
+            )
+        assert process.stdin
+        with process.stdin:
+            process.stdin.write(json.dumps(plan).encode())
+        addresses = [f"{LOOPBACK}:{each.getsockname()[1]}" for each in dialling]
+    return replace(site, route_port=plan.inner_port, route_addresses=addresses)
 
 
 @contextmanager
@@ -209,14 +241,14 @@ class RestrictedServer:
 
 @asynccontextmanager
 async def restricted_server(
-    site: StoreSite, *, can_be_dialled: bool, deaf_to: Collection[str] = (), only: Collection[str] = ()
+    site: StoreSite, *, can_be_dialled: bool, deaf_to: Collection[str] = ()
 ) -> AsyncIterator[RestrictedServer]:
     """Runs one. If it cannot be dialled it dials every peer, so two such never meet, or elect each other.
 
     Its routes carry no message of the Raft groups in `deaf_to`, where it is as good as switched off, and bring it
-    no direct read. `only` has the client addresses of the peers to dial, if not all.
+    no direct read.
     """
-    dialled = None if can_be_dialled else list(only or site.peers)
+    dialled = None if can_be_dialled else site.peers
     settings, groups = _settings(site, dialled), [f"$NRG.*.{group}" for group in sorted(deaf_to)]
     settings["cluster"]["permissions"] = {"import": {"deny": [*groups, _DIRECT_READS]}}
     if groups:
@@ -229,18 +261,10 @@ async def restricted_server(
 
 
 @asynccontextmanager
-async def relay(site: StoreSite) -> AsyncIterator[RestrictedServer]:
-    """A way to the peers' routes. It is deaf to every Raft group, and has none of the node's data."""
-    folder = site.disk / "relay"
-    shutil.rmtree(folder, ignore_errors=True)
-    folder.mkdir(mode=0o700)
-    try:
-        async with restricted_server(
-            replace(site, disk=folder), can_be_dialled=False, deaf_to=["*"]
-        ) as server:
-            yield server
-    finally:
-        shutil.rmtree(folder, ignore_errors=True)
+async def private_server(site: StoreSite) -> AsyncIterator[RestrictedServer]:
+    """Runs the server of a store of one node, where no client can find it."""
+    async with _child_server(site, _settings(site), can_be_dialled=True) as server:
+        yield server
 
 
 async def verify_checksums(site: StoreSite) -> None:
@@ -319,7 +343,7 @@ def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str
     }
     cluster = {
         "name": "lanternfall",
-        "listen": f"{site.bind_host}:{site.route_port}",
+        "listen": f"{LOOPBACK}:{site.route_port}",  # The pacer faces the peers, and has their TLS.
         "authorization": {"user": "route", "password": route_key, "timeout": 5},
         "routes": [f"nats-route://route:{route_key}@{address}" for address in routes],
         # Servers dial the addresses that they hear of, which would bypass the link emulators. This one leads
@@ -333,7 +357,7 @@ def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str
         settings["http"] = f"{LOOPBACK}:{site.monitor_port}"
     if tls := site.tls:
         files = {"ca_file": str(tls.ca_file), "cert_file": str(tls.cert_file), "key_file": str(tls.key_file)}
-        settings["tls"] = cluster["tls"] = files | {"verify": True, "timeout": 5}
+        settings["tls"] = files | {"verify": True, "timeout": 5}
     return settings | ({"cluster": cluster} if site.peers else {})
 
 
@@ -370,23 +394,9 @@ def store_site(setup: Setup, spec: Spec) -> StoreSite:
         setup.secret,
         setup.tls,
         log_file=setup.directory("logs") / f"{spec.name}.nats.log",
-        catch_up_bytes=catch_up_bytes_in(layout.fleet, spec.region),
+        catch_up_bytes=quota.catch_up_bytes_in(layout.fleet, spec.region),
+        quotas_bytes_per_s=quota.towards_each(layout.fleet, spec.region),
     )
-
-
-def catch_up_bytes_in(fleet: Fleet | None, region: str | None = None) -> int:
-    """NATS cannot limit a rate, but a window does that: one round trip's worth of the store's quota.
-
-    A node that was started alone may be in any region, and so may its peers.
-    """
-    if fleet is None:
-        return _CATCH_UP_BYTES
-    windows = [
-        LinkQuotas(fleet, link).sender_quota("store").bytes_per_s * max(link.rtt_ms, 5) / 1000
-        for link in fleet.links
-        if region is None or (link.source == region and link.target in store_regions(fleet))
-    ]
-    return int(min(windows, default=_CATCH_UP_BYTES))
 
 
 def store_admin(setup: Setup, spec: Spec, pid: Callable[[], int]) -> AdminServer:
@@ -397,6 +407,8 @@ def store_admin(setup: Setup, spec: Spec, pid: Callable[[], int]) -> AdminServer
         "lanternfall_store_disk_free_bytes", "Free space on the store node's disk.", registry=registry
     )
     free.set_function(probe.free_bytes)
+    kept = Gauge(monitor.SET_ASIDE_METRIC, monitor.SET_ASIDE_HELP, registry=registry)
+    kept.set_function(lambda: len(leftovers(setup.directory("disks", spec.name))))
     return AdminServer(setup, probe.health, registry)
 
 

@@ -1,0 +1,75 @@
+"""How fast a store node may send to each peer: its part of the store's quota on the link between them."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+from lanternfall.cluster.manifest import BOOTSTRAP_KEY, decode_bootstrap
+from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet, Link
+from lanternfall.config.quotas import LinkQuotas
+from lanternfall.protocol.node import store_regions
+from lanternfall.runtime.node import CONTROL_TABLE
+from lanternfall.runtime.process import read_if_present, rest, write_if_room
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
+
+PUBLISHED_FILE = "quota"  # On the node's disk, so that it holds from the next start on.
+CATCH_UP_BYTES = (
+    2**20
+)  # Where the fleet is not known. Over 60 ms, the store's quota on a link of about 10 Gb/s.
+_POLL_S = 1.0
+
+
+def _on_link(fleet: Fleet, link: Link) -> float:
+    return LinkQuotas(fleet, link).sender_quota("store").bytes_per_s
+
+
+def towards_each(fleet: Fleet, region: str) -> Sequence[float]:
+    """Returns bytes a second by rank, for a node in that region. The pairs of nodes on a link share it equally."""
+    regions = store_regions(fleet)
+    nodes_in = Counter(regions)
+    return [
+        _on_link(fleet, fleet.link_between[region, other]) / (nodes_in[region] * nodes_in[other])
+        if other != region
+        else math.inf
+        for other in regions
+    ]
+
+
+def least_in(fleet: Fleet) -> float:
+    """Returns bytes a second towards any peer, for a node that does not know which regions it and they are in."""
+    pairs = math.prod(count for _, count in Counter(store_regions(fleet)).most_common(2))
+    return min((_on_link(fleet, link) / pairs for link in fleet.links), default=math.inf)
+
+
+def catch_up_bytes_in(fleet: Fleet | None, region: str | None = None) -> int:
+    """Returns how much NATS may have in flight to peers that copy from it: one round trip's worth of the quota.
+
+    Raft's heartbeats wait behind that in the pacer, so more would only delay them.
+    """
+    if fleet is None:
+        return CATCH_UP_BYTES
+    windows = [
+        _on_link(fleet, link) * max(link.rtt_ms, 5) / 1000
+        for link in fleet.links
+        if region is None or (link.source == region and link.target in store_regions(fleet))
+    ]
+    return int(min(windows, default=CATCH_UP_BYTES))
+
+
+async def follow_published(connection: StoreConnection, root: Path) -> NoReturn:
+    """Keeps the pacer's file up to date with the fleet that was last published."""
+    table, revision = Table(connection, CONTROL_TABLE), 0
+    while True:
+        with suppress(StoreAway):
+            if entry := await table.get_newer(BOOTSTRAP_KEY, revision):
+                with suppress(InputError):  # Another release has published it.
+                    content = str(least_in(decode_bootstrap(entry.value).layout.fleet)).encode()
+                    write_if_room(root / PUBLISHED_FILE, content)
+                    if read_if_present(root / PUBLISHED_FILE) != content:
+                        raise StoreAway
+                revision = entry.revision
+        await rest(_POLL_S)

@@ -1,0 +1,173 @@
+"""All that a store node sends to a peer keeps to the link's quota, and strangers at its route port cost little."""
+
+import asyncio
+import math
+import socket
+import time
+from bisect import bisect_left
+from collections import Counter
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from itertools import accumulate
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.cli import serve
+from lanternfall.cluster.local.layout import Layout
+from lanternfall.cluster.local.up import tls_from
+from lanternfall.cluster.manifest import BOOTSTRAP_KEY, BootstrapConfig
+from lanternfall.cluster.store import pacer, quota, start
+from lanternfall.config.quotas import LinkQuotas
+from lanternfall.protocol.node import StoreEntry, store_regions
+from lanternfall.runtime.store import Table
+from tests.link.rig import two_regions
+
+NARROW = two_regions(20, 0.15, 40)
+QUOTA_BYTES_PER_S = 400_000
+
+
+def on_link(fleet, link):
+    return LinkQuotas(fleet, link).sender_quota("store").bytes_per_s
+
+
+@pytest.mark.parametrize("stores", [3, 5])
+def test_the_nodes_on_a_link_together_have_its_quota(stores):
+    fleet, total = replace(NARROW, stores=stores), Counter()
+    regions = store_regions(fleet)
+    for source in regions:
+        for target, bytes_per_s in zip(regions, quota.towards_each(fleet, source), strict=True):
+            total[source, target] += bytes_per_s
+            assert quota.least_in(fleet) <= bytes_per_s
+    for link in fleet.links:
+        assert total[link.source, link.target] == pytest.approx(on_link(fleet, link))
+
+
+def test_a_node_that_is_given_the_fleet_keeps_to_the_narrowest_link(tmp_path, monkeypatch):
+    sites = []
+    (file := tmp_path / "fleet.json").write_bytes(msgspec.json.encode(NARROW))
+    (secret := tmp_path / "secret").write_text("s" * 64)
+    for name in ("lock_disk", "log_to", "signal"):
+        monkeypatch.setattr(start, name, Mock())
+    monkeypatch.setattr(start, "become_store", sites.append)
+    serve.store("127.0.0.1:4222", "store", secret, tmp_path / "disk", fleet=str(file))
+    least = min(on_link(NARROW, link) for link in NARROW.links)
+    assert sites[0].quotas_bytes_per_s[0] <= least
+    assert 0.9 * least < sites[0].catch_up_bytes / 0.04 <= least
+
+
+@asynccontextmanager
+async def pair(tmp_path, quota_bytes_per_s, greet, tls_folders=(None, None)):
+    """Two pacers. Gives the port that the first node's server dials, and the second's route port."""
+    outers = [socket.create_server(("127.0.0.1", 0)) for _ in range(2)]
+    addresses = [f"127.0.0.1:{each.getsockname()[1]}" for each in outers]
+    async with AsyncExitStack() as stack:
+        inner = await stack.enter_async_context(await asyncio.start_server(greet, "127.0.0.1", 0))
+        ports = []
+        for rank, (outer, folder) in enumerate(zip(outers, tls_folders, strict=True)):
+            dialling = [socket.create_server(("127.0.0.1", 0)) for _ in range(2)]
+            ports.append((dialling[1].getsockname()[1], outer.getsockname()[1]))
+            plan = pacer.Plan(
+                "key",
+                rank,
+                addresses,
+                [quota_bytes_per_s] * 2,
+                str(tmp_path / quota.PUBLISHED_FILE),
+                outer.detach(),
+                inner.sockets[0].getsockname()[1],
+                [each.detach() for each in dialling],
+                [str(folder / name) for name in ("ca.pem", "cert.pem", "key.pem")] if folder else [],
+            )
+            stack.callback(asyncio.create_task(pacer.Pacer(plan).serve()).cancel)
+        yield ports[0][0], ports[1][1]
+
+
+async def echo(reader, writer):
+    with suppress(OSError):
+        while chunk := await reader.read(2**16):
+            writer.write(chunk)
+    writer.close()
+
+
+async def is_relayed(port):
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    try:
+        writer.write(b"PING")
+        return await asyncio.wait_for(reader.read(4), 20) == b"PING"
+    except ConnectionError:
+        return False
+    finally:
+        writer.close()
+
+
+@pytest.mark.parametrize("sender", ["dialled", "answered"])
+@pytest.mark.parametrize("told_by", ["its options", "a publication"])
+async def test_no_second_holds_more_than_the_quota_over_all_connections(
+    tmp_path, monkeypatch, sender, told_by
+):
+    content, sent, real_wait = bytes(range(256)) * 1500, {}, pacer.Pace.wait_to_send
+
+    async def wait_to_send(pace, size_bytes):
+        await real_wait(pace, size_bytes)
+        if pace.quota_bytes_per_s < math.inf:
+            sent[time.monotonic()] = size_bytes
+
+    async def talk(reader, writer, speaks):
+        if speaks:
+            writer.write(content)
+            await reader.read()
+        else:
+            heard.put_nowait(await reader.readexactly(len(content)))
+        writer.close()
+
+    async def get_newer(_, key, revision):
+        bootstrap = BootstrapConfig(Layout(NARROW, (), (), (), {}), b"")
+        return (
+            None
+            if (key, revision) != (BOOTSTRAP_KEY, 0)
+            else StoreEntry(msgspec.msgpack.encode(bootstrap), 1)
+        )
+
+    heard, given, limit = asyncio.Queue(), QUOTA_BYTES_PER_S, QUOTA_BYTES_PER_S
+    monkeypatch.setattr(pacer.Pace, "wait_to_send", wait_to_send)
+    if told_by == "a publication":
+        given, limit = math.inf, quota.least_in(NARROW)
+        monkeypatch.setattr(Table, "get_newer", get_newer)
+        await asyncio.wait(
+            [job := asyncio.create_task(quota.follow_published(Mock(), tmp_path))], timeout=0.1
+        )
+        job.cancel()
+    async with pair(tmp_path, given, lambda *ends: talk(*ends, sender == "answered")) as (port, _):
+        routes = [await asyncio.open_connection("127.0.0.1", port) for _ in range(3)]
+        await asyncio.wait_for(asyncio.gather(*(talk(*ends, sender == "dialled") for ends in routes)), 60)
+    assert [heard.get_nowait() for _ in routes] == [content] * 3
+    times_s, totals = list(sent), [0, *accumulate(sent.values())]
+    assert totals[-1] == 3 * len(content) > 2 * limit
+    assert max(totals[bisect_left(times_s, at_s + 1)] - totals[n] for n, at_s in enumerate(times_s)) <= limit
+
+
+async def test_only_a_few_strangers_may_stay_and_none_reaches_the_server_or_keeps_a_peer_out(tmp_path):
+    async def greet(reader, writer):
+        reached.append(writer)
+        await echo(reader, writer)
+
+    reached, extra = [], 50
+    async with pair(tmp_path, math.inf, greet) as (port, route_port):
+        assert not await is_relayed(route_port)
+        strangers = []
+        for _ in range(pacer.MAX_STRANGERS + extra):
+            strangers.append(await asyncio.open_connection("127.0.0.1", route_port))
+        for reader, _ in strangers[:extra]:
+            assert await asyncio.wait_for(reader.read(), 3) == b""
+        assert await is_relayed(port)
+        for _, writer in strangers:
+            writer.close()
+    assert len(reached) == 1
+
+
+@pytest.mark.parametrize("other", ["ours", "theirs"])
+async def test_under_tls_a_peer_needs_a_certificate_of_the_same_authority(tmp_path, other):
+    folders = [tls_from(tmp_path / name, ["127.0.0.1"]).directory for name in ("ours", other)]
+    async with pair(tmp_path, math.inf, echo, folders) as (port, _):
+        assert await is_relayed(port) == (other == "ours")
