@@ -48,10 +48,8 @@ class OutcomeRoute:
 
     def serve(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         """With no account, the caller is the operator. Only a request's records then show whose it is."""
-        id_signer, request_id = (
-            self._services.id_signer,
-            http.target.removeprefix(PATH).decode(errors="replace"),
-        )
+        id_signer = self._services.id_signer
+        request_id = http.target.removeprefix(PATH).decode(errors="replace")
         request = (
             id_signer.read_request_id(account.name, request_id) if account else read_unverified(request_id)
         )
