@@ -92,6 +92,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [where-a-schedulers-cpu-went](where-a-schedulers-cpu-went.md): a profile against `8471fd1`, and a tokenizer's cache for each thread.
 - [native-code-and-libraries](native-code-and-libraries.md): what each C module saves alone, and what a library's hashes, exporter and Kubernetes client cost.
 - [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.
+- [recording-first](recording-first.md): recorders in place of witnesses, what a batch of facts costs, and four bugs that seeded faults found.
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
 - [a-full-disk](a-full-disk.md): a store that stayed dead, and green, after its disk had room again.
 - [settling-from-the-log](settling-from-the-log.md): verdicts, waivers and usage totals from a settler with no disk and no lease.
@@ -335,7 +336,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A resume waited up to 10 s for the store or a peer](bugs/bug-new-a-resume-waited-for-its-trace.md) (**partly fixed**)
 - [A passthrough stream that was resumed from its last event had no `finish_reason`](bugs/bug-new-a-resumed-passthrough-has-no-finish-reason.md)
 - [A pod took a role with less memory while it held more](bugs/bug-new-a-role-with-less-memory.md)
-- [A restart with a slow clock and no store reopened a final request](bugs/bug-new-a-slow-clock-reopens-a-final-request.md) (**partly fixed**)
+- [A restart with a slow clock and no store reopened a final request](bugs/bug-new-a-slow-clock-reopens-a-final-request.md)
 - [A rolling restart forgot every kept reply](bugs/bug-new-a-rolling-restart-forgets-kept-replies.md)
 - [A stream that moved before its first token kept another attempt's cache hit](bugs/bug-new-a-stream-that-moves-before-its-first-token.md)
 - [A try that still waited was accepted as well as the next](bugs/bug-new-a-waiting-try-is-accepted-too.md)

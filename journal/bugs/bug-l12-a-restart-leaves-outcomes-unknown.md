@@ -39,7 +39,6 @@ to fail. `restart_leaves_outcomes_unknown` exits with 0.
 **Cost.** After an orderly stop, a scheduler that reaches neither the store nor a witness answers resumes
 with `503`. One that cannot tell how it ended holds them for up to 10 s. Watermarks and copies have new fields.
 
-**Known issue.** Requests that hung up or failed stay `unknown`, with their usage only under `last_known`, if they were open at a scheduler
-when it was killed, or if, before they were final (about 7 s after the deadline, and later while the store is away), a scheduler was killed beside another restart, twice while the store was
-away, just as it took a resume, or with no `up` to restart it, or was stopped for over 9 s together with its `up`. A
-scheduler that starts without the store may count as down until it reaches it, for up to 10 s.
+**Since [recorders](../recording-first.md) replaced the request log,** the mechanisms above are gone. The test is in `tests/api/test_true_outcomes.py`.
+
+**Known issue.** A stream that was open at a scheduler when it was killed, and that no resume completes, settles as `unknown` with `usage_in_doubt`, and is billed only for what its records prove.

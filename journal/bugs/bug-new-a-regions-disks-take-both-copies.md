@@ -39,4 +39,6 @@ A connection that breaks in that time leaves a `completed` whose client must res
 falls behind, and its endings then stop waiting. An outage's records are logged and stored three times, and more
 after a lost disk. One more message.
 
-**Known issue.** A completed reply becomes `unknown` if its scheduler and any neighbour that was in reach lose their disks before its record has reached another region: within about 0.1 s if it cannot be resumed, or while the other regions are out of reach.
+**Since [recorders](../recording-first.md) replaced the request log,** the mechanisms above are gone. The test is in `tests/api/test_record_safety.py`.
+
+**Known issue.** A reply that completes while every other region is out of reach becomes `unknown` if its region's recorders lose their disks before the store has its record.

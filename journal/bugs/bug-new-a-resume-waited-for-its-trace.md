@@ -31,4 +31,6 @@ and those after it. They replace four tests of the wait and the promise.
 **Cost.** A crash leaves a gap again if the scheduler is run by `lanternfall node`, if its `up` dies too, or if it comes in
 the milliseconds after a resume begins. A fleet of one or two schedulers now has its crashes covered too.
 
-**Known issue.** A scheduler that starts with neither the store nor another scheduler in reach holds resumes for its first 10 s, or refuses them if it had stopped in good order, unless `up` restarted it after a crash.
+**Since [recorders](../recording-first.md) replaced the request log,** the mechanisms above are gone. The test is in `tests/api/test_true_outcomes.py`.
+
+**Known issue.** A scheduler that reaches neither two recorders of one trio nor the store sends a resume only keep-alives until it does.

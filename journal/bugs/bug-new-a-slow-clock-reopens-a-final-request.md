@@ -1,6 +1,6 @@
 # New: A restart with a slow clock and no store reopened a final request
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the core
 
@@ -20,4 +20,4 @@ expected to fail.
 
 **Cost.** One synced write of 16 bytes every 2 s, which nothing waits for, to the new file `ledger.vouched`.
 
-**Known issue.** A scheduler that restarts on an empty or old disk with its clock set back, and reaches neither the store nor a scheduler that knows the time, may serve a resume of a request that is already final as `cancelled` or `failed`.
+**Closed by [recorders](../recording-first.md).** A scheduler no longer serves a resume by its own clock. Two recorders must take its stamp, and they refuse any that their marks have passed. A recorder that starts learns the highest mark from the store or from both peers. The tests are `test_a_clock_that_goes_back_reopens_no_final_request` and those in `tests/records/test_recorder.py`.

@@ -16,4 +16,6 @@ The other order loses the bill of a reply that its client saw complete, which is
 
 **Cost.** None.
 
-**Known issue.** If a scheduler dies, or a connection breaks, between a completion's record and its ending (some milliseconds, or up to 0.25 s beside a silent peer or disk), the reply is `completed` and billed though its client saw no ending, or if it is not streamed no reply, so use a client that resumes, as ours does.
+**Since [recorders](../recording-first.md) replaced the request log,** the mechanisms above are gone. The test is in `tests/api/test_record_safety.py`.
+
+**Known issue.** If a scheduler dies, or a connection breaks, between a completion's record and its ending (a round trip to the nearest region, and at most 0.25 s), the reply is `completed` and billed though its client saw no ending, or if it is not streamed no reply, so use a client that resumes, as ours does.

@@ -17,37 +17,15 @@ from lanternfall.records.marking import MARK_FILE
 from lanternfall.records.outcome import outcome as outcome_of
 from lanternfall.records.verdicts import verdict_of
 from tests.api.rig import FAR, PLACEMENT, Rig, completion, eventually
+from tests.api.test_outcomes import UNKNOWN, begun, hang_up, outcome, saved
 
-UNKNOWN = ("unknown", False, None)
 PAST_THE_DEADLINE_S = 1000
-
-
-async def outcome(site, heard):
-    answer = (await site.look_up(heard.id)).json()
-    return answer["status"], answer["final"], answer["usage"] and answer["usage"]["completion_tokens"]
 
 
 async def final(rig, site, heard):
     answer = await rig.final(site, heard.id)
     assert not answer.get("usage_in_doubt")
     return answer["status"], answer["usage"]["completion_tokens"]
-
-
-async def begun(site, tokens=0):
-    heard = await site.open(completion())
-    if tokens:
-        site.core.emit(tokens)
-    return await heard.until(lambda heard: heard.marks and len(heard.tokens) == tokens)
-
-
-async def saved(site):
-    await eventually(lambda: not site.records.writer.unsaved_facts)
-
-
-async def hang_up(site, heard):
-    await heard.response.aclose()
-    await eventually(lambda: not site.core.jobs)
-    await saved(site)
 
 
 async def resumed_and_lost(rig, site, heard):
@@ -68,6 +46,7 @@ async def hung_up(rig):
     """Two schedulers, and a stream of the first whose client has left."""
     first, second = await rig.start("a", stepping=True), await rig.start("b", stepping=True)
     await hang_up(first, heard := await begun(first, 5))
+    await saved(first)
     return first, second, heard
 
 
@@ -79,6 +58,28 @@ async def test_schedulers_that_stop_for_however_long_lose_no_outcome(rig, hung_u
         rig.kill(site)
     rig.clock.ahead_s += PAST_THE_DEADLINE_S
     assert await final(rig, await rig.start("c"), hung_up[2]) == ("cancelled", 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the scheduler knew how much it had sent")
+async def test_a_stream_whose_scheduler_is_killed_is_billed_for_all_that_it_sent(rig):
+    first, second = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await begun(first, 5)
+    await saved(first)
+    rig.kill(first)
+    for leap_s in 7 * 3600, 1000, 1000:  # After a leap of the marks, settlers give recorders some minutes to ship.
+        rig.clock.ahead_s += leap_s
+        await marks_pass(rig, second)
+    assert (await rig.final(second, heard.id))["usage"]["completion_tokens"] == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a verdict could not then rule the resume out")
+async def test_a_scheduler_that_reaches_nobody_serves_a_resume(rig, hung_up):
+    _, second, heard = hung_up
+    second.core.stepping = False
+    rig.cut_off = {"b"}
+    resumed = await second.open(completion(), last_event_id=heard.marks[-1][0])
+    await resumed.until(lambda heard: heard.tokens or heard.raw.count(b": keep-alive") == 3)
+    assert resumed.tokens
 
 
 async def test_a_resume_whose_end_is_lost_is_not_denied_and_puts_no_other_request_in_doubt(rig, hung_up):
