@@ -66,7 +66,11 @@ async def test_a_stream_whose_scheduler_is_killed_is_billed_for_all_that_it_sent
     heard = await begun(first, 5)
     await saved(first)
     rig.kill(first)
-    for leap_s in 7 * 3600, 1000, 1000:  # After a leap of the marks, settlers give recorders some minutes to ship.
+    for leap_s in (
+        7 * 3600,
+        1000,
+        1000,
+    ):  # After a leap of the marks, settlers give recorders some minutes to ship.
         rig.clock.ahead_s += leap_s
         await marks_pass(rig, second)
     assert (await rig.final(second, heard.id))["usage"]["completion_tokens"] == 5
