@@ -3,8 +3,8 @@
 **Problem.** Every scheduler follows every pod. That takes 0.44 of a core at 8,640 servers, and more than a core at 34,560. *Cells* would divide a region's servers, each
 with a few schedulers that follow only its own. They may cost at most 2% of goodput, and of hits.
 
-**Result.** On chat, cells that are asked for their longest prefix cost nothing, and both hashes lose too many hits. **On agents, cells of 72 servers collapse at a load that one pool
-holds,** so the limit is not met there. Aggregators lose nothing on either, but their cost still grows with the fleet.
+**Result.** On chat, cells that are asked for their longest prefix cost nothing, and both hashes lose too many hits. On agents, two cells lost nothing either, but only once **a long context
+waits for its own cell and does not spill.** With early spills they collapsed. Aggregators lose nothing on either traffic, but their cost still grows with the fleet.
 
 ## What was simulated
 
@@ -45,12 +45,23 @@ and long replies were cut to end 30 s after the trace. Each entry is good; hits.
 | `directory+fetch` | | 92.8%; 92.6% | |
 | `conversation-hash` | | 91.3%; 90.6% | |
 
-Cells' goodput is between 112 and 126 a second, and the pool's between 126 and 139, so the loss is not measured closely. At 126, cells spilled 0.24 times a request, and spent 35% of lane time on
+At 126 a second, cells spilled 0.24 times a request, and spent 35% of lane time on
 prefill, against 25%.
+
+**The spills were the cause, and not the cells' size.** At that same load for each server, one pool of 72 was 99.71% good. On 144 servers:
+
+| Design | Good | Hits | Spills a request | Lane time in prefill |
+|---|--:|--:|--:|--:|
+| `pool` | 99.80% | 94.9% | | 24% |
+| `ask+fetch`, two cells, spilling early | 95.0% | 93.2% | 0.103 | 32% |
+| The same, but a context that may wait for its holder does not spill | **99.93%** | **94.9%** | 0.008 | 24% |
+
+We infer that each spill leaves a second copy, which pushes out a paused session. The study now has the patient rule. **Only that last row was run with it:** for the others, take `routing.can_wait` out of
+`_SpillingPlanner`. Four cells, the directory, the hashes and chat should be run again with it. Goodput was compared at fixed loads, and not searched for. The pool's is between 126 and 139 a second.
 
 **Wrong guesses.**
 
-- We expected finding the cell to be the hard part for agents. All three ways failed at the same load.
+- We expected finding the cell to be the hard part for agents. All three ways failed at the same load, and the rule for leaving a cell mattered more.
 - The first chat run of `ask+fetch` was 97.0% good with 16% of lanes idle. Schedulers added up the whole region's tenant usage, and compared it with one cell's lanes, so ordinary tenants looked like floods.
   Keeping usage within the cell cured it. **Usage and capacity must cover the same servers.**
 
@@ -76,8 +87,8 @@ since a region of one cell asks nobody. Questions must be batched to avoid that.
 
 ## The design to build
 
-1. **Cells are large, and few for each model.** Pack each model into the fewest cells. Choose their size by running this study on agents, and do not go down to 72.
-2. **Merge reports.** It cost nothing here, and a merged load takes a tenth of a message's CPU, so a cell can be several times larger for the same cost.
+1. **Cells of about 144 servers,** the size of a region at 864, so that statuses stay flat. Pack each model into the fewest. Send `NoRoom` only once a cached context has waited for its holder as it does today.
+2. **Merge reports if cells must be larger.** It cost nothing here, and a merged load takes a tenth of a message's CPU, so a cell can be several times larger for the same cost.
 3. **Ask** all of a model's cells while it has at most three in the region. Add the directory only beyond that. Do not hash.
 
 | Message | From, to | Fields |

@@ -80,7 +80,8 @@ class _SpillingPlanner(JointPlanner):
         self._spills = spills
 
     def plan(self, routing: RoutingRequest) -> Plan | None:
-        may_spill = routing.urgency is Urgency.NEW
+        # A context that can wait for its holder stays. Moving it would push other conversations out of memory.
+        may_spill = routing.urgency is Urgency.NEW and not routing.can_wait
         if may_spill and len(routing.avoid) >= _SPILL_AFTER_DECLINES and self._spills(routing.request):
             return None
         plan = super().plan(routing)
