@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.engine.vllm.client import VllmClient
-from lanternfall.protocol.peers import AskOutcome
 from lanternfall.protocol.serving import Attach, Replay, TokenFrame
 from lanternfall.protocol.tokens import AT_LENGTH, attempt_of
 from lanternfall_lab.emulation.fake_vllm import reply_to
@@ -71,7 +70,6 @@ async def test_a_pod_with_two_attempts_of_a_request_replays_the_one_that_is_aske
     ((stream,), other) = site.core.sequencer.by_request.values(), rig.sites[1].core
     # As if the claim were lost.
     monkeypatch.setattr(other.resumes, "claim", lambda resume, *_, **__: other.dispatcher.place(resume))
-    lose(monkeypatch, lambda _, sent: isinstance(sent, AskOutcome))
     resumed = asyncio.create_task(rig.sites[1].run(body, last_event_id=first_id))
     await eventually(lambda: len(pod.streams.by_attempt) == 2)
     lose_one_frame(monkeypatch, stream.live)

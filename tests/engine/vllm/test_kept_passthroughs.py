@@ -25,6 +25,8 @@ async def completed_and_nearly_late(rig, monkeypatch, body, **headers):
     rig.set_all(token_s=0.002, event_tokens=3)
     whole = await first.run(body, x_deadline_ms="60000", **headers)
     set_clock(rig.sites[1], monkeypatch, requests[0], 0.2)
+    for pod in rig.pods:
+        del rig.nodes[pod.io.me.name]
     return whole
 
 
@@ -61,10 +63,10 @@ async def test_one_with_too_many_deltas_is_not_kept_in_part(rig, monkeypatch):
 
 @pytest.mark.parametrize("body", [completion(30), AGENT], ids=["plain", "passthrough"])
 async def test_a_completed_reply_is_fetched_again_though_no_engine_would_repeat_it(rig, body):
+    rig.set_all(repeats_itself=False)
     whole = await (await rig.start()).run(body)
     for pod in rig.pods:
         pod.handlers[Attach] = lambda *_: None
-    rig.set_all(quirk=1)
     event_id, position = whole.marks[1]
     again = await asyncio.wait_for(rig.sites[1].run(body, last_event_id=event_id), 20)
     assert (again.tokens, again.ending, len(rig.calls)) == (whole.tokens[position:], whole.ending, 1)

@@ -437,7 +437,7 @@ async def test_deltas_that_are_not_being_read_are_charged_to_their_tenant(rig, h
     (stream,), pool = site.api_server.streams.open.values(), site.api_server.quotas.buffered_bytes
     pool.capacity = pool.capacity if has_room else 2000
     stream.connection.pause_writing()
-    await eventually(lambda: stream.closed or stream.end)
+    await eventually(lambda: stream.is_over)
     assert pool.used > 2000 if has_room else stream.closed
     stream.connection.resume_writing()
     assert (await heard.until()).ending == ("tool_calls" if has_room else "reply_not_read") and not pool.used

@@ -447,9 +447,8 @@ async def test_no_token_follows_a_move_until_that_is_safely_on_record(rig, monke
 
 
 async def test_a_resume_that_hangs_up_leaves_no_attempt_that_is_still_catching_up(rig):
-    site, heard, number = await begin(rig)
+    _, heard, number = await begin(rig)
     await heard.response.aclose()
-    await eventually(lambda: not (site.core.open_streams or site.records.writer.unsaved_facts))
     lose_pod(rig, number)
     rig.set_all(repeats_itself=True, token_s=1000)
     other = rig.pods[1 - number]

@@ -144,9 +144,6 @@ async def test_plain_sampling_outlives_its_scheduler_and_its_pod_together(rig, m
     assert other.calls[-1]["prompt"] == BODY["prompt"] + heard.tokens
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Tokens that were sent must be matched, and nobody has them."
-)
 async def test_plain_sampling_outlives_its_pod_and_events_that_were_lost_on_the_way(rig, monkeypatch):
     rig.set_all(repeats_itself=False, token_s=0.02)
     site, body = await rig.start(), completion(200)

@@ -32,6 +32,8 @@ class Trouble(NamedTuple):
 
     calm_from_s: float = 0.0  # No fault lasts beyond this, on the clients' clock. 0 if there was none.
     has_lost_facts: bool = False  # A scheduler crashed, so a connection may have no end on record.
+    # Two recorders restarted on disks that cannot be believed, so no view may ever be complete.
+    has_gap: bool = False
 
 
 def replies_to(client: Client) -> list[list[int]]:
@@ -132,7 +134,8 @@ def _ending(client: Client, trouble: Trouble) -> Iterator[str]:
         return
     if client.ending in _TIMED_OUT:
         needed_s = _RECOVERY_S + client.body["max_tokens"] * client.world.token_s
-        if client.deadline_s - max(client.tried_s, trouble.calm_from_s) > needed_s:
+        may_wait_for_ever = trouble.has_gap and not client.world.repeats and client.tries > 1
+        if client.deadline_s - max(client.tried_s, trouble.calm_from_s) > needed_s and not may_wait_for_ever:
             yield f"failed: it got {client.ending} with time to spare"
     elif not (
         trouble.calm_from_s and client.world.engines

@@ -29,6 +29,8 @@ class Faults:
         self._recorders = [name for trio in planned_trios(world.fleet) for name in trio.recorders]
         self._has_wrong_clock = False
         self._bad_disk = ""
+        self._doubtful_disks: set[str] = set()  # Each has missed a write, or lost some.
+        self._restarted_on_doubtful_disks: set[str] = set()
 
     def kinds(self) -> list[Fault]:
         kinds: list[Fault] = [self._split, self._split, self._crash, self._crash, self._pause, self._cut]
@@ -109,7 +111,13 @@ class Faults:
         self._note(f"kills {name}", for_s)
         if name in self._world.schedulers:
             self.trouble = self.trouble._replace(has_lost_facts=True)
+        self._note_restart(name)
         self._world.faults.strike(name, Kill(for_s=for_s))
+
+    def _note_restart(self, name: str) -> None:
+        if name in self._doubtful_disks:
+            self._restarted_on_doubtful_disks.add(name)
+        self.trouble = self.trouble._replace(has_gap=len(self._restarted_on_doubtful_disks) > 1)
 
     async def _lose_disk(self, for_s: float) -> None:
         """Only one recorder's disk goes bad in a run, and never a lone recorder's: that is all that is promised."""
@@ -119,6 +127,7 @@ class Faults:
         files = dict(world.disks[name].files) if is_old else {}
         await asyncio.sleep(age_s := is_old * rng.uniform(0, for_s))
         if len(self._recorders) > 1 and world.host(name).alive:
+            self._doubtful_disks.add(name)
             self._kill(name, for_s - age_s)
             self._note(f"gives it a disk from {age_s:.2f} s ago" if is_old else "gives it an empty disk", 0)
             world.disks[name].files = files
@@ -126,6 +135,7 @@ class Faults:
     async def _stall_disk(self, for_s: float) -> None:
         name, state = self._rng.choice(self._recorders), self._rng.choice(("is_full", "is_stalled"))
         self._note(f"the disk of {name} {state}", for_s)
+        self._doubtful_disks.add(name)
         setattr(self._world.disks[name], state, True)
         await asyncio.sleep(for_s)
         setattr(self._world.disks[name], state, False)
@@ -139,6 +149,7 @@ class Faults:
             self.trouble = self.trouble._replace(has_lost_facts=True)  # It may be cut off as it stops.
             host = world.host(names[0])
             await world.drain(names[0], self._rng.uniform(0, for_s - _DRAIN_S))
+            self._note_restart(names[0])
             if world.host(names[0]) is host:
                 await world.restart(names[0])
 

@@ -210,12 +210,29 @@ class Resolver:
                 if decision.completion:  # Its pod may have forgotten it, and could not make it again.
                     await self._finish_from(decision)
                 self._follow(decision)
+                if not decision.is_sure and not stream.is_over:
+                    stream.start(self._give_up_once_sure(patient_until_s))
                 if (error := await self._setbacks.get()) != _UNKNOWN_EXTENT:
                     return error or errors.MISMATCH
             if time.monotonic() > patient_until_s or self._left_s < 2 * _ASK_AGAIN_S:
                 return _UNKNOWN_EXTENT
             await asyncio.sleep(_ASK_AGAIN_S)
             facts = await self._complete_view()
+
+    async def _give_up_once_sure(self, until_s: float) -> None:
+        """Decides again if the open legs end while its pod is silent, since the reply may then be made again."""
+        stream, resume = self._stream, self._request.resume
+        while time.monotonic() < until_s:
+            await asyncio.sleep(_ASK_AGAIN_S)
+            if stream.outcome.first_token_s or self._request.resume is not resume:
+                return
+            facts = await self._complete_view()
+            decision = rules.decide(facts, stream.outcome.so_far(), self._token, says_latest=False)
+            is_waiting = not stream.outcome.first_token_s and self._request.resume is resume
+            has_time = time.monotonic() < until_s and self._left_s > 2 * _ASK_AGAIN_S
+            if is_waiting and has_time and isinstance(decision, rules.Attach) and decision.is_sure:
+                self.on_failure(_UNKNOWN_EXTENT)
+                return
 
     def _follow(self, attach: rules.Attach) -> None:
         stream, furthest = self._stream, max(attach.sent, default=None)
