@@ -237,6 +237,16 @@ async def test_the_older_record_stands_if_another_was_made_in_a_store_that_had_l
     assert not rig.pods[0].engine.fault
 
 
+def replace_the_model(rig):
+    """As when `up` starts again with another model, beside nodes that were added to it."""
+    ((key, entry),) = rig.store.entries.items()
+    old = msgspec.json.decode(entry.value, type=IdentityRecord)
+    evidence = replace(old.evidence, source="maker/next")
+    new = replace(old, id=old.id ^ 2, launched_ms=1, evidence=evidence)
+    rig.store.swap(key, msgspec.json.encode(new), entry.revision, lambda _: None)
+    rig.set_all(model_source="maker/next", is_dead=False, started_s=2e9)
+
+
 async def test_a_sampled_reply_is_not_continued_by_the_model_that_replaces_its_own(rig, monkeypatch):
     monkeypatch.setattr(identity, "FOLLOW_S", 0.05)
     del rig.engines[1]
@@ -244,14 +254,27 @@ async def test_a_sampled_reply_is_not_continued_by_the_model_that_replaces_its_o
     site, (engine,) = await rig.start(), rig.engines
     heard = await site.open(completion(50))
     await eventually(lambda: engine.is_dead)
-    ((key, entry),) = rig.store.entries.items()
-    old = msgspec.json.decode(entry.value, type=IdentityRecord)
-    evidence = replace(old.evidence, source="maker/next")
-    new = replace(old, id=old.id ^ 2, launched_ms=1, evidence=evidence)
-    rig.store.swap(key, msgspec.json.encode(new), entry.revision, lambda _: None)
-    rig.set_all(model_source="maker/next", is_dead=False, started_s=2e9)
+    replace_the_model(rig)
     assert ((await heard.until()).ending, len(engine.replies)) == ("resume_mismatch", 1)
     assert (await site.run(completion())).ending == "length"
+
+
+@pytest.mark.parametrize(("is_replaced", "ending"), [(False, "length"), (True, "resume_mismatch")])
+async def test_nor_is_one_that_is_resumed_at_another_scheduler(rig, monkeypatch, is_replaced, ending):
+    monkeypatch.setattr(identity, "FOLLOW_S", 0.05)
+    del rig.engines[1]
+    rig.set_all(repeats_itself=False)
+    site, body = await rig.start(), completion(40)
+    rig.set_all(token_s=0.02, breaks_after=30)
+    heard = await (await site.open(body)).until(lambda heard: heard.tokens)
+    await heard.response.aclose()
+    await eventually(lambda: not rig.pods[0].jobs_now)
+    if is_replaced:
+        replace_the_model(rig)
+        models = rig.sites[1].core.cluster_state.models.named
+        await eventually(lambda: all(model.identity.rank[0] for model in models.values()))
+    again = await rig.sites[1].run(body, last_event_id=heard.marks[-1][0], x_is_latest="1")
+    assert (again.ending, len(rig.engines[0].replies) == 1) == (ending, is_replaced)
 
 
 async def test_a_draining_pod_is_not_healthy(rig):
