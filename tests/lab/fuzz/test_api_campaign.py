@@ -1,5 +1,6 @@
 """A few seeds of the campaign through the API pass, and each of its checks notices a bug that is planted for it."""
 
+import os
 from collections import Counter
 
 import pytest
@@ -16,7 +17,7 @@ from lanternfall.records.writer import Writer
 from lanternfall_lab.fuzz.api.run import CALM_EVERY, ENGINES, run_api_seed
 
 RARE = ("final cancelled", "final unknown in doubt", "waived", *ENGINES)
-NOT_REPEATING = [seed for seed in range(200) if ENGINES[seed % len(ENGINES)] == ENGINES[-1]]
+NOT_REPEATING = [seed for seed in range(800) if ENGINES[seed % len(ENGINES)] == ENGINES[-1]]
 SIMULATED = range(0, 400, len(ENGINES))
 CALM = range(0, 400, len(ENGINES) * CALM_EVERY)
 
@@ -54,7 +55,23 @@ async def pretend_to_save(self, fact, not_after_ms):
     return True
 
 
+def spoil_resumes(self, tokens, end, take=ResponseStream.take):
+    take(self, [token + bool(self.parsed.resume_token) for token in tokens], end)
+
+
 PLANTED = {
+    "a resume is sent other tokens": ("wrong", CALM, ResponseStream, "take", spoil_resumes),
+    "an ending is never sent": ("lost", CALM, ResponseStream, "_on_recorded", lambda _: None),
+    "no resume is served": ("failed", SIMULATED, Writer, "save", never_save),
+    "every answer is called final": ("changed", SIMULATED, lookups, "answer_of", call_all_final),
+    "a request is settled at its first fact": ("untrue", SIMULATED, settler, "due_of", lambda _: Due(0, 0)),
+    "hang-ups are not recorded": ("doubt", CALM, Writer, "record", forget_hang_ups),
+    "marks are ignored": ("unsettled", CALM, Settler, "_covers", lambda *_: False),
+    "a verdict is counted twice": ("usage", SIMULATED, Settler, "_count", count_twice),
+    "a repeated call is billed again": ("billed", SIMULATED, Settler, "_claim_call", lambda *_: None),
+}
+# Each of these shows only after one order of faults, so it takes tens of seeds to find.
+SUBTLE = {
     "a resume overlooks other connections": (
         "wrong",
         NOT_REPEATING,
@@ -62,19 +79,12 @@ PLANTED = {
         "standing",
         lambda legs: legs[-1:],
     ),
-    "an ending is never sent": ("lost", CALM, ResponseStream, "_on_recorded", lambda _: None),
-    "no resume is served": ("failed", SIMULATED, Writer, "save", never_save),
-    "every answer is called final": ("changed", SIMULATED, lookups, "answer_of", call_all_final),
-    "a request is settled at its first fact": ("untrue", SIMULATED, settler, "due_of", lambda _: Due(0, 0)),
     "a resume is served unsaved": ("untrue", SIMULATED, Writer, "save", pretend_to_save),
-    "hang-ups are not recorded": ("doubt", CALM, Writer, "record", forget_hang_ups),
-    "marks are ignored": ("unsettled", CALM, Settler, "_covers", lambda *_: False),
-    "a verdict is counted twice": ("usage", SIMULATED, Settler, "_count", count_twice),
-    "a repeated call is billed again": ("billed", SIMULATED, Settler, "_claim_call", lambda *_: None),
 }
+BUGS = PLANTED | (SUBTLE if os.environ.get("THOROUGH") else {})
 
 
-@pytest.mark.parametrize(("check", "seeds", "owner", "name", "bug"), PLANTED.values(), ids=PLANTED)
+@pytest.mark.parametrize(("check", "seeds", "owner", "name", "bug"), BUGS.values(), ids=BUGS)
 def test_a_planted_bug_is_caught(monkeypatch, check, seeds, owner, name, bug):
     monkeypatch.setattr(owner, name, bug)
     assert any(breach.startswith(check) for seed in seeds for breach in run_api_seed(seed).breaches)
