@@ -18,7 +18,7 @@ The records now make one thing certain: a resume that was served is on record fi
 | Save the resume and then claim its pod, or both at once? | In turn is simpler. But the core's own reactions (letting go when it has no pod, the exact deadline) would not cover the wait, and the pause would be the sum of two waits | Both at once. The stream holds its tokens, by the same counter that holds them after a move |
 | How does a latest resume learn that its pod has *stopped* the attempt, which a tenant can arrange, and not *failed*? | Ask the pod first: one more round trip, and a race that a tenant could aim for. Put a flag in `Resume`: the core would have to know of branches | One callback, `attempt_stopped`. The resolver takes the request back, reads the records and submits it again from the last token sent |
 | How is a restarted pod told from one that has forgotten? | By the id's age, since a pod keeps a reply for 30 s. But a replay or a slow reader renews an id without renewing the pod's copy | The id carries 16 bits of the pod's incarnation. If the member list lags, the resume is checked, which is the safe side |
-| A latest resume is being checked, and the records are out of reach | Wait, as any checked resume does. The shipped client would then stall in a partition whenever its attempt had not begun | After about a second it fails over on a new branch. Only a fault keeps the records away, and a fault may branch |
+| A latest resume is being checked, and the records are out of reach | Wait, as any checked resume does. The shipped client would then stall in a partition whenever its attempt had not begun | After about a second it is held to the records that it has, if they show more than it was sent, so that an outage of the store lowers no bill. Otherwise it fails over on a new branch, as any fault may |
 | A client says `X-Is-Latest`, but its event is old and a dead scheduler's leg has no end | Refuse, as the model does | Make the reply again on the same branch, held to every digest on record. It is not marked latest, so it drops no leg from the bill |
 | Where is a finished reply kept? | Only at its pod: one lost node loses it. At every scheduler if it ends just in time, as before: a broadcast | At its scheduler and one keeper, both named in the record. A late resume from afar now needs two round trips, where it needed one or none |
 | Which cache hit does a resume report? | Its own pod's, which after a second prefill is the first one's cache. Or ask everyone, as before | That in its event id, or `null`. The verdict takes the hit of any standing leg that made a token |

@@ -90,7 +90,7 @@ async def recorded(*sites):
 
 async def settled(rig, site, heard, after_s=700):
     """The final status, length and doubt, once the partition has healed. The deadline is 600 s."""
-    rig.cut_off = set()
+    rig.cut_off, rig.is_store_away = set(), False
     await recorded(*rig.sites)
     await rig.pass_time(after_s)
     answer = await rig.final(site, heard.id)
@@ -256,9 +256,11 @@ async def test_a_resume_that_failed_does_not_dispute_a_later_try_that_completed(
 
 @pytest.mark.parametrize("then", ["hangs up", "fails"])
 @pytest.mark.parametrize("resumes_first", [False, True])
+@pytest.mark.parametrize("is_store_away", [False, True])
 async def test_a_client_cannot_undo_its_bill_by_resuming_once_its_pod_has_forgotten_the_reply(
-    rig, east, west, nothing_is_kept, then, resumes_first
+    rig, east, west, nothing_is_kept, then, resumes_first, is_store_away
 ):
+    rig.is_store_away = is_store_away
     first, event_id = await begin(east)
     if resumes_first:
         await hang_up(east, first)
@@ -482,6 +484,17 @@ async def test_a_resume_that_cannot_be_saved_is_told_to_try_another_scheduler(ri
     resumed = await east.open(STREAMED, last_event_id=event_id, **LATEST)
     async with asyncio.timeout(20):
         assert b": move-to *" in (await resumed.until(lambda heard: b"move-to" in heard.raw)).raw
+
+
+async def test_a_latest_resume_whose_attempt_has_stopped_does_not_wait_for_a_region_that_is_away(rig, east):
+    first, event_id = await begin(east)
+    await hang_up(east, first)
+    rig.cut_off = {FAR}
+    resumed = await resume(east, event_id)
+    await pod_has_stopped(east)
+    await fail_over(east)
+    await finish(east, resumed, 30)
+    assert await settled(rig, east, first, 40) == ("completed", 30, False)
 
 
 async def test_only_tokens_keep_an_id_recent(rig, east):

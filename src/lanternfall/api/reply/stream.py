@@ -285,6 +285,7 @@ class ResponseStream:
         self.sse_encoder.write = None
         for task in self._tasks:
             task.cancel()
+        self._tasks = ()  # A cancelled task refers back to this stream, and the collector seldom runs.
         self.source.close()
         self._owner.forget(self, ending, reason)
 

@@ -31,6 +31,7 @@ from lanternfall.protocol.reply import UNKNOWN_EXTENT
 from lanternfall.protocol.request import Resume
 from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.records.facts import LATEST_WITHIN_MS, Fact, Resumes
+from lanternfall.records.views import IsEnough
 
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 _CLOCK_SLACK_MS = 2000  # An event's time is read on other clocks than the one that settles its request.
@@ -185,14 +186,12 @@ class Resolver:
         stream.start(self._finish_if_slow())
         if error := await self._setbacks.get():
             return error
-        try:
-            async with asyncio.timeout(self._longest_view_s()):
-                facts = await self._complete_view()
-        except TimeoutError:  # Only a fault keeps the records from it, so it may branch after all.
-            self._on_stop = _OnStop.FAIL_OVER
-            self._attach(replace(self._resume, is_sure=True))
-            return await self._setbacks.get() or errors.MISMATCH
-        return await self._follow_records(facts)
+        facts, is_complete = await self._view_within(self._longest_view_s())
+        if is_complete or any(fact.position > self._resume.position for fact in facts):
+            return await self._follow_records(facts)
+        self._on_stop = _OnStop.FAIL_OVER  # Only a fault keeps records from it, so it may branch after all.
+        self._attach(replace(self._resume, is_sure=True))
+        return await self._setbacks.get() or errors.MISMATCH
 
     async def _serve_checked(self) -> ApiError:
         """Returns only if the resume has failed."""
@@ -343,8 +342,21 @@ class Resolver:
         if self._resume.matches(known):
             self._resume = replace(self._resume, tokens=known)
 
-    async def _complete_view(self) -> list[Fact]:
-        facts = await self._services.records.views.complete_view(self._token.signed_id)
+    async def _view_within(self, seconds: float) -> tuple[list[Fact], bool]:
+        """Returns the facts that were found in that time, and whether they are all."""
+        found: set[Fact] = set()
+
+        def note(facts: list[Fact]) -> bool:
+            found.update(facts)
+            return False
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                return await self._complete_view(note), True
+        return list(found), False
+
+    async def _complete_view(self, is_enough: IsEnough | None = None) -> list[Fact]:
+        facts = await self._services.records.views.complete_view(self._token.signed_id, is_enough)
         self._stream.parsed.account.quota.cpu.charge(time.monotonic(), reading_cpu_s(facts))
         return facts
 
