@@ -22,7 +22,7 @@ The records now make one thing certain: a resume that was served is on record fi
 | A client says `X-Is-Latest`, but its event is old and a dead scheduler's leg has no end | Refuse, as the model does | Make the reply again on the same branch, held to every digest on record. It is not marked latest, so it drops no leg from the bill |
 | Where is a finished reply kept? | Only at its pod: one lost node loses it. At every scheduler if it ends just in time, as before: a broadcast | At its scheduler and one keeper, both named in the record. A late resume from afar now needs two round trips, where it needed one or none |
 | Which cache hit does a resume report? | Its own pod's, which after a second prefill is the first one's cache. Or ask everyone, as before | That in its event id, or `null`. The verdict takes the hit of any standing leg that made a token |
-| Who counts a resumed completion in the metrics? | The settler: exact, but on another node, and 35 s late on real engines | The scheduler, once a view shows that no earlier leg completed. In a partition it waits, for up to ten minutes, where it used to guess |
+| Who counts a resumed completion in the metrics? | The settler: exact, but on another node, and 35 s late on real engines | The scheduler, once every leg that opened earlier has ended without completing, or is no longer served. In a partition it waits, for up to ten minutes, where it used to guess |
 | A repeated call | Ask everyone for the first try's id, as before | A new request. The settler waives the second completion |
 
 ## Wrong guesses
@@ -32,6 +32,8 @@ The records now make one thing certain: a resume that was served is on record fi
 - **A kept reply that matches the resume's event seemed safe to send.** The campaign found a wrong token: a first connection, cut off, completed a short reply on another attempt, while a checked
   resume had already sent 33 tokens of the old one. A kept reply must now begin with every standing leg's digest, and a checked resume uses none without a complete view.
 - **"Keep the branch for one placement" seemed enough.** A remade reply that diverges is placed again, and may fail, with no fault at all. The branch is kept until a new token arrives.
+- **A complete view with no earlier completion seemed enough to count a resume.** With no fault at all, a live run counted 2,717 successes for 2,709 requests: a client may read two
+  connections, and the first may complete last. Legs are now ordered by when they opened.
 - **Any failed latest leg seemed a rival of a completion.** A timeout tells its client that the outcome is open, so it is not one.
 - **A late try seemed to be stopped by the rule on latest legs.** A ported test showed a later try that had failed without `X-Is-Latest`. That now stops a checked resume too.
 

@@ -242,7 +242,7 @@ class Site:
     api_server: ApiServer
     url: str
     http: httpx2.AsyncClient
-    records: Records
+    records: Records | None = None  # Not for a scheduler in another process.
 
     async def open(self, body: dict[str, Any], key: str = "ada", **headers: str) -> Heard:
         headers = {name.replace("_", "-"): value for name, value in ({"x_resumable": "1"} | headers).items()}

@@ -250,7 +250,7 @@ async def test_a_resume_that_takes_a_while_to_answer_is_not_given_up(rig, tmp_pa
     sites, loop = [await rig.start(name) for name in "abc"], asyncio.get_running_loop()
     whole = await sites[0].run(completion())
     for server in (site.api_server for site in sites):
-        server._read = partial(loop.call_later, 1.0, server._read)
+        server._task_pool.read = partial(loop.call_later, 1.0, server._task_pool.read)
     with front(tmp_path, [site.url for site in sites[:2]], [sites[2].url]) as url:
         await until_served_in("us-east", url, rig.http)
         headers = KEY | {"Last-Event-ID": whole.marks[0][0]}

@@ -373,6 +373,28 @@ async def test_a_reply_whose_end_is_fetched_again_across_a_partition_is_counted_
     assert sum(site.api_server._keyring.accounts["ada"].totals.completed for site in sites) == 1
 
 
+async def test_a_first_connection_that_completes_after_its_resume_is_not_counted_again(rig):
+    sites = first, other = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await (await first.open(completion())).until(lambda heard: heard.marks)
+    await other.run(completion(), last_event_id=heard.marks[0][0])
+    await asyncio.sleep(1)
+    first.core.emit(10)
+    first.core.emit(10)
+    await heard.until()
+    await other.counted()
+    assert sum(site.api_server._keyring.accounts["ada"].totals.completed for site in sites) == 1
+
+
+async def test_a_resume_is_counted_if_the_first_connections_scheduler_has_died(rig):
+    first, other = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await (await first.open(completion())).until(lambda heard: heard.marks)
+    await eventually(lambda: not first.records.writer.unsaved_facts)
+    rig.kill(first)
+    await other.run(completion(), last_event_id=heard.marks[0][0])
+    await other.counted()
+    assert other.api_server._keyring.accounts["ada"].totals.completed == 1
+
+
 async def test_of_two_resumes_that_complete_together_one_is_counted(rig):
     sites = [await rig.start(name, stepping=True) for name in "ab"]
     heard = await (await sites[0].open(completion())).until(lambda heard: heard.marks)
@@ -399,7 +421,9 @@ async def test_of_two_resumes_that_complete_in_one_millisecond_at_one_scheduler_
     twins = [await site.open(completion(), last_event_id=heard.marks[0][0]) for _ in range(2)]
     await eventually(lambda: len(site.core.jobs) == 2)
     so_far, at_ms = Outcome.so_far, rig.clock.now_ms()
-    monkeypatch.setattr(Outcome, "so_far", lambda outcome: with_fields(so_far(outcome), at_ms=at_ms))
+    monkeypatch.setattr(
+        Outcome, "so_far", lambda outcome: with_fields(so_far(outcome), at_ms=at_ms, opened_ms=at_ms)
+    )
     site.core.emit(10)
     site.core.emit(10)
     for twin in twins:

@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from lanternfall.api.prompt.template import ChatTemplate
 from lanternfall.api.prompt.tokenizer import IncrementalDetokenizer, Tokenizer
-from lanternfall.api.reply.writer import StopMatcher
+from lanternfall.api.reply.text import StopMatcher
 from lanternfall.config.errors import InputError
 from tests.api.rig import TOKENIZER, expected
 

@@ -1,25 +1,21 @@
 """Serves `GET /v1/requests/{id}`. The records give the answer, but only a scheduler knows what it is running."""
 
 import time
-from collections.abc import Callable
 from dataclasses import replace
 
 import msgspec
 
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection, HttpRequest
-from lanternfall.api.peers import Questions
 from lanternfall.api.prompt.workers import TaskPool
 from lanternfall.api.reply.stream import ReplyServices
 from lanternfall.api.resume.ids import read_unverified
+from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.quotas import Account
-from lanternfall.protocol.peers import AskRunning, TellRunning
-from lanternfall.records.facts import Fact, decode_facts, pack
 from lanternfall.records.lookups import Expired
 from lanternfall.runtime.store import StoreAway
 
 PATH = b"/v1/requests/"
-_ASK_S = 0.75
 _LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop, here and at the recorders.
 _STEP_CPU_S, _FREE_STEPS = 20e-6, 64  # A tenant can make a timeline long, by resuming again and again.
 _NOT_FOUND = ApiError(
@@ -37,14 +33,10 @@ _UNAVAILABLE = ApiError(
 
 
 class OutcomeRoute:
-    def __init__(
-        self, services: ReplyServices, task_pool: TaskPool, running_here: Callable[[str], list[Fact]]
-    ) -> None:
+    def __init__(self, services: ReplyServices, task_pool: TaskPool, running: RunningLegs) -> None:
         self._services = services
         self._task_pool = task_pool
-        self._running_here = running_here
-        self._questions = Questions(services.node, TellRunning)
-        services.node.handlers[AskRunning] = self._on_ask
+        self._running = running
 
     def serve(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         """With no account, the caller is the operator. Only a request's records then show whose it is."""
@@ -58,7 +50,7 @@ class OutcomeRoute:
 
         async def look_up() -> None:
             try:
-                answer = await self._services.records.lookups.describe(request, self._ask_running)
+                answer = await self._services.records.lookups.describe(request, self._running.ask)
             except Expired:
                 raise replace(_EXPIRED) from None
             except StoreAway:
@@ -71,16 +63,3 @@ class OutcomeRoute:
 
         self._task_pool.start(connection, connection.quota.lookups, 1, look_up)
         connection.quota.cpu.charge(time.monotonic(), _LOOKUP_CPU_S)
-
-    async def _ask_running(self, open_legs: list[Fact]) -> list[Fact]:
-        request_id, schedulers = open_legs[0].request.id, {leg.scheduler for leg in open_legs}
-        answers = await self._questions.ask(schedulers, lambda number: AskRunning(number, request_id), _ASK_S)
-        running = self._running_here(request_id)
-        for tell in answers.values():
-            running += decode_facts(tell.facts)
-        return running
-
-    def _on_ask(self, sender: str, ask: AskRunning) -> None:
-        self._services.node.io.send(
-            sender, TellRunning(ask.question, pack(self._running_here(ask.request_id)))
-        )

@@ -8,6 +8,7 @@ from lanternfall.api import errors
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.resume.resolver import reading_cpu_s
+from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.quotas import Account
 from lanternfall.records.facts import Ending, Fact
 from lanternfall.records.outcome import legs_of, with_first_leg
@@ -16,11 +17,13 @@ from lanternfall.records.service import Records
 _LEFT_BY_CLIENT = (errors.HUNG_UP.code, errors.SUPERSEDED.code)
 _RESUME_CPU_S = 0.001  # To place a resume, end it and record it.
 _AWAIT_RECORDS_S = 600.0
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.3, 10.0
 _MAX_UNCOUNTED = 20_000
 
 
 class ReplyCounter:
-    def __init__(self, metrics: Metrics, records: Records) -> None:
+    def __init__(self, metrics: Metrics, records: Records, running: RunningLegs) -> None:
+        self._running = running
         self._metrics = metrics
         self._records = records
         self._uncounted: set[asyncio.Task[None]] = set()
@@ -73,8 +76,6 @@ class ReplyCounter:
         account, token = stream.parsed.account, stream.parsed.resume_token
         if not token:
             self._metrics.whole_s.observe(time.monotonic() - stream.parsed.request.arrived_s)
-        elif token.end or stream.outcome.is_known_to_have_completed:
-            _charge_for_resume(account)
         elif len(self._uncounted) < _MAX_UNCOUNTED:
             task = asyncio.create_task(self._count_if_first(account, stream.outcome.last_fact))
             self._uncounted.add(task)
@@ -87,23 +88,38 @@ class ReplyCounter:
             task.cancel()
 
     async def _count_if_first(self, account: Account, own: Fact) -> None:
-        """A client may resume a reply that was written whole, and counted, on an earlier connection."""
+        """Of a request's connections that complete, the one that was opened first counts.
+
+        So this waits until each earlier one has ended, or its scheduler no longer serves it.
+        """
 
         def earlier_legs(facts: list[Fact]) -> list[Fact]:
             legs = with_first_leg(legs_of([*facts, own]))
-            return [leg for leg in legs if not leg.leg or (leg.at_ms, leg.leg) < (own.at_ms, own.leg)]
+            return [leg for leg in legs if not leg.leg or (leg.opened_ms, leg.leg) < (own.opened_ms, own.leg)]
 
         def has_completed(facts: list[Fact]) -> bool:
             return any(leg.ending == "completed" for leg in earlier_legs(facts))
 
-        def is_clear(facts: list[Fact]) -> bool:
-            return has_completed(facts) or all(leg.ending for leg in earlier_legs(facts))
-
         facts: list[Fact] = []
+        not_running: list[Fact] = []
+        pause_s = _FIRST_PAUSE_S
         with suppress(TimeoutError):
             async with asyncio.timeout(_AWAIT_RECORDS_S):
-                facts = await self._records.views.complete_view(own.request, is_clear)
-        account.quota.cpu.charge(time.monotonic(), reading_cpu_s(facts))
+                while True:
+                    view = await self._records.views.view(own.request, has_completed)
+                    facts = view.facts
+                    account.quota.cpu.charge(time.monotonic(), reading_cpu_s(facts))
+                    open_legs = [leg for leg in earlier_legs(facts) if not leg.ending]
+                    if (
+                        has_completed(facts)
+                        or not open_legs
+                        or (view.is_complete and open_legs == not_running)
+                    ):
+                        break
+                    running = {leg.leg for leg in await self._running.ask(open_legs)}
+                    not_running = [leg for leg in open_legs if leg.leg not in running]
+                    await asyncio.sleep(pause_s)
+                    pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
         if has_completed(facts):
             _charge_for_resume(account)
         else:

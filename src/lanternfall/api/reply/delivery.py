@@ -21,6 +21,7 @@ from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.stream import ReplyServices, ResponseStream
 from lanternfall.api.reply.writer import escape_vocabulary
 from lanternfall.api.resume.resolver import Pace, Resolver
+from lanternfall.api.running import RunningLegs
 from lanternfall.native.events import SseEncoder, write_rows
 from lanternfall.protocol.interfaces import ANY_OTHER, SchedulerInterface
 from lanternfall.protocol.placement import Placement
@@ -67,7 +68,8 @@ class OutputProcessor:
         self.open: dict[SseEncoder, ResponseStream] = {}
         self.recent: deque[Outcome] = deque(maxlen=_RECENT_REQUESTS)  # The last to be accepted.
         self.limits = StreamLimits(scheduler)
-        self.counter = ReplyCounter(metrics, services.records)
+        self.running = RunningLegs(services.node, self._running_here)
+        self.counter = ReplyCounter(metrics, services.records, self.running)
         self._scheduler = scheduler
         self._services = services
         self._metrics = metrics
@@ -130,7 +132,7 @@ class OutputProcessor:
         self.withdraw(stream)
         return reply
 
-    def running(self, request_id: str) -> list[Fact]:
+    def _running_here(self, request_id: str) -> list[Fact]:
         """Returns the present state of the request's connections here."""
         streams = self._streams_by_request.get(request_id, ())
         return [each.outcome.so_far() for each in streams if each.accepted and not each.connection.is_unheard]

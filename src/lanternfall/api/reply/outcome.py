@@ -82,10 +82,6 @@ class Outcome:
         )
         self.last_fact = self.leg
 
-    @property
-    def is_known_to_have_completed(self) -> bool:
-        return self._dating is Dating.COMPLETED
-
     def usage(self, completion_tokens: int, reasoning_tokens: int | None = None) -> Usage:
         return Usage(self.prompt_tokens, self.cached_tokens, completion_tokens, reasoning_tokens)
 
