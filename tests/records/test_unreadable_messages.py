@@ -12,10 +12,10 @@ import pytest
 
 from lanternfall.cluster.local.layout import FreePorts
 from lanternfall.protocol.node import Member
-from lanternfall.records.jetstream import StoreLog, stream_configs
+from lanternfall.records.jetstream import StoreLog
 from lanternfall.records.log import PARTITIONS, Kind
 from lanternfall.runtime.members import MemberRecord, read_members
-from lanternfall.runtime.store import StoreAway, StoreConnection, Table, open_stream
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from tests.api.rig import eventually
 
 pytestmark = pytest.mark.live
@@ -51,8 +51,8 @@ async def store(tmp_path):
 
 
 async def log_with(store, bodies):
-    await open_stream(store.connection, stream_configs()[0])
     log = StoreLog(store.connection)
+    assert not (await log.read_page(Kind.FACTS, PAGE)).entries  # Nobody has made its stream yet.
     for body in bodies:
         await log.append(Kind.FACTS, PAGE, body)
     await log.append(Kind.FACTS, PAGE + PARTITIONS, b"of another page")

@@ -95,8 +95,8 @@ class StoreLog:
 
     async def append(self, kind: Kind, page: int, body: bytes) -> int:
         partition = partition_of(page)
-        if kind is Kind.MARKS and self._sized_on[partition] != self._connection.count:
-            await self._prepare(partition)
+        if kind is Kind.MARKS:
+            await self._prepare_once(partition)
         message = zlib.compress(body, 1)
         await self._await_turn(len(message))
         reply = await self._connection.ask(_subject(kind, page), message, length_header(message))
@@ -111,6 +111,7 @@ class StoreLog:
         raise StoreAway
 
     async def read(self, partition: int, after: int) -> Stretch:
+        await self._prepare_once(partition)
         batch = await self._readers[partition].read(after)
         entries = _entries_in(batch, partition)
         if batch.dropped:  # No settler needs what it has released, unless its checkpoint was lost.
@@ -121,6 +122,7 @@ class StoreLog:
         return Stretch(entries, has_more=is_full)
 
     async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
+        await self._prepare_once(partition_of(page))
         reader = self._readers[partition_of(page)]
         batch = await reader.read_all(_subject(kind, page), after, NO_LIMIT if through is None else through)
         entries = [each for each in _entries_in(batch, page) if kind in (each.kind, Kind.MARKS)]
@@ -135,6 +137,11 @@ class StoreLog:
             if (wait_s := self._free_at_s - time.monotonic()) > 0:
                 await rest(wait_s)
             self._free_at_s = time.monotonic() + size_bytes / self._bytes_per_s
+
+    async def _prepare_once(self, partition: int) -> None:
+        """A store of one node founds no streams, and a recorder reads the log before it writes to it."""
+        if self._sized_on[partition] != self._connection.count:
+            await self._prepare(partition)
 
     async def _prepare(self, partition: int) -> None:
         """Makes the stream if it is missing, and enlarges it. It never shrinks, which would drop entries."""
