@@ -31,6 +31,7 @@ from lanternfall.protocol.reply import UNKNOWN_EXTENT
 from lanternfall.protocol.request import Resume
 from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.records.facts import LATEST_WITHIN_MS, Fact, Resumes
+from lanternfall.records.views import IsEnough
 
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 _CLOCK_SLACK_MS = 2000  # An event's time is read on other clocks than the one that settles its request.
@@ -185,14 +186,12 @@ class Resolver:
         stream.start(self._finish_if_slow())
         if error := await self._setbacks.get():
             return error
-        try:
-            async with asyncio.timeout(self._longest_view_s()):
-                facts = await self._complete_view()
-        except TimeoutError:  # Only a fault keeps the records from it, so it may branch after all.
-            self._on_stop = _OnStop.FAIL_OVER
-            self._attach(replace(self._resume, is_sure=True))
-            return await self._setbacks.get() or errors.MISMATCH
-        return await self._follow_records(facts)
+        facts, is_complete = await self._view_within(self._longest_view_s())
+        if is_complete or any(fact.position > self._resume.position for fact in facts):
+            return await self._follow_records(facts)
+        self._on_stop = _OnStop.FAIL_OVER  # Only a fault keeps records from it, so it may branch after all.
+        self._attach(replace(self._resume, is_sure=True))
+        return await self._setbacks.get() or errors.MISMATCH
 
     async def _serve_checked(self) -> ApiError:
         """Returns only if the resume has failed."""
@@ -210,12 +209,29 @@ class Resolver:
                 if decision.completion:  # Its pod may have forgotten it, and could not make it again.
                     await self._finish_from(decision)
                 self._follow(decision)
+                if not decision.is_sure and not stream.is_over:
+                    stream.start(self._give_up_once_sure(patient_until_s))
                 if (error := await self._setbacks.get()) != _UNKNOWN_EXTENT:
                     return error or errors.MISMATCH
             if time.monotonic() > patient_until_s or self._left_s < 2 * _ASK_AGAIN_S:
                 return _UNKNOWN_EXTENT
             await asyncio.sleep(_ASK_AGAIN_S)
             facts = await self._complete_view()
+
+    async def _give_up_once_sure(self, until_s: float) -> None:
+        """Decides again if the open legs end while its pod is silent, since the reply may then be made again."""
+        stream, resume = self._stream, self._request.resume
+        while time.monotonic() < until_s:
+            await asyncio.sleep(_ASK_AGAIN_S)
+            if stream.outcome.first_token_s or self._request.resume is not resume:
+                return
+            facts = await self._complete_view()
+            decision = rules.decide(facts, stream.outcome.so_far(), self._token, says_latest=False)
+            is_waiting = not stream.outcome.first_token_s and self._request.resume is resume
+            has_time = time.monotonic() < until_s and self._left_s > 2 * _ASK_AGAIN_S
+            if is_waiting and has_time and isinstance(decision, rules.Attach) and decision.is_sure:
+                self.on_failure(_UNKNOWN_EXTENT)
+                return
 
     def _follow(self, attach: rules.Attach) -> None:
         stream, furthest = self._stream, max(attach.sent, default=None)
@@ -343,8 +359,21 @@ class Resolver:
         if self._resume.matches(known):
             self._resume = replace(self._resume, tokens=known)
 
-    async def _complete_view(self) -> list[Fact]:
-        facts = await self._services.records.views.complete_view(self._token.signed_id)
+    async def _view_within(self, seconds: float) -> tuple[list[Fact], bool]:
+        """Returns the facts that were found in that time, and whether they are all."""
+        found: set[Fact] = set()
+
+        def note(facts: list[Fact]) -> bool:
+            found.update(facts)
+            return False
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                return await self._complete_view(note), True
+        return list(found), False
+
+    async def _complete_view(self, is_enough: IsEnough | None = None) -> list[Fact]:
+        facts = await self._services.records.views.complete_view(self._token.signed_id, is_enough)
         self._stream.parsed.account.quota.cpu.charge(time.monotonic(), reading_cpu_s(facts))
         return facts
 
