@@ -72,7 +72,7 @@ class ReplyCounter:
             if ending == "completed" and position > 1:
                 self._metrics.token_s.observe((time.monotonic() - outcome.first_token_s) / (position - 1))
 
-    def count_ending_sent(self, stream: ResponseStream) -> None:
+    def count_completion_sent(self, stream: ResponseStream) -> None:
         account, token = stream.parsed.account, stream.parsed.resume_token
         if not token:
             self._metrics.whole_s.observe(time.monotonic() - stream.parsed.request.arrived_s)

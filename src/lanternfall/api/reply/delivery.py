@@ -161,8 +161,8 @@ class OutputProcessor:
         self._tracer.note(stream, ending, reason)
         self.counter.count_ending(stream, ending, reason)
 
-    def note_ending_sent(self, stream: ResponseStream) -> None:
-        self.counter.count_ending_sent(stream)
+    def note_completion_sent(self, stream: ResponseStream) -> None:
+        self.counter.count_completion_sent(stream)
 
     # Timers.
 

@@ -63,7 +63,7 @@ class StreamOwner(Protocol):
     def reply_so_far(self, stream: "ResponseStream") -> bytes: ...
     def withdraw(self, stream: "ResponseStream") -> None: ...
     def forget(self, stream: "ResponseStream", ending: Ending, reason: str) -> None: ...
-    def note_ending_sent(self, stream: "ResponseStream") -> None: ...
+    def note_completion_sent(self, stream: "ResponseStream") -> None: ...
 
 
 class ResponseStream:
@@ -236,7 +236,9 @@ class ResponseStream:
         # A resume must know that the reply has ended. None is served once it has timed out, so that need not wait.
         is_resumable = self.accepted and self.parsed.is_resumable and self.outcome.is_recorded
         if is_resumable and ending == "failed" and error.code != DEADLINE.code:
-            self._abandon(ending, error.code, then=partial(self._send_error, error))
+            self._send_ending = partial(self._send_error, error)
+            self._abandon(ending, error.code, then=self._on_recorded)
+            self._while_ending_waits(self._send_by_s())
         else:
             self._abandon(ending, error.code)
             self._send_error(error)
@@ -368,17 +370,19 @@ class ResponseStream:
 
     def _complete(self, reason: str, send_ending: Callable[[], None], last_tokens: bytes = b"") -> None:
         """No client sees an ending that is not safely on record. Its tokens need not wait for that."""
-        request = self.parsed.request
         self._send_ending = send_ending
         self.outcome.complete(reason, self._keep_reply(), self._on_recorded)
         self._close("completed", reason)
         if last_tokens:
             self.connection.send(last_tokens)
-        send_by_s = request.deadline_s - min(
-            max(request.deadline_s - request.give_up_s, _TRAVEL_S), LATE_MARGIN_S
-        )
+        send_by_s = self._send_by_s()
         if self.parsed.has_events or send_by_s < time.monotonic() + _LONGEST_RECORD_WAIT_S:
             self._while_ending_waits(send_by_s)
+
+    def _send_by_s(self) -> float:
+        """Returns when an ending stops waiting for its record."""
+        request = self.parsed.request
+        return request.deadline_s - min(max(request.deadline_s - request.give_up_s, _TRAVEL_S), LATE_MARGIN_S)
 
     def _keep_reply(self) -> str:
         """Keeps a resumable reply, and returns the other scheduler that is sent a copy, if any."""
@@ -397,7 +401,8 @@ class ResponseStream:
     def _on_recorded(self) -> None:
         if send_ending := self._send_ending:
             self._send_ending = None
-            self._owner.note_ending_sent(self)
+            if self.outcome.ending == "completed":
+                self._owner.note_completion_sent(self)
             if not self.connection.transport.is_closing():
                 send_ending()
 
