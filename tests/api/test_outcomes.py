@@ -7,6 +7,7 @@ import socket
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.resume.ids import read_unverified
 from lanternfall.protocol.reply import Ending
 from lanternfall.runtime.tls import key_for
 from tests.api.rig import FAR, FLEET, PLACEMENT, completion, eventually, tenant
@@ -420,3 +421,12 @@ async def test_a_stream_that_breaks_again_and_again_is_served_and_its_outcome_is
         resume = {"last_event_id": (await heard.until(lambda heard: heard.tokens)).marks[-1][0]}
         await hang_up(site, heard)
     assert await outcome(site, first) == ("cancelled", False, 60)
+
+
+async def test_a_shipped_completion_is_found_without_waiting_for_a_complete_view(rig, monkeypatch):
+    owner, other = await rig.start("a"), await rig.start("b")
+    request = read_unverified((await owner.run(completion())).id)
+    await rig.final(owner, request.id)
+    monkeypatch.setattr(other.records.marks, "coverage", lambda _: asyncio.Event().wait())
+    view = await other.records.views.view(request, lambda facts: any(fact.ending for fact in facts))
+    assert [fact.ending for fact in view.facts] == [None, "completed"]

@@ -55,6 +55,7 @@ async def test_a_partition_and_its_pages_are_read_in_order(connection):
     assert (await log.read_page(Kind.FACTS, 2**63, through=written[2].sequence)).entries == [written[0]]
     assert (await log.read_page(Kind.FACTS, 2**63, after=written[0].sequence)).entries == [written[3]]
     assert await log.read_page(Kind.FACTS, 4) == ([], 0)
+    assert await log.peek_page(Kind.FACTS, 2**63, written[0].sequence) == [written[3]]
 
 
 async def test_the_log_grows_with_the_fleet_never_shrinks_and_expires_by_no_clock(connection):

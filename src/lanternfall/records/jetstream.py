@@ -17,7 +17,7 @@ import msgspec
 from lanternfall.config.fleet import Fleet
 from lanternfall.records.log import PARTITIONS, Entry, History, Kind, Stretch, partition_of
 from lanternfall.runtime import archive
-from lanternfall.runtime.archive import BATCH_BYTES, NO_LIMIT, Batch, LogReader, Message
+from lanternfall.runtime.archive import BATCH_BYTES, NO_LIMIT, Batch, LiveLog, LogReader, Message
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import (
     DISK_SIZES,
@@ -127,6 +127,10 @@ class StoreLog:
         batch = await reader.read_all(_subject(kind, page), after, NO_LIMIT if through is None else through)
         entries = [each for each in _entries_in(batch, page) if kind in (each.kind, Kind.MARKS)]
         return History(entries, batch.kept_since_ms + _CLOCK_SLACK_MS if batch.dropped else 0)
+
+    async def peek_page(self, kind: Kind, page: int, after: int = 0) -> list[Entry]:
+        live = LiveLog(self._connection, stream_name(partition_of(page)))
+        return list(map(_entry_of, (await live.read(after, _subject(kind, page)))[0]))
 
     async def release(self, partition: int, before: int) -> None:
         await archive.release(self._connection, stream_name(partition), before)

@@ -56,6 +56,9 @@ class Log(Protocol):
     async def read_page(self, kind: Kind, page: int, after: int = 0, through: int | None = None) -> History:
         """Returns all of a page's entries in that range. By default it ends with the last one confirmed."""
 
+    async def peek_page(self, kind: Kind, page: int, after: int = 0) -> list[Entry]:
+        """Returns some of a page's entries from the nearest replica, in one round trip. Any may be missing."""
+
     async def release(self, partition: int, before: int) -> None:
         """Lets the store drop the entries before that one, if it needs their room."""
 

@@ -60,6 +60,9 @@ class MemoryLog:
         await self._trip()
         return History(entries, self._store.whole_since_ms)
 
+    async def peek_page(self, kind: Kind, page: int, after: int = 0) -> list[Entry]:
+        return (await self.read_page(kind, page, after)).entries
+
     async def release(self, partition: int, before: int) -> None:
         await self._trip()
         self._store.released[partition] = before

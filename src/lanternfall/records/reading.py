@@ -51,6 +51,11 @@ class PageCache:
         page = self._pages.get((kind, number))
         return page.entries if page else []
 
+    async def peek(self, kind: Kind, number: int) -> list[Entry]:
+        """Returns what can be had of the page in one round trip. It may have gaps, so it is not kept."""
+        known = self.known(kind, number)
+        return known + await self._log.peek_page(kind, number, known[-1].sequence if known else 0)
+
     async def read(self, kind: Kind, number: int) -> History:
         """Returns every entry of the page that was confirmed before this call."""
         page = self._pages.setdefault((kind, number), _Page())

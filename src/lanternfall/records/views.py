@@ -16,7 +16,7 @@ from lanternfall.protocol.node import Node
 from lanternfall.protocol.records import AskFacts, PackedFact, TellFacts
 from lanternfall.records.facts import Fact, RequestRef, decode_facts
 from lanternfall.records.interfaces import Clock, MarkSource
-from lanternfall.records.log import Kind, partition_of
+from lanternfall.records.log import Entry, Kind, partition_of
 from lanternfall.records.marking import CLOCK_ERROR_MS
 from lanternfall.records.marks import FOREVER_MS, NO_TRIO, Coverage, Mark, decode_mark, recorders_of
 from lanternfall.records.reading import PageCache
@@ -67,14 +67,31 @@ class _Question:
                 known[fact] = None
 
     def add_packed(self, packed: list[PackedFact]) -> None:
-        """Also answers the askers for whom that is enough."""
         self.add(_decode(each.packed) for each in packed)
-        changed = {each.request_id for each in packed}
+        self.answer_early({each.request_id for each in packed})
+
+    def add_entries(self, entries: list[Entry], request_ids: set[str]) -> None:
+        names = [request_id.encode() for request_id in request_ids]
+        for entry in entries:
+            if any(name in entry.body for name in names):  # Far cheaper than decoding it.
+                self.add(decode_facts(entry.body))
+
+    def answer_early(self, changed: set[str]) -> None:
+        """Answers the askers of those requests for whom the facts so far are enough."""
         for asker in self.askers:
             if asker.is_enough and asker.request.id in changed and not asker.view.done():
                 facts = list(self.facts[asker.request.id])
-                if asker.is_enough(facts):
+                if facts and asker.is_enough(facts):
                     asker.view.set_result(View(facts, is_complete=False, has_store=False))
+
+
+def _ids_by_page(askers: Iterable[_Asker]) -> dict[int, set[str]]:
+    """Leaves out the askers that have their answers."""
+    pages: dict[int, set[str]] = {}
+    for asker in askers:
+        if not asker.view.done():
+            pages.setdefault(asker.request.page, set()).add(asker.request.id)
+    return pages
 
 
 class Views:
@@ -104,7 +121,7 @@ class Views:
         node.handlers |= {TellFacts: self._on_answer}
 
     async def view(self, request: RequestRef, is_enough: IsEnough | None = None) -> View:
-        """Asks once. If recorders give facts that satisfy `is_enough`, it returns those without reading the log."""
+        """Asks once. It returns early, as incomplete, if the first facts to come satisfy `is_enough`."""
         asker = _Asker(request, is_enough, asyncio.get_running_loop().create_future())
         if not self._gathered:
             self._io.call_at(self._io.now_s() + _GATHER_S, self._ask_gathered)
@@ -140,6 +157,7 @@ class Views:
             asker.life_ms = arrived_ms, max(arrived_ms, min(asker.request.deadline_ms, now_ms))
         complete: set[_Asker] = set()
         has_store = False
+        peeking = asyncio.ensure_future(self._peek_log(question))
         try:
             self._io.broadcast(self._recorders, AskFacts(number, list(question.facts)))
             question.add_packed(self._writer.unsaved_of(question.facts))
@@ -150,6 +168,7 @@ class Views:
                 complete = {asker for asker in covered if asker.request.arrived_ms >= whole_since_ms}
                 has_store = True
         finally:
+            peeking.cancel()
             del self._questions[number]
             for asker in askers:
                 if not asker.view.done():
@@ -194,17 +213,23 @@ class Views:
                 return await question.has_news.wait()
         return False
 
+    async def _peek_log(self, question: _Question) -> None:
+        """A complete view takes several round trips to the store, and a resume near its deadline has time for one."""
+        pages = _ids_by_page(asker for asker in question.askers if asker.is_enough)
+
+        async def peek(page: int) -> None:
+            question.add_entries(await self._pages.peek(Kind.FACTS, page), pages[page])
+            question.answer_early(pages[page])
+
+        with suppress(StoreAway):
+            await map_concurrently(peek, pages)
+
     async def _read_log(self, question: _Question) -> int:
         """Returns the time since which the log has dropped nothing."""
-        pages: dict[int, list[bytes]] = {}
-        for asker in question.askers:
-            if not asker.view.done():
-                pages.setdefault(asker.request.page, []).append(asker.request.id.encode())
+        pages = _ids_by_page(question.askers)
         histories = await map_concurrently(lambda page: self._pages.read(Kind.FACTS, page), pages)
         for ids, history in zip(pages.values(), histories, strict=True):
-            for entry in history.entries:
-                if any(request_id in entry.body for request_id in ids):  # Far cheaper than decoding it.
-                    question.add(decode_facts(entry.body))
+            question.add_entries(history.entries, ids)
         return max((history.whole_since_ms for history in histories), default=0)
 
     def _on_answer(self, sender: str, answer: TellFacts) -> None:
