@@ -75,6 +75,9 @@ the 542 compressed bytes a request.
   median and 2.0 s at p90, and all 117 were final.
 - **The membership alone was not enough.** A node that cannot reach the store stays listed by the peers that hear it, and would keep its partitions for ever.
   The next node in line now watches its checkpoints, and settles beside it for ten minutes if they stop.
+- **A late resume could not find its completion in time.** Recorders forget what they have shipped, and a sure read of the log takes five or six round
+  trips. Live, with no fault, 7 of 100 resumes at 1.8 s of a 3 s deadline timed out, all between the two farthest regions. A resume needs only to find the fact, so it now
+  also reads the nearest replica directly, and none of 100 did.
 - **An outcome could show an earlier plan with the same pods.** Plans are now numbered, and an event id names its plan.
 
 ## What was given up

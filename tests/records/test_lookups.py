@@ -66,7 +66,7 @@ async def test_a_final_answer_is_the_earlier_one_and_later_facts_do_not_change_i
 
 
 async def test_a_resume_shows_the_plan_and_the_hit_of_the_leg_that_it_attached_to(rig):
-    answer = await rig.look_up(REF, View([HUNG_UP, resumed()]))
+    answer = await rig.look_up(REF, View([replace(HUNG_UP, first_token_ms=NOON_MS + 100), resumed()]))
     assert (answer["plan"].cost_usd, answer["earlier_plans"]) == (PLAN.cost_usd, [])
     assert answer["usage"]["prompt_tokens_details"] == {"cached_tokens": 0}
     alone = await rig.look_up(REF, View([resumed()]))
