@@ -9,6 +9,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
+import openai
 import pytest
 from msgspec.structs import replace
 
@@ -108,3 +109,21 @@ def test_under_up_only_live_settings_can_be_published_and_a_wiped_scheduler_come
     eventually(lambda: fetch(cluster, f"{scheduler.url}/v1/models"))
     with pytest.raises(OSError, match="401"):
         fetch(cluster, f"{scheduler.url}/v1/models", key="leaver")
+
+
+@pytest.mark.parametrize(("tokens", "within_s", "is_lost"), [(100_000, 3, True), (700, 100, False)])
+def test_a_schedulers_drain_waits_as_long_as_it_is_told_and_fails_if_it_cuts_a_stock_stream(
+    start_cluster, tokens, within_s, is_lost
+):
+    cluster = start_cluster(replace(small_fleet(1), stores=1, controllers=0))
+    (scheduler,) = cluster.nodes("scheduler")
+    client = openai.OpenAI(base_url=f"{scheduler.url}/v1", api_key=cluster.api_key)
+    options = {"model": "lanternfall", "stream": True, "extra_body": {"ignore_eos": True}}
+    stream = client.completions.create(prompt="Hi", max_tokens=tokens, **options)
+    with ThreadPoolExecutor(1) as thread:
+        reading = thread.submit(list, stream)
+        said = run(
+            cluster.state, "drain", scheduler.name, f"--within={within_s}", "--force", status=int(is_lost)
+        )
+    assert ("1 of its streams did not end in time" in said) == is_lost
+    assert isinstance(reading.exception(), openai.APIError) == is_lost

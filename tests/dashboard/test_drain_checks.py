@@ -11,7 +11,8 @@ from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
 from lanternfall.config.errors import InputError
 from lanternfall.config.settings import SettingsStatus
-from lanternfall.dashboard.poller import Poller, check_drain
+from lanternfall.dashboard.drain import check_drain
+from lanternfall.dashboard.poller import Poller
 from lanternfall.protocol.node import starting_nodes
 from lanternfall.records.live import RecordsStatus
 from tests.cluster.live import small_fleet
@@ -26,13 +27,13 @@ CASES = {  # How many decode pods there are, which schedulers are silent, and wh
 }
 
 
-def poller_of(pods: int, silent: set[str], is_of_0_2_0: bool = False) -> aclosing[Poller]:
+def poller_of(pods: int, silent: set[str]) -> aclosing[Poller]:
     async def read_manifest():
         return manifest
 
     async def call(url, name, body, reply_type):
         await asyncio.sleep(0)
-        if url in silent or (name in ("leaving", "records") and is_of_0_2_0):
+        if url in silent:
             raise Unreachable(may_have_acted=False)
         if name == "leaving":
             leaving[url] = leaving.get(url, False) if body is None else body > 0
@@ -144,8 +145,3 @@ async def test_a_pod_that_is_only_heard_of_is_no_heir(scheduler, cut, name, may_
         uncut, poller.admin.call = poller.admin.call, call
         with nullcontext() if may_go else pytest.raises(InputError, match="nowhere to go"):
             await check_drain(poller, name, force=False)
-
-
-async def test_a_node_of_an_older_release_is_drained_for_its_upgrade():
-    async with poller_of(2, set(), is_of_0_2_0=True) as poller:
-        assert await check_drain(poller, FIRST, force=False)

@@ -116,6 +116,7 @@ class ApiServer:
         self._saturation = LoopSaturation(time.monotonic(), time.thread_time())
         self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.io.me.region.encode()
         self.listener.on_queued = self._heartbeats.watch
+        self.lost_to_drain = asyncio.Future[int]()  # How many streams a drain cut that cannot be resumed.
         self._background_tasks: list[asyncio.Task[None]] = []
         self._task_pool = TaskPool()
         outcome_route = outcomes.OutcomeRoute(services, self._task_pool, self.streams.running)
@@ -150,14 +151,23 @@ class ApiServer:
         )
 
     def offer(self, name: str, act: Callable[..., object], body_type: Any = None) -> None:
-        """Serves `/admin/NAME` to the operator, in JSON. `act` is given the decoded body, if it has a type."""
+        """Serves `/admin/NAME` to the operator, in JSON.
+
+        `act` is given the decoded body, if it has a type. If it returns a future, the answer waits for that.
+        """
+
+        def answer(connection: HttpConnection, result: object) -> None:
+            connection.respond(200, msgspec.json.encode(result))
 
         def serve(account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
             try:
                 body = [msgspec.json.decode(http.body, type=body_type)] if body_type else []
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
                 raise ApiError(400, "invalid_json", str(error)) from None
-            connection.respond(200, msgspec.json.encode(act(*body)))
+            if isinstance(result := act(*body), asyncio.Future):
+                result.add_done_callback(lambda done: answer(connection, done.result()))
+            else:
+                answer(connection, result)
 
         self._routes[f"/admin/{name}".encode()] = Route(b"POST", Access.OPERATOR, serve)
 
@@ -210,7 +220,8 @@ class ApiServer:
         listener.draining = True
         self._server.close()
         await _until(self._owes_nothing, within_s)
-        self.streams.end_all_for_drain()
+        self.lost_to_drain.set_result(self.streams.end_all_for_drain())
+        await asyncio.sleep(0)  # An operator who waits for that count is answered before connections close.
         for task in {*self._background_tasks, *self._task_pool.tasks}:
             task.cancel()
         await _until(lambda: not self._records.writer.held_endings, 1.0)

@@ -25,7 +25,6 @@ from lanternfall.cli.options import (
     with_poller,
 )
 from lanternfall.config.errors import InputError
-from lanternfall.protocol.node import POD_ROLES
 
 if TYPE_CHECKING:
     from lanternfall.dashboard.poller import Poller
@@ -117,7 +116,10 @@ def _as_cell(value: object) -> object:
 
 def drain(
     name: Annotated[str, Argument(metavar="NODE", help="A pod, scheduler, link gate or controller.")],
-    within: Annotated[float, Option(min=0, max=3600, help="Seconds that a pod has to drain.")] = 30.0,
+    within: Annotated[
+        float | None,
+        Option(min=0, max=3600, help="Seconds for streams: 30, or 15 at a scheduler."),
+    ] = None,
     # Gain: it drains a node without seeing another that serves; not measured. Why off: its streams may have
     # nowhere to go. Turn on: to take out the last one, or a pod while no scheduler answers.
     # See journal/bugs/bug-o8-drain-takes-the-last-pod.md.
@@ -128,22 +130,24 @@ def drain(
     tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
-    """Take a node out without losing a stream, and wait. Under `up`, any node but a pod then restarts."""
-    from lanternfall.dashboard.poller import check_drain, drain_node
+    """Take a node out, wait, and fail if that cut a stream. Under `up`, any node but a pod then restarts."""
+    from lanternfall.dashboard.drain import check_drain, drain_node
 
     async def run(poller: "Poller") -> dict[str, object]:
         node, started_s = await check_drain(poller, name, force), time.monotonic()
-        is_pod = node.role in POD_ROLES
-        print(f"Draining {name}" + (f", for {within:g} s." if is_pod else "."), file=sys.stderr)
-        outcome = await drain_node(poller, node, within)
+        print(f"Draining {name}.", file=sys.stderr)
+        drained = await drain_node(poller, node, within)
         took_s = round(time.monotonic() - started_s, 1)
-        return {"node": name, "role": node.role, "outcome": outcome, "took_s": took_s}
+        return {"node": name, "role": node.role, "took_s": took_s} | drained._asdict()
 
     done = with_poller(find_cluster(state, store, secret_file, tls), run)
     if as_json:
         print_json(done)
     else:
         print(f"{name} drained and {done['outcome']} in {done['took_s']} s.")
+    if done["streams_cut"]:
+        fate = "were lost" if done["role"] == "scheduler" else "had to be made again, which may fail"
+        raise failure(f"{done['streams_cut']} of its streams did not end in time and {fate}; raise --within")
 
 
 def chat(

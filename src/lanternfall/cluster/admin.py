@@ -254,13 +254,16 @@ class AdminClient:
                 ssl=setup.tls.dialling if setup.tls else True, resolver=resolver, ttl_dns_cache=600, limit=0
             ),
             headers={"Authorization": f"Bearer {setup.operator_key}"},
-            timeout=aiohttp.ClientTimeout(total=_CALL_S),
             raise_for_status=True,
         )
 
-    async def call(self, url: str, name: str, body: Any = None, reply_type: Any = Any) -> Any:
+    async def call(
+        self, url: str, name: str, body: Any = None, reply_type: Any = Any, *, takes_s: float = 0.0
+    ) -> Any:
+        """`takes_s` is how long the operation itself may last."""
+        data, timeout = msgspec.json.encode(body), aiohttp.ClientTimeout(total=_CALL_S + takes_s)
         try:
-            async with self._session.post(f"{url}/admin/{name}", data=msgspec.json.encode(body)) as response:
+            async with self._session.post(f"{url}/admin/{name}", data=data, timeout=timeout) as response:
                 return msgspec.json.decode(await response.read(), type=reply_type)
         except (aiohttp.ClientError, OSError) as error:
             raise Unreachable(may_have_acted=isinstance(error, TimeoutError)) from None

@@ -188,9 +188,10 @@ def _follow_settings(
 def _offer_operations(
     server: ApiServer | AdminServer, settings: SettingsFollower, stopping: Stopping
 ) -> None:
-    def drain(within_s: float | None) -> None:
-        """As on SIGTERM. Whatever started this process decides whether it starts again."""
+    def drain(within_s: float | None) -> asyncio.Future[int] | None:
+        """As on SIGTERM. A scheduler answers at the end, with the number of streams that it lost."""
         _stop(stopping, _DRAIN_S[signal.SIGTERM] if within_s is None else max(within_s, _MIN_HAND_OVER_S))
+        return server.lost_to_drain if isinstance(server, ApiServer) else None
 
     leaving_until_s = 0.0
 

@@ -210,10 +210,12 @@ class OutputProcessor:
                 stream.on_flow()
         del self._unchecked[-_PATHS_AT_ONCE:]
 
-    def end_all_for_drain(self) -> None:
-        """Ends every stream with an error that asks its client to resume elsewhere."""
+    def end_all_for_drain(self) -> int:
+        """Ends every stream with an error that asks its client to resume elsewhere. Returns how many cannot."""
+        lost = sum(stream.accepted and not stream.parsed.is_resumable for stream in self.open.values())
         while self.open:
             next(iter(self.open.values())).fail(errors.DRAINING, "cancelled")
+        return lost
 
     # What the core calls.
 

@@ -1,0 +1,187 @@
+"""`lanternfall drain`: whether a node may be taken out, and what became of its streams when it was."""
+
+import asyncio
+import time
+from contextlib import suppress
+from itertools import compress
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from lanternfall.api.observe.stats import PodStats, StatsQuery, StatsSnapshot
+from lanternfall.cluster.admin import Unreachable
+from lanternfall.cluster.local.supervisor import Fault
+from lanternfall.cluster.manifest import (
+    NodeEntry,
+)
+from lanternfall.config.errors import InputError
+from lanternfall.dashboard.poller import NoAnswer, Poller
+from lanternfall.protocol.node import POD_ROLES
+from lanternfall.scheduler.state.reachability import MAX_PROBED, PROBING_S
+
+_RESTART_S = 45.0
+_POLL_S = 0.2
+_LEAVING_S = 30.0  # By then the schedulers show that it drains.
+_MAX_ASKED = 32
+Outcome = Literal["ended", "restarted", "stopped"]
+_SCHEDULER_S, _POD_S = 15.0, 30.0  # How long streams have, unless the operator says.
+
+
+async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
+    """The node of that name, unless it cannot or should not be drained."""
+    snapshot = await poller.snapshot()
+    nodes = {node.name: node for node in poller.manifest.nodes}
+    if not (node := nodes.get(name)):
+        raise InputError(f"no node is named {name}; `lanternfall status --json` lists them")
+    if node.role in ("store", "world"):
+        raise InputError(f"{name} carries no streams, so there is nothing to drain")
+    if not (node.running or poller.manifest.is_supervised):
+        raise InputError(f"{name} is not running")
+    pods = [pod for region in snapshot.regions for pod in region.pods]
+    decoders = [pod.name for pod in pods if pod.role == "decode" and pod.state in ("serving", "slow")]
+    schedulers = [n.name for n in nodes.values() if n.role == "scheduler" and n.name not in snapshot.down]
+    if node.role == "scheduler":
+        carries_streams, others = True, schedulers
+    else:  # A pod that no scheduler describes may be serving all the same.
+        only_prefills = any(pod.name == name and pod.role == "prefill" and pod.activity for pod in pods)
+        carries_streams, others = node.role in POD_ROLES and not only_prefills, decoders
+    if not carries_streams:
+        return node
+    # Each drain says so before it asks, so of two at once at least one sees the other.
+    await _is_leaving(poller, node, _LEAVING_S)
+    if force:
+        return node
+    others = [other for other in others if other != name and other in nodes]
+    groups = _heirs_needed(
+        node, others, await _pods_reached(poller, [nodes[each] for each in schedulers], name)
+    )
+    asked = list({heir for group in groups for heir in group})
+    answers = await asyncio.gather(*(_is_leaving(poller, nodes[heir]) for heir in asked))
+    if any(set(group) <= set(compress(asked, answers)) for group in groups):
+        await _is_leaving(poller, node, 0)
+        what = "is" if name in (*decoders, *schedulers) else "may be"
+        raise InputError(
+            f"{name} {what} the last of its kind, since no other is seen to serve and stay, "
+            "so its streams would have nowhere to go; --force drains it anyway"
+        )
+    return node
+
+
+async def _pods_reached(
+    poller: Poller, schedulers: list[NodeEntry], drained: str
+) -> dict[str, list[PodStats]]:
+    """By scheduler: the drained pod and some decode pods, the nearest first, if they answer that scheduler itself.
+
+    It may be cut off from pods that it hears of, or have started before their region was added.
+    """
+    query, heard = StatsQuery(list(poller.manifest.fleet.region_named)), {}
+
+    async def ask(node: NodeEntry) -> None:
+        with suppress(Unreachable, msgspec.DecodeError):
+            stats = await poller.admin.call(node.url, "glance", query, StatsSnapshot)
+            regions = sorted(stats.regions, key=lambda region: region != node.region)
+            pods = [pod for region in regions for pod in stats.regions[region].pods if pod.answering]
+            heirs = [pod for pod in pods if pod.name != drained and pod.decodes and pod.open][:MAX_PROBED]
+            own = [pod for pod in pods if pod.name == drained]
+            unreached, give_up_s = [pod.name for pod in own + heirs], time.monotonic() + PROBING_S
+            while unreached and time.monotonic() < give_up_s:
+                stats = await poller.admin.call(node.url, "glance", StatsQuery([], unreached), StatsSnapshot)
+                unreached = stats.unreached
+                await asyncio.sleep(_POLL_S if unreached else 0)
+            heard[node.name] = [pod for pod in own + heirs if pod.name not in unreached]
+
+    await asyncio.gather(*map(ask, schedulers))
+    return heard
+
+
+def _heirs_needed(node: NodeEntry, others: list[str], heard: dict[str, list[PodStats]]) -> list[list[str]]:
+    """Groups of the others, of each of which one must stay."""
+    usable = {name: {pod.name for pod in pods if pod.decodes and pod.open} for name, pods in heard.items()}
+    if node.role == "scheduler":
+        has_nothing_to_lose = node.name in usable and not usable[node.name]
+        groups = [[other for other in others if has_nothing_to_lose or usable.get(other)]]
+    else:
+        users = [name for name, pods in heard.items() if any(pod.name == node.name for pod in pods)]
+        groups = [[other for other in others if other in usable[name]] for name in users] or [others]
+    return [group[:_MAX_ASKED] for group in groups]
+
+
+async def _is_leaving(poller: Poller, node: NodeEntry, for_s: float | None = None) -> bool:
+    """One that does not answer is as good as gone."""
+    with suppress(Unreachable):
+        return bool(await poller.admin.call(node.url, "leaving", for_s, bool))
+    return True
+
+
+class Drained(NamedTuple):
+    outcome: Outcome
+    # A scheduler's streams that were cut and cannot be resumed, or those last seen on a real engine's pod.
+    streams_cut: int
+
+
+async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None) -> Drained:
+    """Takes one node out of a running cluster, and waits until that is really done.
+
+    Under `up`, a pod goes for good, by a notice from the emulated cloud if there is one, and the supervisor
+    restarts any other node. Elsewhere the node is asked to drain and exit, and whatever started it decides if it
+    comes back.
+    """
+    is_pod = node.role in POD_ROLES
+    within_s = (_POD_S if is_pod else _SCHEDULER_S) if within_s is None else within_s
+    give_up_s = time.monotonic() + _RESTART_S + within_s
+    while True:
+        try:
+            streams_cut = await _begin_drain(poller, node, within_s)
+            break
+        except (Unreachable, NoAnswer) as error:
+            if not poller.manifest.is_supervised or time.monotonic() > give_up_s:
+                raise NoAnswer(
+                    error if isinstance(error, NoAnswer) else f"{node.name} does not answer"
+                ) from None
+            await asyncio.sleep(_POLL_S)  # `up` starts again whatever has died.
+    if streams_cut is None:
+        raise NoAnswer(f"{node.name} stopped answering, so its streams may have been lost")
+    while not (outcome := await _outcome(poller, node)):
+        if time.monotonic() > give_up_s:
+            must_return = poller.manifest.is_supervised and not is_pod
+            raise NoAnswer(f"{node.name} {'has not come back' if must_return else 'is still listed'}")
+        if is_pod and poller.manifest.fleet.has_real_engines:  # A simulated pod's streams always fail over.
+            with suppress(Unreachable):
+                streams_cut = int(await poller.admin.call(node.url, "streams", None, int))
+        await asyncio.sleep(_POLL_S)
+    return Drained(outcome, streams_cut)
+
+
+async def _begin_drain(poller: Poller, node: NodeEntry, within_s: float) -> int | None:
+    """For a scheduler it waits for the number of streams that were lost, which is `None` if no answer comes."""
+    manifest, call, is_pod = poller.manifest, poller.admin.call, node.role in POD_ROLES
+    if node.role == "scheduler":
+        await call(
+            node.url, "leaving", _LEAVING_S
+        )  # After this, silence means that it died while it drained.
+        try:
+            return int(await call(node.url, "drain", within_s, int, takes_s=within_s + _RESTART_S))
+        except Unreachable:
+            return None
+    if is_pod and manifest.is_emulated:
+        await poller.tell_emulation("preempt", msgspec.json.encode({"pod": node.name, "notice_s": within_s}))
+    elif not manifest.is_supervised:
+        await call(node.url, "drain", within_s if is_pod else None)
+    elif is_pod:
+        await call(manifest.supervisors[node.machine], "retire", node.name)
+        await call(node.url, "drain", within_s)
+    else:
+        await call(manifest.supervisors[node.machine], "fault", Fault("drain", [node.name], 0))
+    return 0
+
+
+async def _outcome(poller: Poller, node: NodeEntry) -> Outcome | None:
+    await poller.refresh_manifest()
+    now = next((each for each in poller.manifest.nodes if each.name == node.name), None)
+    if not poller.manifest.is_supervised or (node.role in POD_ROLES and not poller.manifest.is_emulated):
+        return None if now and now.running and now.incarnation == node.incarnation else "stopped"
+    if node.role in POD_ROLES:
+        return None if now else "ended"
+    # A restart is done only once the node answers, so that the next of a rolling restart is safe.
+    is_back = now and now.pid != node.pid and node.name not in (await poller.snapshot()).down
+    return "restarted" if is_back else None
