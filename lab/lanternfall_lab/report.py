@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 from rich.console import Console
+from rich.markup import escape
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
 from lanternfall.config.errors import InputError
@@ -53,6 +54,7 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
     """`costs` are what the run itself took, which differ from one run to the next."""
     r, served = result, result.conversations_served_share
     dollars = "-" if r.usd_per_million_good is None else f"${r.usd_per_million_good:,.0f}"
+    by_model = {name: tally.good / tally.offered for name, tally in r.by_model.items()}
     rows = {
         "offered": f"{r.offered:,} in {r.seconds:.0f} s, {r.offered_per_s:,.1f} a second ({r.runtime})",
         "good": f"{r.good:,}, {r.good / max(r.offered, 1):.2%}",
@@ -62,6 +64,13 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
         "good by region": _listed(r.good_by_region, ".1%"),
         "good by band": _listed(r.good_by_band, ".1%"),
         "good by minute": " ".join(f"{share:.1%}" for share in r.good_by_minute.values()),
+        "good by model": escape(_listed(by_model, ".1%")) if len(by_model) > 1 else "",
+        "good by tenants": _listed(r.good_by_tenant_band, ".1%"),
+        "good tokens": shown(r.good_token_share, ".2%"),
+        "warm turns": f"{r.warm_turns:,}, {shown(r.warm_prompt_share, '.2%')} prompt; "
+        f"first token p50 {shown(r.warm_ttft_p50_ms)} ms, p99 {shown(r.warm_ttft_p99_ms)} ms"
+        if r.warm_turns
+        else "",
         "first token": f"p50 {shown(r.ttft_p50_ms)} ms, p99 {shown(r.ttft_p99_ms)} ms",
         "gap": f"p99 {shown(r.gap_p99_ms)} ms",
         "watched": f"{w.completed:,} of {w.offered:,} completed; "
@@ -84,14 +93,22 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
         "promises": f"{r.wrong} wrong, {r.lost} lost, {r.limit_violations} over a limit"
         + f", {r.given_up} given up" * bool(r.given_up)
         + f", {r.false_hits} false cache hits" * bool(r.false_hits),
-        "load": "[bold green]held"
-        if r.held
-        else f"[bold red]not held:[/] {'; '.join(r.not_held_because[:6])}",
+        "load": _verdict(r),
     }
     console, width = Console(highlight=False), max(map(len, rows))
     for name, text in rows.items():
         if text:
             console.print(f"[dim]{name.replace('_', ' '):{width}}[/]  {text}", soft_wrap=True)
+
+
+def _verdict(result: Result) -> str:
+    if not result.held:
+        return f"[bold red]not held:[/] {'; '.join(result.not_held_because[:6])}"
+    if not result.held_for_all:
+        return (
+            f"[bold green]held[/], but not for all: {escape('; '.join(result.not_held_for_all_because[:6]))}"
+        )
+    return "[bold green]held for all"
 
 
 def _flex_rows(flex: Flex) -> dict[str, str]:

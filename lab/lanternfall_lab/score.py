@@ -1,6 +1,6 @@
 """Judges each request, and then the load.
 
-A `ScoreCounters` holds only counts, so the counters of many processes and machines add up exactly.
+A `ScoreCounters` holds only counts and a log of turns, so those of many processes and machines add up exactly.
 """
 
 from bisect import bisect
@@ -16,9 +16,12 @@ from lanternfall_lab.limits import (
     HELD_GAP_P99_MS,
     HELD_IN_EACH_PART,
     HELD_OVERALL,
+    HELD_TOKENS,
+    HELD_WARM_TURNS,
     MAX_GAP_S,
     PROMPT_BAND_TOKENS,
 )
+from lanternfall_lab.warm_turns import TurnLog, find_warm_turns
 from lanternfall_lab.workloads.scenario import Arrival
 
 Verdict = Literal["good", "late_first_token", "fell_behind", "stalled", "refused", "error", "wrong", "lost"]
@@ -42,6 +45,19 @@ def judge_timing(*, flex: bool, first_late_s: float, worst_late_s: float, longes
     if longest_gap_s > MAX_GAP_S:
         return "stalled"
     return "fell_behind" if worst_late_s > 0 else "good"
+
+
+class Tally(Struct, gc=False):
+    offered: int = 0
+    good: int = 0
+
+    def add(self, offered: int, good: int) -> None:
+        self.offered += offered
+        self.good += good
+
+    @property
+    def share(self) -> float | None:
+        return self.good / self.offered if self.offered else None
 
 
 class ScoreCounters(Struct):
@@ -70,6 +86,10 @@ class ScoreCounters(Struct):
     resumes: int = 0
     given_up: int = 0
     false_hits: int = 0
+    by_model: dict[str, Tally] = {}
+    by_tenant: dict[str, Tally] = {}
+    tokens: Tally = field(default_factory=Tally)  # Of prompts, and of the replies that they should get.
+    turn_log: TurnLog = field(default_factory=TurnLog)
 
     def count(
         self,
@@ -102,6 +122,14 @@ class ScoreCounters(Struct):
             if verdict not in COMPLETED and not conversation.has_missed_a_turn:
                 conversation.has_missed_a_turn = True
                 self.broken_conversations += 1
+
+    def count_sender(self, verdict: Verdict, arrival: Arrival, model: str, prompt_tokens: int) -> None:
+        """Counts a request, and its tokens, for its model and its tenant."""
+        if arrival.at_s >= self.measure_from_s:
+            is_good, tokens = verdict == "good", prompt_tokens + arrival.reply_tokens
+            self.by_model.setdefault(model, Tally()).add(1, is_good)
+            self.by_tenant.setdefault(arrival.tenant_label or arrival.tenant, Tally()).add(1, is_good)
+            self.tokens.add(tokens, tokens * is_good)
 
     def count_watched(self, verdict: Verdict, longest_gap_s: float) -> None:
         self.watched += 1
@@ -152,6 +180,11 @@ class ScoreCounters(Struct):
         self.broken_conversations += other.broken_conversations
         self.disaggregated += other.disaggregated
         self.colocated += other.colocated
+        for ours, theirs in ((self.by_model, other.by_model), (self.by_tenant, other.by_tenant)):
+            for name, tally in theirs.items():
+                ours.setdefault(name, Tally()).add(tally.offered, tally.good)
+        self.tokens.add(other.tokens.offered, other.tokens.good)
+        self.turn_log.add(other.turn_log)
 
 
 class Reactions(Struct):
@@ -224,6 +257,13 @@ class Result(Struct, kw_only=True):
     false_hits: int = 0  # Requests whose cache hit was said to be longer than their prompt.
     held: bool
     not_held_because: list[str]
+    held_for_all: bool
+    not_held_for_all_because: list[str]  # Besides `not_held_because`.
+    good_token_share: float | None  # None if nothing was offered.
+    warm_turns: int
+    warm_prompt_share: float | None  # These three are None if there was nothing to measure.
+    warm_ttft_p50_ms: float | None
+    warm_ttft_p99_ms: float | None
     ttft_p50_ms: float | None  # These four are None if there was nothing to measure.
     ttft_p99_ms: float | None
     gap_p99_ms: float | None
@@ -250,10 +290,13 @@ class Result(Struct, kw_only=True):
     good_by_region: dict[str, float]
     good_by_minute: dict[str, float]
     good_by_band: dict[str, float]
+    good_by_tenant_band: dict[str, float]  # By how many requests a tenant sent: "1-9", "10-99" and so on.
     lane_time: dict[str, float]
     watched: Watched | None = None
     flex: Flex | None = None
     gone_hits: int | None = None  # Requests that started with less cached than planned. Simulated runs only.
+    by_model: dict[str, Tally]
+    by_tenant: dict[str, Tally]
 
     @property
     def kept_promises(self) -> bool:
@@ -281,6 +324,10 @@ def score(
     failings += _too_few_good(good / max(offered, 1), by_part)
     if (gap_p99_ms or 0) > HELD_GAP_P99_MS:
         failings.append(f"p99 gap of {gap_p99_ms} ms")
+    warm = find_warm_turns(counters.turn_log)
+    warm_prompt_share = warm.prompt / warm.offered if warm.offered else None
+    by_tenant_band = _good_by_tenant_band(counters.by_tenant.values())
+    left_out = _left_out(counters, by_tenant_band, warm_prompt_share)
     return Result(
         runtime=runtime,
         offered=offered,
@@ -296,6 +343,13 @@ def score(
         false_hits=counters.false_hits,
         held=not failings,
         not_held_because=failings,
+        held_for_all=not (failings or left_out),
+        not_held_for_all_because=left_out,
+        good_token_share=counters.tokens.share,
+        warm_turns=warm.offered,
+        warm_prompt_share=warm_prompt_share,
+        warm_ttft_p50_ms=_measured(warm.ttft_ms, 0.5),
+        warm_ttft_p99_ms=_measured(warm.ttft_ms, 0.99),
         ttft_p50_ms=_measured(counters.ttft_ms, 0.5),
         ttft_p99_ms=_measured(counters.ttft_ms, 0.99),
         gap_p99_ms=gap_p99_ms,
@@ -320,11 +374,38 @@ def score(
         good_by_region=by_part["region"],
         good_by_minute=by_part["minute"],
         good_by_band=by_part["band"],
+        good_by_tenant_band=by_tenant_band,
         lane_time=books.lane_time,
         watched=_watched(counters) if counters.watched else None,
         flex=_flex(counters, seconds) if counters.flex_cells else None,
         gone_hits=counters.gone_hits if runtime == "simulated" else None,
+        by_model=dict(sorted(counters.by_model.items())),
+        by_tenant=dict(sorted(counters.by_tenant.items())),
     )
+
+
+def _good_by_tenant_band(tenants: Iterable[Tally]) -> dict[str, float]:
+    bands: dict[int, Tally] = {}  # By the digits in a tenant's number of requests.
+    for tenant in tenants:
+        bands.setdefault(len(str(tenant.offered)), Tally()).add(tenant.offered, tenant.good)
+    return {f"{10 ** (n - 1)}-{10**n - 1}": band.good / band.offered for n, band in sorted(bands.items())}
+
+
+def _left_out(
+    counters: ScoreCounters, by_tenant_band: dict[str, float], warm_prompt_share: float | None
+) -> list[str]:
+    """Returns each rule that fails, of those that "held for all" adds to "held"."""
+    models = sorted(counters.by_model.items())
+    rules = [
+        *((tally.share, HELD_IN_EACH_PART, f"good for model {name}") for name, tally in models),
+        *(
+            (share, HELD_IN_EACH_PART, f"good for tenants with {band} requests")
+            for band, share in by_tenant_band.items()
+        ),
+        (counters.tokens.share, HELD_TOKENS, "of tokens in good requests"),
+        (warm_prompt_share, HELD_WARM_TURNS, "of warm turns prompt"),
+    ]
+    return [f"{share:.2%} {what}" for share, least, what in rules if share is not None and share < least]
 
 
 def _good_by_part(cells: list[tuple[list[str], int]]) -> dict[str, dict[str, float]]:

@@ -1,7 +1,10 @@
+import msgspec
 import pytest
 
+from lanternfall.config.loader import load_fleet
 from lanternfall_lab.report import show_result
 from lanternfall_lab.score import Books, ScoreCounters, judge_timing, score
+from lanternfall_lab.warm_turns import TurnLogger
 from lanternfall_lab.workloads.scenario import Arrival, Conversation
 
 WARMUP_S = 10
@@ -115,3 +118,64 @@ def test_what_was_never_measured_is_not_given_as_zero(capsys):
     assert {result.ttft_p50_ms, result.ttft_p99_ms, result.gap_p99_ms, result.prefix_hit_ratio} == {None}
     show_result(result, {})
     assert "p50 - ms" in capsys.readouterr().out
+
+
+def sent_by(*groups):
+    """Ten thousand good requests of one tenant, and each group of (count, verdict, tenant, model, prompt)."""
+    whole = ScoreCounters(WARMUP_S)
+    for count, verdict, tenant, model, prompt_tokens in [(10_000, "good", "big", "m", 99), *groups]:
+        counters = ScoreCounters(WARMUP_S)
+        for at_s in [9] * 5 + [11] * count:
+            counters.count(verdict, at_s, "a", 100, 0.1)
+            counters.count_sender(verdict, Arrival(at_s, "a", tenant, (), (), 1), model, prompt_tokens)
+        whole.add(counters)
+    return whole
+
+
+FOR_ALL = {
+    "one in twenty may fail for a model": ([(19, "good", "big", "n", 9), (1, "error", "big", "n", 9)], ""),
+    "a bad model": ([(18, "good", "big", "n", 9), (1, "error", "big", "n", 9)], "94.74% good for model n"),
+    "a band of tenants is judged as a whole": (
+        [
+            (9, "good", "a", "m", 9),
+            (9, "good", "b", "m", 9),
+            (1, "good", "c", "m", 9),
+            (1, "error", "d", "m", 9),
+        ],
+        "",
+    ),
+    "the next band hides nothing": (
+        [(10, "good", "a", "m", 9), (90, "good", "b", "m", 9), (1, "refused", "c", "m", 9)],
+        "0.00% good for tenants with 1-9 requests",
+    ),
+    "one huge request": ([(1, "refused", "big", "m", 19_999)], "98.04% of tokens in good requests"),
+}
+
+
+@pytest.mark.parametrize(("groups", "failing"), FOR_ALL.values(), ids=FOR_ALL)
+def test_held_for_all(groups, failing):
+    result = scored(sent_by(*groups))
+    assert (result.held, result.held_for_all) == (True, not failing)
+    assert "".join(result.not_held_for_all_because) == failing
+
+
+def test_a_load_that_is_not_held_is_not_held_for_all():
+    assert not scored(sent_by(), limit_violations=1).held_for_all
+
+
+@pytest.mark.parametrize(("slow", "is_held"), [(5, True), (6, False)])
+def test_one_warm_turn_in_twenty_may_be_slow(slow, is_held):
+    counters = sent_by()
+    logger = TurnLogger(counters.turn_log, load_fleet("laptop").default_profile, WARMUP_S)
+    for at_s, ttft_s in [(0, 0.5)] + [(20, 3.0)] * slow + [(20, 0.5)] * (100 - slow):
+        logger.note([(512, 7)], 600, at_s, ttft_s, 5.0)
+    result = scored(counters)
+    assert (result.held_for_all, result.warm_prompt_share) == (is_held, (100 - slow) / 100)
+    assert (result.warm_ttft_p50_ms, result.warm_ttft_p99_ms) == (500, 3000)
+
+
+def test_models_and_tenants_are_counted_after_the_warm_up():
+    result = msgspec.to_builtins(scored(sent_by((2, "refused", "small", "m", 9))))
+    assert result["by_model"] == {"m": {"offered": 10_002, "good": 10_000}}
+    assert result["by_tenant"]["small"] == {"offered": 2, "good": 0}
+    assert result["warm_prompt_share"] is result["warm_ttft_p99_ms"] is None

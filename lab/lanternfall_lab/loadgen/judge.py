@@ -15,6 +15,7 @@ from lanternfall_lab.loadgen.history import GIVING_UP, Exchange, line_of
 from lanternfall_lab.loadgen.speech import Speech
 from lanternfall_lab.schedulers import REACH_S
 from lanternfall_lab.score import Histogram, ScoreCounters, Verdict, add_counts, judge_timing, record
+from lanternfall_lab.warm_turns import TurnLogger, prefixes_of
 
 
 class Effort(Struct):
@@ -45,6 +46,7 @@ class Judge:
         self._may_all_be_down = may_all_be_down
         self.counters, self.effort = ScoreCounters(measure_from_s), Effort()
         self._speech, self._profile, self._history = speech, profile, history
+        self._turns = TurnLogger(self.counters.turn_log, profile, measure_from_s)
 
     def judge(self, client: Client) -> None:
         call, transcript, arrival = client.call, client.transcript, client.call.arrival
@@ -71,6 +73,11 @@ class Judge:
         ttft_s = deliveries[0][0] - client.due_s if deliveries else None
         self.counters.count(verdict, arrival.at_s, arrival.region, call.prompt_tokens, ttft_s, arrival.flex)
         self.counters.count_turn(verdict, arrival)
+        model = self._speech.model_of(call)
+        self.counters.count_sender(verdict, arrival, model, call.prompt_tokens)
+        good_after_s = deliveries[-1][0] - client.due_s if verdict == "good" else None
+        prefixes = prefixes_of(self._speech.composer.pieces(call), model)
+        self._turns.note(prefixes, call.prompt_tokens, arrival.at_s, ttft_s, good_after_s)
         if arrival.watched:
             self.counters.count_watched(verdict, _longest_gap_s(deliveries))
         if any(attempt.resumed_after is not None for attempt in transcript.attempts):

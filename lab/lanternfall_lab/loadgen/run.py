@@ -32,7 +32,7 @@ from lanternfall_lab.workloads.scenario import Shard
 
 _REQUESTS_PER_S_A_PROCESS = 220  # About a third of a core, so that the generator's own queueing stays small.
 _RAMP_SHARE = 0.8  # Of the warm-up.
-_LONGEST_REPORT_BYTES = 2**26
+_LONGEST_REPORT_BYTES = 2**32  # The last report holds the generator's log of turns.
 _MAX_GENERATOR_LAG_S, _VOID_AFTER_S = 0.1, 30.0
 
 

@@ -53,19 +53,20 @@ class Speech:
         self.composer = Composer(Dialect(alphabet, words, *frames), exact=exact)
         spelling = self._texts.astype(f"S{_WORD_BYTES}").view(np.uint32)
         self._corpus = spelling[self.composer.corpus].data
-        self._opening = (
-            b'{"model":%s,"stream":true,"stream_options":{"include_usage":true},"return_token_ids":true,'
-            % json.dumps(fleet.model).encode()
-        )
+        self._default_model = fleet.model
+
+    def model_of(self, call: Call) -> str:
+        return call.arrival.model or self._default_model
 
     def text_of(self, tokens: ArrayLike) -> bytes:
         """Of ids in the alphabet. Any other has none."""
         return self._texts.take(np.asarray(tokens, np.intp), mode="clip").tobytes().translate(None, b"\0")
 
     def body(self, call: Call) -> bytes:
-        """JSON, in which nothing needs escaping."""
+        """JSON, in which no message needs escaping."""
         parts: list[bytes | memoryview] = [
-            self._opening,
+            b'{"model":%s,' % json.dumps(self.model_of(call)).encode(),
+            b'"stream":true,"stream_options":{"include_usage":true},"return_token_ids":true,',
             b'"service_tier":"flex",' if call.arrival.flex else b"",
             b'"max_tokens":%d,"sim_output_tokens":%d,"messages":[' % (call.max_tokens, len(call.reply)),
         ]

@@ -1,6 +1,6 @@
 """Stands where the HTTP server would on a simulated scheduler, with the clients' connections to it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import cast
 
@@ -16,6 +16,7 @@ from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.score import ScoreCounters, Verdict, judge_timing
 from lanternfall_lab.sim.host import Host
 from lanternfall_lab.sim.stream_table import NO_STREAM, StreamProgress, StreamTable
+from lanternfall_lab.warm_turns import Prefix
 from lanternfall_lab.workloads.compose import Call, Recipe
 
 
@@ -28,6 +29,7 @@ class VirtualClient:
     sent_s: float
     first_due_s: float
     progress: StreamProgress
+    prefixes: Sequence[Prefix] = ()  # Those that could make it a warm turn.
     accepted: bool = False
     decode_pod: str = ""
     plans: tuple[tuple[float, Placement], ...] = ()  # Each with its time.

@@ -34,6 +34,7 @@ from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.sim.host import Host
 from lanternfall_lab.sim.prober import HealthProber
 from lanternfall_lab.sim.stream_table import NO_STREAM, StreamProgress, StreamTable
+from lanternfall_lab.warm_turns import TurnLogger, prefixes_of
 from lanternfall_lab.workloads.compose import CONTEXTS_KEPT, STAND_IN, Call, Composer, Recipe
 from lanternfall_lab.workloads.scenario import Scenario, Shard, Text
 
@@ -65,6 +66,7 @@ class VirtualClients:
         self._none_ran_s: list[float] = []  # The moments at which no scheduler was running anywhere.
         self._ended: list[VirtualClient] = []
         self._streams = StreamTable(counters.gap_ms)
+        self._turns = TurnLogger(counters.turn_log, self._fleet.default_profile, counters.measure_from_s)
         self._sent = 0
         self._start_s = 0.0
 
@@ -129,6 +131,11 @@ class VirtualClients:
                 call.arrival.flex,
             )
             self.counters.count_turn(client.verdict(), call.arrival)
+            self.counters.count_sender(
+                client.verdict(), call.arrival, self._model_of(call), call.prompt_tokens
+            )
+            good_after_s = seen.last_s - client.sent_s if client.verdict() == "good" else None
+            self._turns.note(client.prefixes, call.prompt_tokens, call.arrival.at_s, ttft_s, good_after_s)
             if call.arrival.watched:
                 self.counters.count_watched(client.verdict(), seen.longest_gap_s)
             if client.was_resumed:
@@ -152,7 +159,8 @@ class VirtualClients:
             self.sent_all = True
 
     def _send(self, call: Call) -> None:
-        tokens, thread, now_s = self._composer.prompt(call), call.arrival.thread, self.clock.now_s
+        pieces = self._composer.pieces(call)
+        tokens, thread, now_s = b"".join(pieces), call.arrival.thread, self.clock.now_s
         known = (thread and thread.hashes) or self._opening_hashes(call.arrival.context)
         hashes = self._hasher.extend(self._root, known, tokens)
         if thread:
@@ -164,11 +172,15 @@ class VirtualClients:
         self.open += 1
         recipe = Recipe(self._composer, call)
         client = VirtualClient(f"sim-{self._sent}", call, recipe, hashes, now_s, due_s, StreamProgress(due_s))
+        client.prefixes = prefixes_of(pieces, self._model_of(call))
         if endpoint := self._probers[call.arrival.region].endpoints.choose():
             self._connect(client, endpoint, tokens)
         else:
             self._search(client)
         self._await_next()
+
+    def _model_of(self, call: Call) -> str:
+        return call.arrival.model or self._fleet.model
 
     def _hash_opening(self, context: Text) -> bytes:
         return self._hasher.chain(self._root, self._composer.opening(context))
@@ -269,6 +281,7 @@ class VirtualClients:
             deadline_s=client.deadline_s - client.delay_s + skew_s,
             sim_output_tokens=len(call.reply),
             flex=arrival.flex,
+            model=self._model_of(call),
             resume=resume,
             client=client,
             follows_hints=self._can_move and not client.redirects,

@@ -120,7 +120,11 @@ class Composer:
             yield from self._compose(batch)
 
     def prompt(self, call: Call) -> bytes:
-        return b"".join(self._opening(call.arrival.context) + self._turns(call.history, call.message))
+        return b"".join(self.pieces(call))
+
+    def pieces(self, call: Call) -> list[bytes | memoryview]:
+        """Returns the passages, earlier replies and template frames that make up the prompt."""
+        return self._opening(call.arrival.context) + self._turns(call.history, call.message)
 
     def prompt_again(self, call: Call) -> bytes:
         """Slower, but it needs no `history`."""

@@ -56,6 +56,8 @@ class Arrival:
     deadline_s: float = DEFAULT_DEADLINE_S  # Counted from `at_s`.
     watched: bool = False  # The result reports the stalls of these apart.
     conversation: Conversation = field(default_factory=Conversation)
+    model: str = ""  # By default, the fleet's own.
+    tenant_label: str = ""  # What the result calls its tenant, if a trace's name for it is not the fleet's.
 
 
 class Shard(NamedTuple):
@@ -94,6 +96,7 @@ class Scenario:
     arrivals: Callable[[Shard], Iterator[Arrival]]  # In order of time.
     events: Sequence[Event] = ()
     tenants: Sequence[str] = tuple(TENANT_SHARES)  # They share one cache domain.
+    models: Sequence[str] = ()  # Those that its arrivals name.
     truncated: int = 0  # Prompts cut to fit the context window.
     exact: bool = False  # Whether the lengths of its messages include the chat template, as a trace's do.
     staging: str = ""  # Names what it adds to the policy, if it must place some requests itself.

@@ -29,6 +29,7 @@ from lanternfall_lab.workloads.scenario import (
 
 _BLOCK_TOKENS = 512
 _LONGEST_LEAD_MS = 3_600_000  # A trace that starts later holds clock times, or was cut from a longer one.
+_UNNAMED_TENANT = "default"
 _AZURE_COLUMNS = ["TIMESTAMP", "ContextTokens", "GeneratedTokens"]
 
 
@@ -68,10 +69,12 @@ def replay(
         home = homes.setdefault(session, line.region or (rng.choice(regions) if spread else regions[0]))
         reply_tokens = min(max(line.output_length, 1), MAX_CONTEXT_TOKENS - _BLOCK_TOKENS)
         prompt_tokens = min(line.input_length, MAX_CONTEXT_TOKENS - reply_tokens)
+        label = _UNNAMED_TENANT if line.tenant in (None, "") else str(line.tenant)
         arrival = Arrival(
             at_s=((line.timestamp - origin_ms) / 1000 + rng.random() * smear_s) / speedup,
             region=line.region or home,
-            tenant=tenants.setdefault(line.tenant, f"tenant-{len(tenants)}"),
+            tenant=tenants.setdefault(label, f"tenant-{len(tenants)}"),
+            tenant_label=label,
             context=(),
             message=_blocks(line.hash_ids, prompt_tokens, rng),
             reply_tokens=reply_tokens,
