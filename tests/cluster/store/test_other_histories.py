@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from lanternfall.cluster.store import eras
+from lanternfall.cluster.store import comparison, disk, eras
 from lanternfall.cluster.store.comparison import has_what_they_never_had
 from lanternfall.cluster.store.disk import ERA_TERMS, META_GROUP, LogPosition
 from lanternfall.cluster.store.peers import DiskStatus, PeerStatus, cold_era, groups_gone_on, groups_to_join
@@ -143,6 +143,30 @@ async def test_nor_does_it_if_the_others_restart_with_it(store, tmp_path, fate, 
 
 
 @pytest.mark.live
+async def test_nor_if_its_terms_are_far_ahead_of_the_clocks(store, tmp_path):
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        next_year = (disk.current_era() + 365 * 86_400) * ERA_TERMS
+        for node, root in enumerate(store.disks):
+            shutil.copytree(root, tmp_path / f"monday-{node}")
+            disk.pass_terms(root, dict.fromkeys(disk.terms_heard_of(root), next_year))
+    await store.append(range(1, 4))
+    store.until_all_hold(range(4))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        shutil.copytree(store.disks[2], tmp_path / "tuesday")
+        for node in range(3):
+            restore(store, node, tmp_path / f"monday-{node}")
+    await store.append(range(4, 8))
+    store.until_all_hold(range(4, 8))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        restore(store, 2, tmp_path / "tuesday")
+    assert not await store.denied(range(4, 8))
+    store.until_kept_aside(2)
+    assert kept_aside(store.disks[2]) == {0, 1, 2, 3}
+
+
+@pytest.mark.live
 @pytest.mark.parametrize("lacks", ["a log", "everything"])
 async def test_a_disk_of_an_earlier_store_keeps_all_that_it_has_where_a_peer_lacks(store, tmp_path, lacks):
     """Two disks are bad. If that one heard the new store's list of streams, NATS would delete its own."""
@@ -202,7 +226,7 @@ def test_whose_messages_are_no_sign_of_damage(its, third, expected):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="Its log looks like the last copy of later writes."
 )
-def test_nor_does_it_go_first_if_the_clocks_were_behind_it_at_the_restore():
+def test_nor_does_it_go_first_if_the_clocks_were_behind_it_and_no_messages_tell():
     tuesday, *others = (
         PeerStatus(DiskStatus.OLD, rank, {META_GROUP: LogPosition(True, term, 9)}, has_compared=True)
         for rank, term in enumerate((3, 2, 2))
@@ -228,7 +252,7 @@ TUESDAY = span(1, 9) + span(10, 12, age_h=1)
 
 
 async def compare(node: Admission, peer: Admission) -> None:
-    node.me.has_compared = False
+    node.me.has_compared, peer.me.has_counted_votes = False, True
     async with await asyncio.start_server(peer.port.greet, "127.0.0.1", 0) as server:
         address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
         node.me.has_compared = await node.comparison.compare({address: peer.me})
@@ -272,10 +296,11 @@ async def test_a_disk_of_an_earlier_store_does_not_join_beside_an_empty_disk(tmp
     assert await earlier._can_make_way([current.me])
 
 
-async def test_a_cold_start_notes_the_furthest_of_all_logs(tmp_path):
+async def test_a_cold_start_notes_the_furthest_of_all_logs(tmp_path, monkeypatch):
     node = waiting_with(tmp_path, [], 1)
     node.me.era, node.me.positions = 5, dict(MONDAY)
-    ahead = PeerStatus(DiskStatus.OLD, positions=logs_in(1, 1), era=5)
+    ahead = PeerStatus(DiskStatus.OLD, positions=logs_in(1, 1), era=5, has_counted_votes=True)
+    monkeypatch.setattr(comparison, "ask_closed", AsyncMock(return_value=Report(logs=ahead.logs)))
     assert not await node.comparison._compare_histories({"b": ahead, "c": PeerStatus(DiskStatus.OLD, era=5)})
     assert not eras.read(tmp_path)  # That one had yet to read its disk.
     assert await node.comparison._compare_histories({"b": ahead, "c": PeerStatus(DiskStatus.BLANK, era=5)})

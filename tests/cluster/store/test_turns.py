@@ -18,7 +18,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.local.layout import LOOPBACK, FreePorts
-from lanternfall.cluster.store import rejoin
+from lanternfall.cluster.store import comparison, rejoin
 from lanternfall.cluster.store.disk import META_GROUP, LogPosition, is_sealed
 from lanternfall.cluster.store.peers import (
     DiskStatus,
@@ -35,6 +35,7 @@ from lanternfall.cluster.store.peers import (
 )
 from lanternfall.cluster.store.queries import until_level
 from lanternfall.cluster.store.rejoin import Admission
+from lanternfall.cluster.store.reports import Report
 from lanternfall.cluster.store.roster import Roster
 from lanternfall.cluster.store.server import StoreSite, allow_direct_reads
 from tests.cluster.store.test_replicas import write_log
@@ -347,6 +348,7 @@ async def test_a_slow_node_joins_a_group_that_its_peers_named_before_they_opened
     ]
     closed = [PeerStatus(DiskStatus.OLD, rank, logs, has_compared=True) for rank in (0, 2)]
     opened = [PeerStatus(DiskStatus.RUNNING, server_name=name) for name in ("first", "second")]
+    monkeypatch.setattr(comparison, "ask_closed", AsyncMock(return_value=Report()))
     monkeypatch.setattr(rejoin, "commit_to_all", lambda *_: asyncio.Event().wait())
     monkeypatch.setattr(StoreSite, "connection_to", lambda *_: Mock(kept=nullcontext))
     node = Admission(StoreSite("me", 4, list("abcde"), [], "", 0, 0, tmp_path, b""))

@@ -32,6 +32,7 @@ class Comparison:
         self.has_lost = False  # Something that a peer has, and that its own Raft logs cannot give it again.
         self.was_left = False  # This disk is of a history that the store has left.
         self._strays: set[str] = set()  # Then, its Raft groups that are no part of the store's history.
+        self.is_outvoted = False  # Most nodes are of another history, so the store owes this disk nothing.
         self._left_behind: set[str] = set()  # The peers that waited with disks of a history that was left.
 
     def owed(self, logs: Logs) -> Logs:
@@ -72,9 +73,9 @@ class Comparison:
     async def _compare_histories(self, peers: dict[str, PeerStatus]) -> bool:
         """Finds out if this disk or a peer's is of a history that the store has left.
 
-        That must be known before it votes, since NATS would keep the messages under the numbers that it has. Of two
-        disks whose histories have parted, that of the earlier era was left. Returns False if a peer could not be
-        asked yet.
+        That must be known before it votes, since NATS would keep the messages under the numbers that it has. A
+        disk was left if most nodes have other messages under its numbers. Failing that, of two disks whose
+        histories have parted, that of the earlier era was left. Returns False if this must be done again.
         """
         site, me, reports = self._site, self._me, []
         if any(peer.era and peer.disk_status == DiskStatus.OLD and not peer.logs for peer in peers.values()):
@@ -82,7 +83,7 @@ class Comparison:
         if any(peer.server_name for peer in peers.values()):
             reports = await reports_with_logs(site, self._last_seqs())
         for address, peer in peers.items():
-            if peer.logs and peer.disk_status != DiskStatus.BLANK and era_of(peer.logs) != era_of(me.logs):
+            if peer.logs and peer.disk_status != DiskStatus.BLANK:
                 if (report := await ask_closed(site, address, self._last_seqs())) is None:
                     return False
                 reports.append(report)
@@ -91,6 +92,15 @@ class Comparison:
                     or has_other_dates(self._reader, report.dates)
                 ):
                     self._left_behind.add(address)
+        if 2 * sum(has_other_dates(self._reader, each.dates) for each in reports) > len(
+            site.client_addresses
+        ):
+            log.error(_IS_OF_ANOTHER_HISTORY)
+            self.is_outvoted = True
+            return False
+        me.has_counted_votes = True
+        if any(peer.may_be_outvoted for peer in peers.values()):
+            return False  # Its era and its messages would count against this disk.
         self._see_if_left(reports)
         # No peer can join before this one has compared, unless it did so before this one restarted.
         all_wait = len(peers) == len(site.peers) and not any(peer.joined for peer in peers.values())

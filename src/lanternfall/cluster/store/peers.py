@@ -36,6 +36,7 @@ class PeerStatus(Struct):
     positions: dict[str, LogPosition] = {}  # By Raft group, as they were when it started.
     # Whether it has compared its tables with its peers'. Until then its positions may fall.
     has_compared: bool = False
+    has_counted_votes: bool = False  # Before that, it has found that no majority is of another history.
     joined: set[str] = set()  # The groups in which it may already be voting.
     is_learning: bool = False  # A blank node, while its restricted server runs and so may vote.
     has_leftovers: bool = False  # It has set messages aside, which no store is yet known to have.
@@ -80,6 +81,10 @@ class PeerStatus(Struct):
     @property
     def runs(self) -> bool:
         return self.disk_status == DiskStatus.RUNNING
+
+    @property
+    def may_be_outvoted(self) -> bool:
+        return self.disk_status == DiskStatus.OLD and not (self.has_counted_votes or self.has_compared)
 
     @property
     def logs(self) -> dict[str, LogPosition]:

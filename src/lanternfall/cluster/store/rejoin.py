@@ -165,6 +165,8 @@ class Admission:
                 return
             log.error(_IS_DAMAGED)
             me.disk_status, me.positions, me.joined = DiskStatus.DAMAGED, {}, set()
+            if self.comparison.is_outvoted:
+                break
             if (
                 await first_of(self._until_stuck(), learner.commit_through_peers(), self._until_superfluous())
                 == 0
@@ -190,6 +192,8 @@ class Admission:
                 heard_of.update(known_groups(*peers))
                 if not me.has_compared:
                     me.has_compared = await self.comparison.compare(dict(zip(site.peers, peers, strict=True)))
+                    if makes_way := self.comparison.is_outvoted:
+                        return
                     await rest(0 if me.has_compared else POLL_S)
                     continue
                 more, running = groups_to_join(me, peers, heard_of), sum(peer.runs for peer in peers)
@@ -218,6 +222,8 @@ class Admission:
             async with connection.kept():
                 streams = await commit_to_all(connection, me.wait_for, sole_copies(replicas))
                 while not await self.comparison.compare(await self._survey.ask()):
+                    if self.comparison.is_outvoted:
+                        return
                     await rest(POLL_S)
             self.comparison.has_lost = (
                 self.comparison.has_lost or await self.comparison.is_of_another_history(streams)
@@ -246,15 +252,14 @@ class Admission:
                 if META_GROUP in deaf_to:
                     waits.append(server.until_it_obstructs())
                 is_done = await first_of(*waits, server.raise_on_exit()) == 0
-                if (
-                    is_done and not self.comparison.has_lost
-                ):  # A damaged node may be leading, so it does not linger.
+                # A damaged node may be leading, so it does not linger.
+                if is_done and not self.comparison.has_lost:
                     await self._until_its_turn()
                 await server.hand_over()
             if is_done:
                 break
         disk.pass_terms(site.disk, used_terms)
-        return not self.comparison.has_lost
+        return not (self.comparison.has_lost or self.comparison.is_outvoted)
 
     async def _until_its_turn(self) -> None:
         """Waits briefly for the peers of lower rank to open, since two that restart at once cannot hand over."""
