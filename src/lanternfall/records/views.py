@@ -214,7 +214,7 @@ class Views:
         return False
 
     async def _peek_log(self, question: _Question) -> None:
-        """A complete view takes several round trips to the store, and a resume near its deadline has time for one."""
+        """A complete view takes several round trips to the store, and a late resume has time for one."""
         pages = _ids_by_page(asker for asker in question.askers if asker.is_enough)
 
         async def peek(page: int) -> None:

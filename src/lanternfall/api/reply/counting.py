@@ -110,13 +110,9 @@ class ReplyCounter:
                     facts = view.facts
                     account.quota.cpu.charge(time.monotonic(), reading_cpu_s(facts))
                     open_legs = [leg for leg in earlier_legs(facts) if not leg.ending]
-                    if (
-                        has_completed(facts)
-                        or not open_legs
-                        or (view.is_complete and open_legs == not_running)
-                    ):
+                    if has_completed(facts) or (view.is_complete and open_legs in ([], not_running)):
                         break
-                    running = {leg.leg for leg in await self._running.ask(open_legs)}
+                    running = {leg.leg for leg in await self._running.ask(open_legs)} if open_legs else set()
                     not_running = [leg for leg in open_legs if leg.leg not in running]
                     await asyncio.sleep(pause_s)
                     pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
