@@ -99,7 +99,7 @@ class FrozenState:
             assert self.get(path, "search" if request["tenant"] != "search" else "batch").status_code == 404
 
     def check_usage(self) -> None:
-        """Each old request is billed once, to its tenant, in the hour in which it came."""
+        """Each old request is billed once, to its tenant. Call this before any new request is sent."""
         expected = Counter[tuple[str, str]]()
         for request in self.requests:
             usage = request["after"]["usage"] or request["after"]["last_known"]["usage"]

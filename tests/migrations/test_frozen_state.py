@@ -12,30 +12,32 @@ pytestmark = pytest.mark.live
 def test_an_earlier_releases_state_opens_whole(name, tmp_path):
     frozen = FrozenState(name, tmp_path)
     with frozen.running():
+        frozen.check_usage()
         frozen.check_keys_and_settings()
         frozen.check_answers()
 
 
-@pytest.mark.skip(reason="founding does not plant a seed yet")
 @pytest.mark.parametrize("name", [name for name in NAMES if name.endswith("killed")])
 def test_it_survives_a_backup_and_a_restore(name, tmp_path):
     frozen = FrozenState(name, tmp_path)
     with frozen.running():
+        frozen.check_usage()
         frozen.check_answers()
         frozen.run("store", "backup", str(tmp_path / "backup"), *frozen.access)
     old_id = store_id(frozen.disks[0])
     frozen.restore_from(tmp_path / "backup")
     with frozen.running():
+        frozen.check_usage()
         frozen.check_keys_and_settings()
         frozen.check_answers()
     assert store_id(frozen.disks[0]) not in ("", old_id)
 
 
-@pytest.mark.skip(reason="founding does not plant a seed yet")
 @pytest.mark.parametrize("name", [name for name in NAMES if name.endswith("up-stopped")])
 def test_a_store_is_restored_from_an_earlier_releases_disks(name, tmp_path):
     frozen = FrozenState(name, tmp_path)
     frozen.restore_from(tmp_path / "lost")
     with frozen.running():
+        frozen.check_usage()
         frozen.check_keys_and_settings()
         frozen.check_answers()

@@ -83,7 +83,7 @@ class Shard:
     stream: str
     last_seqs: dict[int, int] = field(default_factory=dict)  # By page.
     # A request that arrived before this may have lost records: a full stream dropped its oldest.
-    whole_since_ms: float = 0
+    whole_since_ms: int = 0
     unbacked: set[str] = field(
         default_factory=set
     )  # The schedulers whose last confirmed message is not there.
@@ -95,13 +95,15 @@ class Shard:
         wanted = {each.sequence for each in confirmed.values()}
         crcs: dict[int, int] = {}
         first_seq = 0
+        follows_gap = False
         async for batch in batches_of(connection, stream):
-            if batch.lost or batch.dropped:
-                shard.whole_since_ms = math.inf
+            # A gap at the very end, as a restore leaves, needs no note: the watermarks show what it has taken.
+            follows_gap |= bool(batch.lost or batch.dropped)
             for message in batch.messages:
                 first_seq = first_seq or message.seq
                 shard.last_seqs[page_of(message)] = message.seq
-                if shard.whole_since_ms == math.inf:
+                if follows_gap:
+                    follows_gap = False
                     shard.whole_since_ms = _sent_at_ms(message) + _CLOCK_SLACK_MS
                 if message.seq in wanted:
                     crcs[message.seq] = zlib.crc32(message.body)
