@@ -21,6 +21,7 @@ from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.stream import ReplyServices, ResponseStream
 from lanternfall.api.reply.writer import escape_vocabulary
 from lanternfall.api.resume.resolver import Pace, Resolver
+from lanternfall.api.running import RunningLegs
 from lanternfall.native.events import SseEncoder, write_rows
 from lanternfall.protocol.interfaces import ANY_OTHER, SchedulerInterface
 from lanternfall.protocol.placement import Placement
@@ -67,7 +68,8 @@ class OutputProcessor:
         self.open: dict[SseEncoder, ResponseStream] = {}
         self.recent: deque[Outcome] = deque(maxlen=_RECENT_REQUESTS)  # The last to be accepted.
         self.limits = StreamLimits(scheduler)
-        self.counter = ReplyCounter(metrics, services.records)
+        self.running = RunningLegs(services.node, self._running_here)
+        self.counter = ReplyCounter(metrics, services.records, self.running)
         self._scheduler = scheduler
         self._services = services
         self._metrics = metrics
@@ -130,7 +132,7 @@ class OutputProcessor:
         self.withdraw(stream)
         return reply
 
-    def running(self, request_id: str) -> list[Fact]:
+    def _running_here(self, request_id: str) -> list[Fact]:
         """Returns the present state of the request's connections here."""
         streams = self._streams_by_request.get(request_id, ())
         return [each.outcome.so_far() for each in streams if each.accepted and not each.connection.is_unheard]
@@ -208,10 +210,12 @@ class OutputProcessor:
                 stream.on_flow()
         del self._unchecked[-_PATHS_AT_ONCE:]
 
-    def end_all_for_drain(self) -> None:
-        """Ends every stream with an error that asks its client to resume elsewhere."""
+    def end_all_for_drain(self) -> int:
+        """Ends every stream with an error that asks its client to resume elsewhere. Returns how many cannot."""
+        lost = sum(stream.accepted and not stream.parsed.is_resumable for stream in self.open.values())
         while self.open:
             next(iter(self.open.values())).fail(errors.DRAINING, "cancelled")
+        return lost
 
     # What the core calls.
 
