@@ -110,6 +110,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [nats-across-slow-links](nats-across-slow-links.md): making the store's traffic cross the emulated links.
 - [store-admission](store-admission.md): a confirmed write that was lost, and keeping a forgetful node from voting.
 - [trusting-no-disk](trusting-no-disk.md): why dates could not tell a good disk, and a rule for restarts that neither loses nor deadlocks.
+- [archiving-the-store](archiving-the-store.md): Parquet files beside each node, a live log that only two archives may trim, and a restore that replays nothing.
+- [migrating-the-request-log](migrating-the-request-log.md): copying old answers into verdicts, and the frozen state directories that check it.
 - [forking-nodes-from-the-supervisor](forking-nodes-from-the-supervisor.md): starting thirty processes on two cores.
 
 ## Operating

@@ -135,6 +135,9 @@ def find_sources(url: str, warn: Callable[[str], None]) -> list[Source]:
         ):
             if disk.streams_in(data.parent, data.name):
                 sources.append(DiskSource(data))
+        for root in (folder, *folder.glob("disks/*")):
+            for name in disk.leftovers(root):
+                warn(f"{root / name} was set aside, and is read only if it is named as a source")
     place, archives = open_place(url), dict[str, ArchiveSource]()
     for name in place.names():
         *prefix, file = name.split("/")

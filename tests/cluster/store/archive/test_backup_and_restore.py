@@ -88,6 +88,19 @@ async def test_a_killed_nodes_disk_adds_what_no_archive_had(rig, start_rig):
     assert (await Table(new.connection, "control").get("settings")).value == b"new"
 
 
+async def test_data_that_was_set_aside_is_read_only_if_it_is_named(rig, tmp_path):
+    await rig.append(5)
+    await Table(rig.connection, "control").put("settings", b"value")
+    await rig.flush_all()
+    await rig.append(2)
+    rig.server.kill()
+    rig.server.wait()
+    aside = (rig.disk / "jetstream").rename(rig.disk_of(0) / "damaged-1")
+    result, warnings = merge(tmp_path / "new", rig.disk_of(0))
+    assert result.count == 5 and str(aside) in warnings[0]
+    assert merge(tmp_path / "new", rig.disk_of(0), aside)[0].count == 7
+
+
 async def test_gaps_are_reported_and_another_source_fills_them(rig, tmp_path):
     await rig.overflow()
     await Table(rig.connection, "control").put("settings", b"value")
