@@ -12,6 +12,7 @@ from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
 from lanternfall.config.errors import InputError
 from lanternfall_lab.score import Flex, Result
+from lanternfall_lab.workloads.scenario import Scenario
 
 ShowProgress = Callable[[float, Mapping[str, int]], None]  # Takes seconds into the run, and verdicts so far.
 
@@ -19,9 +20,11 @@ _PLAIN_LINES = 10
 
 
 @contextmanager
-def progress(duration_s: float, warmup_s: float) -> Iterator[ShowProgress]:
-    """A bar on a terminal, and a few plain lines in a log."""
-    console = Console(stderr=True, highlight=False)
+def progress(scenario: Scenario, warmup_s: float) -> Iterator[ShowProgress]:
+    """Shows the scenario's notices, and then a bar on a terminal, or a few plain lines in a log."""
+    console, duration_s = Console(stderr=True, highlight=False), scenario.duration_s
+    for notice in scenario.notices:
+        console.print(f"lanternfall: {notice}", markup=False, soft_wrap=True)
     columns = (
         TextColumn("{task.description}"),
         BarColumn(),

@@ -33,7 +33,7 @@ def sim(options: "Options", json: o.Json = None) -> None:
     from lanternfall_lab.sim.run import Simulation
 
     simulation = Simulation(options)
-    with progress(simulation.scenario.duration_s, options.measure_from_s) as show:
+    with progress(simulation.scenario, options.measure_from_s) as show:
         started_s = time.process_time()
         result = simulation.run(lambda at_s, counters: show(at_s, counters.verdicts))
     speed = sum(simulation.counters.verdicts.values()) / (time.process_time() - started_s)
@@ -90,7 +90,7 @@ def bench(
         raise InputError(f"--processes must be at least 1, not {processes}")
     with (
         running_cluster(options, cluster) if cluster else own_cluster(options, state) as target,
-        progress(target.scenario.duration_s, options.measure_from_s) as show,
+        progress(target.scenario, options.measure_from_s) as show,
     ):
         if cluster:  # The result must not credit the defaults with this run.
             options = replace(options, fleet=target.fleet.name, policy="unknown", sizer="unknown")

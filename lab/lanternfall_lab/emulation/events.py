@@ -73,6 +73,10 @@ class Wipe(OnNodes, tag="wipe", frozen=True, kw_only=True):
     for_s: NotNegative = 0.0
 
 
+class DrainNodes(OnNodes, tag="drain", frozen=True, kw_only=True):
+    """Sends SIGTERM to each node, once the one before it has ended and is back."""
+
+
 class Slow(OnNodes, tag="slow", frozen=True, kw_only=True):
     factor: Positive
     for_s: NotNegative
@@ -92,7 +96,7 @@ class Partition(_Event, tag="partition", frozen=True, kw_only=True):
 
 
 MarketEvent = SetPrice | Reclaim | SetBootFailures  # What `Cloud.apply` takes.
-Event = SetLink | MarketEvent | Preempt | Kill | Pause | Wipe | Slow | Evict | Partition
+Event = SetLink | MarketEvent | Preempt | Kill | Pause | Wipe | DrainNodes | Slow | Evict | Partition
 
 
 def candidates(event: OnNodes, nodes: Iterable[tuple[str, str, str]], rng: Random) -> list[str]:

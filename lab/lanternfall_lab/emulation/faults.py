@@ -1,7 +1,7 @@
 """Makes events happen to a live cluster, by handing each to the process that can do it and time it.
 
-Supervisors kill, pause and wipe; link emulators change and cut links; pods slow down and evict. A process that
-cannot be reached is tried again for a while, so an event does not miss one that happened to be restarting.
+Supervisors kill, pause, wipe and drain; link emulators change and cut links; pods slow down and evict. A process
+that cannot be reached is tried again for a while, so an event does not miss one that happened to be restarting.
 """
 
 import asyncio
@@ -23,6 +23,7 @@ from lanternfall.protocol.node import POD_ROLES
 from lanternfall.protocol.sizing import CLOUD_NODE
 from lanternfall_lab.emulation.cloud import Cloud
 from lanternfall_lab.emulation.events import (
+    DrainNodes,
     Event,
     Evict,
     Kill,
@@ -44,6 +45,7 @@ log = logging.getLogger(__name__)
 _TIMEOUT_S = 1.0  # The caller waits this long for an event to be done, and is then answered anyway.
 _RETRY_S, _GIVE_UP_S = 0.2, 30.0
 _MAX_DELIVERIES = 10_000
+_STORE_REJOINS_S = 5.0  # A store node has no admin server to ask, so it is given this long after its restart.
 
 
 class Notice(Struct, frozen=True):
@@ -57,6 +59,7 @@ class LiveFaults:
     def __init__(self, setup: Setup, cloud: Cloud, client: AdminClient) -> None:
         self._setup, self._cloud, self._client = setup, cloud, client
         self._deliveries: set[asyncio.Task[None]] = set()
+        self._drains: set[asyncio.Task[None]] = set()
         self._preempted: set[str] = set()  # The cluster manifest lists them for a moment longer.
         self.rng = Random(0)
 
@@ -91,6 +94,9 @@ class LiveFaults:
                 self._preempted |= {node.name for node in victims}
             case Kill() | Pause() | Wipe():
                 self._strike(event, victims)
+            case DrainNodes():
+                self._drains.add(drain := asyncio.create_task(self._drain_in_turn(victims)))
+                drain.add_done_callback(self._drains.discard)
             case _:
                 self._cloud.apply(event)
         if started := self._deliveries - earlier:
@@ -137,6 +143,27 @@ class LiveFaults:
             asyncio.get_running_loop().call_later(0.05, order)
         else:
             order()
+
+    async def _drain_in_turn(self, victims: list[NodeEntry]) -> None:
+        for victim in victims:
+            if old := self._node_named(victim.name):
+                self.deliver(self._setup.supervisor_urls[old.machine], "fault", Fault("drain", [old.name], 0))
+                while (new := self._node_named(old.name)) and not await self._is_back(new, old):
+                    await asyncio.sleep(_RETRY_S)
+
+    def _node_named(self, name: str) -> NodeEntry | None:
+        return next((node for node in self.nodes() if node.name == name), None)
+
+    async def _is_back(self, new: NodeEntry, old: NodeEntry) -> bool:
+        """Whether a new process has taken the old one's place, and listens, which it does once it has joined."""
+        if new.pid == old.pid or not new.running:
+            return False
+        if new.role == "store":
+            await asyncio.sleep(_STORE_REJOINS_S)
+            return True
+        with suppress(Unreachable):
+            return new.is_link_emulator or not await self._client.call(new.url, "leaving")
+        return False
 
     async def _pick(self, event: OnNodes) -> list[NodeEntry]:
         nodes = {node.name: node for node in self.nodes()}

@@ -41,6 +41,7 @@ from lanternfall_lab.schedulers import tiers_from
 from lanternfall_lab.workloads.compose import Call
 
 _DRAINING = "scheduler_draining"  # The one error that asks for a resume.
+_DEFERRABLE_DEADLINE_S = 900.0  # Flex work with this long says so, since a later try has less left.
 _SCAN_S = 0.2  # No client waits for less than this.
 _FREE_ATTEMPTS = 3  # After these, a client pauses between tries.
 _MAX_IDLE = 1024  # Connections to each scheduler. Any more are closed.
@@ -55,7 +56,9 @@ class Client:
     deadline_s: float
     transcript: ReplyTranscript = field(default_factory=ReplyTranscript)
     key: int = field(default_factory=lambda: getrandbits(128))
-    may_be_accepted: bool = False  # A try went unanswered.
+    unanswered: int = 0  # Its tries that a scheduler may have served, other than the first that was accepted.
+    is_text_refused: bool = False  # A resume with the delivered text in its body was turned away.
+    has_text_in_body: bool = False
     timeouts: int = 0  # How often it has waited in vain for a status line.
     redirects: int = 0
     is_weighing_hint: bool = False
@@ -188,13 +191,18 @@ class Clients:
             head += b"X-Follows-Hints: 1\r\n"
 
         head += b"X-Call-Key: %x\r\n" % client.key
-        if client.may_be_accepted:
-            head += b"X-Sent-Before: 1\r\n"
+        if client.unanswered:
+            head += b"X-Sent-Before: %d\r\n" % client.unanswered
+        if client.call.arrival.flex and client.call.arrival.deadline_s >= _DEFERRABLE_DEADLINE_S:
+            head += b"X-May-Defer: 1\r\n"
+        client.has_text_in_body = False
         if event_id := client.transcript.last_event_id:
-            head += b"Last-Event-ID: %s\r\n" % event_id.strip()
+            client.unanswered += 1  # So that the records can tell which resume came last.
+            head += b"Last-Event-ID: %s\r\nX-Is-Resume: 1\r\nX-Is-Latest: 1\r\n" % event_id.strip()
             if delivered := delivered_text_header(text := "".join(client.transcript.texts)):
                 head += b"X-Delivered-Text: %s\r\n" % delivered.encode()
-            elif text:
+            elif text and not client.is_text_refused:
+                client.has_text_in_body = True
                 body = with_delivered_text(body, text)
         head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_s * 1000, len(body))
         self._asking[connection] = client, endpoint
@@ -209,13 +217,16 @@ class Clients:
         attempt = client.transcript.attempts[-1]
         self._put_back(endpoint, connection)
         moving_to, client.moving_to = client.moving_to, None
-        client.may_be_accepted |= attempt.status is None
+        client.unanswered += attempt.status is None
         if attempt.tokens:
             client.failures = 0
         if attempt.move_to and self._can_move and not client.accepted and client.redirects < MAX_REDIRECTS:
             client.redirects += 1
             self._start(self._redirect(client, Hint(attempt.move_to, endpoint, monotonic(), is_refusal=True)))
-        elif _is_final(client, attempt):
+        elif client.has_text_in_body and attempt.status in (400, 413):  # The text only saves time.
+            client.is_text_refused = True
+            self._leave(client, endpoint)
+        elif _is_final(client, attempt, len(self._idle)):
             self._end(client)
         elif moving_to:
             self._start(self._try_in_turn(client, moving_to))
@@ -341,7 +352,8 @@ class Clients:
             self._probe(endpoint)
 
 
-def _is_final(client: Client, attempt: Attempt) -> bool:
+def _is_final(client: Client, attempt: Attempt, schedulers: int) -> bool:
+    """Whether the shipped client would take this for the answer, and ask no other scheduler."""
     if attempt.completed or client.transcript.garbled:
         return True
     if attempt.error == _DRAINING:
@@ -350,5 +362,6 @@ def _is_final(client: Client, attempt: Attempt) -> bool:
         return attempt.closed_cleanly or attempt.error is not None
     if attempt.status is None:
         return False
-    # Once accepted it keeps trying, unless it is a resume that was turned away for good.
-    return not client.accepted or (attempt.resumed_after is not None and attempt.status != 503)
+    if client.accepted:
+        return attempt.resumed_after is not None and attempt.status < 500 and attempt.status not in (408, 429)
+    return attempt.status != 503 or len(client.transcript.attempts) - client.redirects >= schedulers

@@ -1,5 +1,6 @@
 """The cluster that a live run loads: one of its own, or one that is running already."""
 
+import dataclasses
 import hashlib
 import secrets
 from collections.abc import Iterator
@@ -65,4 +66,7 @@ def running_cluster(options: Options, path: Path) -> Iterator[Target]:
         )
     if scenario.staging:
         raise InputError(f"workload {options.workload} places streams itself, so it cannot use --cluster")
+    if len(scenario.tenants) > 1:
+        notice = f"the cluster sees one tenant, not {len(scenario.tenants):,}, since {path} has one key"
+        scenario = dataclasses.replace(scenario, notices=[*scenario.notices, notice])
     yield Target(cluster, cluster.fleet, scenario, dict.fromkeys(scenario.tenants, cluster.api_key))

@@ -44,6 +44,7 @@ class VirtualClient:
     was_resumed: bool = False
     move_to: str = ""  # The hint that goes with its refusal, or that it is acting on.
     redirects: int = 0
+    unavailable: int = 0  # How many schedulers have said that they have no pod.
     no_scheduler_ran: bool = False  # Whether its deadline fell while every scheduler was stopped.
 
     @property
@@ -93,6 +94,12 @@ class VirtualApiServer(ApiServerInterface):
         self._counters, self._on_end = counters, on_end
         self.is_degraded, self._on_hint, self._on_broken = False, on_hint, on_broken
         self._stream_in_slot = np.full(64, NO_STREAM, np.intp)
+        self.is_draining = False
+
+    @property
+    def is_listening(self) -> bool:
+        """Whether a new connection would be taken. A paused scheduler's kernel still takes one."""
+        return self.host.alive and bool(self.host.node.members) and not self.is_draining
 
     def submit(self, request: Request) -> None:
         if request in self.requests:

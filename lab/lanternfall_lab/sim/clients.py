@@ -23,6 +23,7 @@ from lanternfall.client.endpoints import (
 from lanternfall.native.events import digest_of
 from lanternfall.protocol.interfaces import SchedulerInterface
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
+from lanternfall.protocol.reply import Refusal
 from lanternfall.protocol.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S, Request, Resume
 from lanternfall.protocol.tokens import PrefixHasher
 from lanternfall_lab.limits import ttft_limit_s
@@ -192,8 +193,25 @@ class VirtualClients:
     def _on_end(self, client: VirtualClient) -> None:
         if client.move_to and self._can_move and not client.accepted and client.redirects < MAX_REDIRECTS:
             self.clock.call_at(client.ended_s, self._redirect, client)
+        elif client.ending is Refusal.NO_PODS and client.unavailable + 1 < len(self._api_server_of):
+            self.clock.call_at(client.ended_s, self._ask_another, client)
         else:
             self._ended.append(client)
+
+    def _ask_another(self, client: VirtualClient) -> None:
+        """A `503` stands only once as many schedulers have given it as there are."""
+        assert client.endpoint
+        client.unavailable += 1
+        client.endpoint.eject(self.clock.now_s)
+
+        def on_found(endpoint: Endpoint | None) -> None:
+            if endpoint and self.clock.now_s < client.last_try_s:
+                client.ending = None
+                self._connect(client, endpoint)
+            else:
+                self._ended.append(client)
+
+        self._probers[client.call.arrival.region].search(client.last_try_s, on_found)
 
     def _redirect(self, client: VirtualClient) -> None:
         """If no scheduler suits the hint, the same one is asked again, and told that the client will stay."""
@@ -247,7 +265,7 @@ class VirtualClients:
             self._api_server_of[endpoint.url],
             self.clock.now_s,
         )
-        if not (api_server.host.alive and api_server.host.node.members):
+        if not api_server.is_listening:
             endpoint.eject(now_s)
             self.clock.call_at(now_s + self._fleet.rtt_s(home, endpoint.region) + 0.001, self._search, client)
             return

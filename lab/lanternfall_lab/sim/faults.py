@@ -11,6 +11,7 @@ from typing import Any, cast
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import POD_ROLES, Role
 from lanternfall_lab.emulation.events import (
+    DrainNodes,
     Event,
     Evict,
     Kill,
@@ -26,10 +27,12 @@ from lanternfall_lab.emulation.events import (
     first_few,
     links_cut_by,
 )
+from lanternfall_lab.sim.drains import terminate
 from lanternfall_lab.sim.emulation import VirtualEmulation
 from lanternfall_lab.sim.host import Host
 
 _RESTART_S = 1.0  # From a restart to the new process joining.
+_POLL_S = 0.25
 
 
 class VirtualFaults:
@@ -62,6 +65,10 @@ class VirtualFaults:
                 names = self._pick(event)
                 for name in names:
                     self.strike(name, event)
+                return names
+            case DrainNodes():
+                names = self._pick(event)
+                self._drain_in_turn(names)
                 return names
             case _:
                 self._world.cloud.apply(event)
@@ -109,6 +116,28 @@ class VirtualFaults:
         else:  # No core keeps anything on disk, so a wipe is a kill.
             self._cluster.kill(name)
             self._after(event.for_s + _RESTART_S, lambda: self._restart(host))
+
+    def _drain_in_turn(self, names: list[str]) -> None:
+        """Drains the first node, and goes on to the next once that is back, or gone for good."""
+        if not names:
+            return
+        name, *rest = names
+        if name in self._cluster.store.regions:
+            self.strike(name, Kill())
+            self._after(_RESTART_S + _POLL_S, lambda: self._drain_in_turn(rest))
+            return
+        old = self._cluster.hosts.get(name)
+
+        def go_on_once_back() -> None:
+            new = self._cluster.hosts.get(name)
+            if new is None or (new is not old and new.alive and new.node.members):
+                self._drain_in_turn(rest)
+            else:
+                self._after(_POLL_S, go_on_once_back)
+
+        if old:
+            terminate(old, lambda: self.strike(name, Kill()))
+        self._after(_POLL_S, go_on_once_back)
 
     def _hold(self, faults: list[Any], fault: object, for_s: float, refresh: Callable[[], None]) -> None:
         def release() -> None:

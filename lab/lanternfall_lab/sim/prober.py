@@ -81,7 +81,7 @@ class HealthProber:
 
         def arrive() -> None:
             api_server = self._api_servers[endpoint.url]
-            if api_server.host.alive and api_server.host.node.members:
+            if api_server.is_listening:
                 api_server.host.run(answer, (api_server,))
             else:
                 clock.call_at(clock.now_s + one_way_s, settle, False)

@@ -19,12 +19,12 @@ from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall_lab.workloads.replies import write_replies
 from lanternfall_lab.workloads.scenario import (
     KEY_BITS,
-    MAX_TOKENS,
     Arrival,
     Past,
     PastReply,
     Text,
     Thread,
+    allowed_tokens,
     length_of,
 )
 
@@ -70,7 +70,7 @@ class Call:
 
     @property
     def max_tokens(self) -> int:
-        return min(max(MAX_TOKENS, 2 * len(self.reply)), MAX_CONTEXT_TOKENS - self.prompt_tokens)
+        return min(allowed_tokens(len(self.reply)), MAX_CONTEXT_TOKENS - self.prompt_tokens)
 
     @property
     def finish_reason(self) -> str:

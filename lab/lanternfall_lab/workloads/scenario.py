@@ -4,18 +4,22 @@ An outline is a few integers, so a run can keep millions of conversations waitin
 `lanternfall_lab.workloads.compose` turns outlines into tokens just before they are sent.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from lanternfall.config.fleet import Fleet
+from lanternfall.config.tenants import Tenant
 from lanternfall_lab.emulation.events import Event
 from lanternfall_lab.emulation.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 
 DEFAULT_DEADLINE_S = 600.0
 MAX_TOKENS = 4096  # What clients allow, far above most replies, so that it tells the planner nothing.
 KEY_BITS = 44
+_DEADLINE_S_A_TOKEN = 0.1
 TENANT_SHARES = {"consumer": 0.5, "teams": 0.25, "enterprise": 0.15, "developers": 0.1}
 
 # A key and a length in tokens. Passages with one key start alike, and others differ in their first words.
@@ -96,13 +100,29 @@ class Scenario:
     arrivals: Callable[[Shard], Iterator[Arrival]]  # In order of time.
     events: Sequence[Event] = ()
     tenants: Sequence[str] = tuple(TENANT_SHARES)  # They share one cache domain.
-    models: Sequence[str] = ()  # Those that its arrivals name.
     truncated: int = 0  # Prompts cut to fit the context window.
     exact: bool = False  # Whether the lengths of its messages include the chat template, as a trace's do.
     staging: str = ""  # Names what it adds to the policy, if it must place some requests itself.
+    notices: Sequence[str] = ()  # For whoever starts the run.
 
     def staged(self, policy: str) -> str:
         return f"{policy}+{self.staging}" if self.staging else policy
+
+
+def allowed_tokens(reply_tokens: int) -> int:
+    """Returns the `max_tokens` that a client asks for, if the context window has room."""
+    return max(MAX_TOKENS, 2 * reply_tokens)
+
+
+def default_deadline_s(reply_tokens: int) -> float:
+    """Returns the time that a request with no deadline of its own is allowed, which grows with its `max_tokens`."""
+    return max(DEFAULT_DEADLINE_S, _DEADLINE_S_A_TOKEN * allowed_tokens(reply_tokens))
+
+
+def with_equal_tenants(fleet: Fleet, names: Iterable[str]) -> Fleet:
+    """Returns the fleet with those tenants at their defaults, whatever it said of any by the same names."""
+    tenants = {tenant.name: tenant for tenant in fleet.tenants} | {name: Tenant(name=name) for name in names}
+    return replace(fleet, tenants=tuple(tenants.values()))
 
 
 def length_of(text: Text) -> int:

@@ -1,13 +1,12 @@
 """Recorded traffic and events: Mooncake's JSONL, Azure's CSV, and our own events files."""
 
-import csv
-import gzip
-import zlib
-from collections.abc import Iterator
-from datetime import datetime
+import re
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 from random import Random
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 from msgspec import Meta, Struct
@@ -16,21 +15,24 @@ from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Count, Positive
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.reference import MASK, mix
-from lanternfall_lab.emulation.events import Event, Partition, SetBootFailures, SetLink
+from lanternfall_lab.emulation.events import Event, OnNodes, Partition, SetBootFailures, SetLink
+from lanternfall_lab.workloads.reading import FieldNames, csv_records, is_json, json_records, read_text
 from lanternfall_lab.workloads.scenario import (
-    DEFAULT_DEADLINE_S,
     KEY_BITS,
     Arrival,
     Conversation,
     Scenario,
     Shard,
     Text,
+    default_deadline_s,
+    with_equal_tenants,
 )
 
 _BLOCK_TOKENS = 512
 _LONGEST_LEAD_MS = 3_600_000  # A trace that starts later holds clock times, or was cut from a longer one.
 _UNNAMED_TENANT = "default"
-_AZURE_COLUMNS = ["TIMESTAMP", "ContextTokens", "GeneratedTokens"]
+_AZURE_HEADER = "TIMESTAMP,ContextTokens,GeneratedTokens"
+_AZURE_ALIASES = {"ContextTokens": "input_length", "GeneratedTokens": "output_length"}
 
 
 class _Line(Struct):
@@ -40,6 +42,7 @@ class _Line(Struct):
     hash_ids: list[int] = []
     region: str | None = None
     tenant: str | int | None = None
+    model: str | None = None
     session_id: str | int | None = None
     service_tier: Literal["auto", "default", "flex", "priority", "scale"] | None = None
     deadline_ms: Positive | None = None
@@ -56,12 +59,14 @@ def replay(
     tenants: dict[object, str] = {}
     conversations: dict[object, Conversation] = {}
     arrivals, truncated = [], 0
-    lines = list(_read_trace(path))
+    names = FieldNames(_Line.__struct_fields__, _AZURE_ALIASES)
+    lines = _read_trace(path, names)
     first_ms = min((line.timestamp for _, line in lines), default=0)
     origin_ms = first_ms if first_ms > _LONGEST_LEAD_MS else 0
-    for number, line in lines:
-        if line.region is not None and line.region not in regions:
-            raise InputError(f"{path}, line {number}: `region` {line.region} is not in fleet {fleet.name}")
+    for number, (place, line) in enumerate(lines):
+        with _naming(place):
+            _check_in_fleet("region", line.region, regions, fleet)
+            _check_in_fleet("model", line.model, fleet.model_named, fleet)
         # Many conversations share a first block, the system prompt. Few share two.
         session = (
             line.session_id if line.session_id is not None else tuple(line.hash_ids[:2]) or (number, None)
@@ -69,7 +74,7 @@ def replay(
         home = homes.setdefault(session, line.region or (rng.choice(regions) if spread else regions[0]))
         reply_tokens = min(max(line.output_length, 1), MAX_CONTEXT_TOKENS - _BLOCK_TOKENS)
         prompt_tokens = min(line.input_length, MAX_CONTEXT_TOKENS - reply_tokens)
-        label = _UNNAMED_TENANT if line.tenant in (None, "") else str(line.tenant)
+        label = _UNNAMED_TENANT if line.tenant is None else str(line.tenant)
         arrival = Arrival(
             at_s=((line.timestamp - origin_ms) / 1000 + rng.random() * smear_s) / speedup,
             region=line.region or home,
@@ -79,7 +84,8 @@ def replay(
             message=_blocks(line.hash_ids, prompt_tokens, rng),
             reply_tokens=reply_tokens,
             flex=line.service_tier == "flex",
-            deadline_s=line.deadline_ms / 1000 if line.deadline_ms else DEFAULT_DEADLINE_S,
+            deadline_s=line.deadline_ms / 1000 if line.deadline_ms else default_deadline_s(reply_tokens),
+            model=line.model or "",
         )
         if line.session_id is not None:
             arrival.conversation = conversations.setdefault(line.session_id, arrival.conversation)
@@ -98,26 +104,44 @@ def replay(
                 yield arrival
 
     duration_s = max(arrivals[-1].at_s, 1.0)
-    return Scenario(fleet, duration_s, share, tenants=list(tenants.values()), truncated=truncated, exact=True)
+    ignored = ", ".join(f"`{name}`" for name in names.unknown if name)
+    return Scenario(
+        with_equal_tenants(fleet, tenants.values()),
+        duration_s,
+        share,
+        tenants=list(tenants.values()),
+        truncated=truncated,
+        exact=True,
+        notices=[f"{path}: these fields mean nothing here, and are ignored: {ignored}"] if ignored else [],
+    )
 
 
 def read_events(path: Path, fleet: Fleet) -> list[Event]:
-    decoder: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
+    fields = (field.encode_name for kind in get_args(Event) for field in msgspec.structs.fields(kind))
+    names = FieldNames(["event", *fields])
     events = []
-    for number, text in _lines(path):
-        try:
-            event = decoder.decode(text)
-        except msgspec.DecodeError as error:
-            raise InputError(f"{path}, line {number}: {error}") from None
-        if isinstance(event, SetLink):
-            if (event.source, event.target) not in fleet.link_between:
-                raise InputError(f"{path}, line {number}: no link `from` {event.source} `to` {event.target}")
-        elif not isinstance(event, SetBootFailures):
-            for region in event.regions if isinstance(event, Partition) else [event.region]:
-                if region is not None and region not in fleet.region_named:
-                    raise InputError(f"{path}, line {number}: `region` {region} is not in fleet {fleet.name}")
+    for place, pairs in json_records(path, read_text(path)):
+        with _naming(place):
+            event: Event = msgspec.convert(names.record(pairs), Event, strict=False)
+            _check_event(event, fleet)
         events.append(event)
     return events
+
+
+def _check_event(event: Event, fleet: Fleet) -> None:
+    if isinstance(event, OnNodes) and event.count and event.fraction:
+        raise ValueError("give `count` or `fraction`, not both")
+    if isinstance(event, SetLink):
+        if (event.source, event.target) not in fleet.link_between:
+            raise ValueError(f"no link `from` {event.source} `to` {event.target}")
+    elif not isinstance(event, SetBootFailures):
+        for region in event.regions if isinstance(event, Partition) else [event.region]:
+            _check_in_fleet("region", region, fleet.region_named, fleet)
+
+
+def _check_in_fleet(field: str, name: str | None, known: Collection[str], fleet: Fleet) -> None:
+    if name is not None and name not in known:
+        raise ValueError(f"`{field}` {name} is not in fleet {fleet.name}, which has {', '.join(known)}")
 
 
 def _blocks(hash_ids: list[int], tokens: int, rng: Random) -> Text:
@@ -129,32 +153,42 @@ def _blocks(hash_ids: list[int], tokens: int, rng: Random) -> Text:
     return tuple(passages)
 
 
-def _read_trace(path: Path) -> Iterator[tuple[int, _Line]]:
-    decoder = msgspec.json.Decoder(_Line)
-    azure, first = False, None
-    for number, text in _lines(path):
-        try:
-            if number == 1 and text.split(",") == _AZURE_COLUMNS:
-                azure = True
-            elif azure:
-                stamp, prompt, reply = next(csv.reader([text]))
-                at = datetime.fromisoformat(stamp).timestamp()
-                first = first or at
-                fields = {"timestamp": (at - first) * 1000, "input_length": prompt, "output_length": reply}
-                yield number, msgspec.convert(fields, _Line, strict=False)
-            else:
-                yield number, decoder.decode(text)
-        except (msgspec.DecodeError, ValueError) as error:
-            raise InputError(f"{path}, line {number}: {error}") from None
+def _read_trace(path: Path, names: FieldNames) -> list[tuple[str, _Line]]:
+    """Returns each request, with its place in the file. A field that is empty counts as left out."""
+    text = read_text(path)
+    is_csv = not is_json(text)
+    lines = []
+    for place, pairs in csv_records(path, text, names, _AZURE_HEADER) if is_csv else json_records(path, text):
+        with _naming(place):
+            record = {name: value for name, value in names.record(pairs).items() if value not in (None, "")}
+            if is_csv:
+                _read_cells(record)
+            lines.append((place, msgspec.convert(record, _Line, strict=False)))
+    if is_csv:
+        first_s = min((line.timestamp for _, line in lines), default=0)
+        for _, line in lines:
+            line.timestamp = (line.timestamp - first_s) * 1000
+    return lines
 
 
-def _lines(path: Path) -> Iterator[tuple[int, str]]:
+def _read_cells(row: dict[str, Any]) -> None:
+    """Turns a CSV row's date into Unix seconds, and refuses a date or a number that has two readings."""
+    for column, name in zip(_AZURE_HEADER.split(","), ("timestamp", *_AZURE_ALIASES.values()), strict=True):
+        if name not in row:
+            raise ValueError(f"the CSV column {column} is missing or empty")
+    for name in ("input_length", "output_length", "deadline_ms"):
+        if name in row and not re.fullmatch(r"[0-9]+(\.0{1,2})?", row[name]):
+            raise ValueError(f"`{name}` is {row[name]!r}: write a whole number, with no separators or unit")
+    stamp = row["timestamp"]
+    if not re.match(r"[0-9]{4}-[0-9]{2}-[0-9]{2}[T ][0-9]", stamp):
+        raise ValueError(f"TIMESTAMP is {stamp!r}: write a date and time such as 2024-05-10 09:00:00.25")
+    at = datetime.fromisoformat(stamp)
+    row["timestamp"] = at.replace(tzinfo=at.tzinfo or UTC).timestamp()
+
+
+@contextmanager
+def _naming(place: str) -> Iterator[None]:
     try:
-        data = path.read_bytes()
-        if data.startswith(b"\x1f\x8b"):
-            data = gzip.decompress(data)
-    except (OSError, EOFError, zlib.error) as error:
-        raise InputError(f"{path}: {getattr(error, 'strerror', None) or error}") from None
-    for number, line in enumerate(data.splitlines(), 1):
-        if text := line.decode("utf-8-sig", errors="replace").strip():
-            yield number, text
+        yield
+    except (msgspec.ValidationError, ValueError) as error:
+        raise InputError(f"{place}: {error}") from None

@@ -36,6 +36,23 @@ def test_a_trace_with_faults_leaves_a_history_that_passes_the_check(tmp_path):
         result["scheduler_cpu_ms_per_request"] > 0 and result["prefix_hit_ratio"] > 0.3 and result["usd"] > 0
     )
     assert start("check history", tmp_path).wait() == 0
+    assert [(name, tally["offered"]) for name, tally in result["by_tenant"].items()] == [("0", 20), ("1", 20)]
+
+
+def test_drained_schedulers_restart_one_after_another_and_lose_nothing(tmp_path):
+    write_lines(tmp_path / "trace", [line | {"output_length": 10} for line in trace(120)])
+    drain = {"at_s": 1, "event": "drain", "role": "scheduler", "region": "us-east", "count": 2}
+    write_lines(tmp_path / "events", [drain])
+    assert start("bench --trace trace --events events --state state --json out", tmp_path).wait() == 0
+    result = json.loads((tmp_path / "out").read_text())
+    assert result["completed"] == 120 and result["warm_turns"] and not result["events_without_effect"]
+    lives = []
+    for log in (tmp_path / "state" / "logs").glob("*scheduler*.log"):
+        lines = [json.loads(line) for line in log.read_text().splitlines()]
+        marks = [line["time"] for line in lines if line["message"] in ("starting", "stopped")]
+        lives += [marks[1:3]] * (len(marks) > 2)
+    (_, first_back), (second_stopped, _) = sorted(lives)
+    assert first_back < second_stopped
 
 
 def test_a_live_run_counts_what_was_shed_and_what_was_disaggregated(tmp_path):

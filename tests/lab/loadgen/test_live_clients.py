@@ -42,6 +42,11 @@ def test_the_text_that_is_sent_tokenises_to_the_ids_that_are_expected(speech):
     assert ChatTemplate(load_tokenizer(None).encoder).encode(roles, contents) == speech.composer.prompt(call)
 
 
+def test_a_request_names_its_arrival_s_model(speech):
+    models = [json.loads(speech.body(call_for(speech, model=model)))["model"] for model in ("", 'a "b"')]
+    assert models == [FLEET.model, 'a "b"']
+
+
 CASES = {
     "a sound stream": (["0 1 2 3 done"], "good"),
     "a reset, then a resume": (["0 1 reset", "2 3 done"], "good"),
@@ -56,7 +61,12 @@ CASES = {
     "a short reply": (["0 1 2 done"], "wrong"),
     "text that is not its token": (["0 1 2 3 babble done"], "wrong"),
     "a clean close with no ending": (["0 1"], "lost"),
-    "a refused resume": (["0 reset", "429"], "lost"),
+    "a resume that is refused for good": (["0 reset", "400"], "lost"),
+    "a resume that times out": (["0 reset", "408", "1 2 3 done"], "good"),
+    "a resume that is told to wait": (["0 reset", "429", "1 2 3 done"], "good"),
+    "a resume that meets a server error": (["0 reset", "502", "1 2 3 done"], "good"),
+    "no pod at either scheduler": (["503", "503"], "refused"),
+    "no pod at the first scheduler": (["503", "0 1 2 3 done"], "good"),
 }
 
 
@@ -67,8 +77,9 @@ async def test_verdict(speech, scripts, verdict):
     async def answer(request):
         steps = scripts.pop(0).split()
         assert request.headers.get("Last-Event-ID") == (last_ids[-1] if last_ids else None)
-        if steps == ["429"]:
-            return web.json_response({"error": {"code": "busy"}}, status=429)
+        assert request.headers.get("X-Is-Latest") == ("1" if last_ids else None)
+        if len(steps[0]) == 3 and steps[0].isdigit():
+            return web.json_response({"error": {"code": "busy"}}, status=int(steps[0]))
         response = web.StreamResponse()
         await response.prepare(request)
         for step in steps:
@@ -85,8 +96,9 @@ async def test_verdict(speech, scripts, verdict):
     app.router.add_post("/v1/chat/completions", answer)
     runner = web.AppRunner(app, shutdown_timeout=0.01, handler_cancellation=True)
     await runner.setup()
-    await web.TCPSite(runner, "127.0.0.1", 0).start()
-    schedulers = [(f"http://127.0.0.1:{runner.addresses[0][1]}", "us-east")]
+    for _ in range(2 if scripts[0] == "503" else 1):
+        await web.TCPSite(runner, "127.0.0.1", 0).start()
+    schedulers = [(f"http://127.0.0.1:{port}", "us-east") for _, port in runner.addresses]
     judge, ended = Judge(speech, FLEET.default_profile, 0, None), asyncio.Queue()
     clients = Clients(FLEET, schedulers, [], {"tenant": "key"}, None, Random(0), ended.put_nowait)
     gc.disable()  # As the load generator does. A pause here would be blamed on the scheduler.

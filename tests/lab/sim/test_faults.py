@@ -1,9 +1,14 @@
+import signal
+from dataclasses import replace
+
 import pytest
 
+from lanternfall.cluster import roles
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.sizing import Drain
-from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt, SetPrice
-from lanternfall_lab.options import Options
+from lanternfall_lab.emulation.events import DrainNodes, Kill, Partition, Pause, Preempt, SetPrice
+from lanternfall_lab.options import Options, prepare
+from lanternfall_lab.sim import drains
 from lanternfall_lab.sim.run import Simulation
 
 
@@ -96,3 +101,22 @@ def test_a_price_reaches_the_bill(sim):
     before_usd = sum(sim.world.cloud.bill_usd().values())
     wait(sim, 1)
     assert sum(sim.world.cloud.bill_usd().values()) - before_usd == pytest.approx((6 + 2 * 3) * 360 / 3600)
+
+
+@pytest.mark.parametrize("role", ["scheduler", "decode", "prefill", "link", "controller"])
+def test_drained_nodes_restart_one_after_another_and_no_stream_suffers(role):
+    options = Options(workload="peak", load=0.05, warmup_s=0, seconds=50)
+    drain = DrainNodes(at_s=5, role=role, region=None if role == "controller" else "us-east", fraction=1)
+    sim = Simulation(options, scenario=replace(prepare(options), events=[drain]))
+    before, down = dict(sim.cluster.hosts), []
+    result = sim.run(lambda *_: down.append(sum(not host.alive for host in sim.cluster.hosts.values())))
+    picked = [h for h in before.values() if h.me.role == role and drain.region in (None, h.me.region)]
+    assert [host for host in before.values() if not host.alive] == picked != []
+    assert max(down) == 1 and down[-1] == 0
+    assert result.good == result.offered and result.kept_promises
+    assert bool(result.resumes) == (role == "scheduler")
+
+
+def test_a_simulated_drain_keeps_the_times_of_a_real_one():
+    real = roles._DRAIN_S[signal.SIGTERM], roles._MIGRATION_S, roles._LAST_FRAMES_S
+    assert real == (drains.DRAIN_S, drains.MIGRATION_S, drains.LAST_FRAMES_S)
