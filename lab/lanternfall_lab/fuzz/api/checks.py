@@ -17,6 +17,7 @@ Answer = dict[str, Any]
 _TIMED_OUT = ("deadline_exceeded", "resume_timed_out")
 _NO_ERROR = ("completed", "left", "refused", "lost")
 _RECOVERY_S = 12.0
+_RUNS_ON_S = 10.0  # How long an attempt outlives its connection.
 _TOTALS = (
     "requests",
     "prompt_tokens",
@@ -34,6 +35,8 @@ class Trouble(NamedTuple):
     has_lost_facts: bool = False  # A scheduler crashed, so a connection may have no end on record.
     # Two recorders restarted on disks that cannot be believed, so no view may ever be complete.
     has_gap: bool = False
+    # The requests whose scheduler crashed while it could reach neither two recorders nor the store.
+    unsaved: frozenset[str] = frozenset()
 
 
 def replies_to(client: Client) -> list[list[int]]:
@@ -87,7 +90,7 @@ def usage(rows: list[Answer], finals: list[Answer]) -> Iterator[str]:
         yield f"usage: {key} is exported as {exported[key]}, and its final answers add up to {expected[key]}"
 
 
-def calls(clients: list[Client], finals: list[Answer]) -> Iterator[str]:
+def calls(clients: list[Client], finals: list[Answer], trouble: Trouble) -> Iterator[str]:
     """Of a client's tries, one completion is billed. No two clients have prompts of one length."""
     for client in clients:
         tries = [final for final in finals if final["usage"]["prompt_tokens"] == len(client.body["prompt"])]
@@ -99,7 +102,10 @@ def calls(clients: list[Client], finals: list[Answer]) -> Iterator[str]:
             yield f"billed: {client.id} has a try that is waived, and none that completed"
         if any(final["tenant"] != client.tenant for final in tries):
             yield f"billed: {client.id} is on another tenant's bill"
-        if client.ending == "completed" and client.id not in {final["id"] for final in tries}:
+        if (
+            client.ending == "completed"
+            and client.id not in {final["id"] for final in tries} | trouble.unsaved
+        ):
             yield f"billed: {client.id} was received whole, and is on no bill"
 
 
@@ -137,10 +143,8 @@ def _ending(client: Client, trouble: Trouble) -> Iterator[str]:
         may_wait_for_ever = trouble.has_gap and not client.world.repeats and client.tries > 1
         if client.deadline_s - max(client.tried_s, trouble.calm_from_s) > needed_s and not may_wait_for_ever:
             yield f"failed: it got {client.ending} with time to spare"
-    elif not (
-        trouble.calm_from_s and client.world.engines
-    ):  # Only a real engine's reply can be beyond saving.
-        yield f"failed: it got {client.ending}"
+    elif not (client.world.engines and (trouble.calm_from_s or client.longest_absence_s > _RUNS_ON_S)):
+        yield f"failed: it got {client.ending}"  # Only a real engine's reply can be beyond saving.
 
 
 def _look_ups(client: Client) -> Iterator[str]:

@@ -58,6 +58,7 @@ class Client:
     body: dict[str, Any]
     tenant: str = "ada"
     allowed_s: float = 50.0
+    long_pause_s: float = 5.0  # Most pauses before a resume are shorter.
     gives_up: float = 0.05  # The chance of that, after each broken connection.
     id: str = ""
     tokens: list[int] = field(default_factory=list)  # All that it has ever received, by position.
@@ -71,6 +72,7 @@ class Client:
     tried_s: float = 0.0  # When its last try began.
     ended_s: float = 0.0
     tries: int = 0
+    longest_absence_s: float = 0.0  # Between a connection and its resume.
     has_gone_back: bool = False  # After it had said that an event was its latest.
     _has_said_latest: bool = False
     _reading: tuple[str, asyncio.Timeout] | None = None
@@ -104,7 +106,9 @@ class Client:
                 self.ending = self.ending or "left"
             self.ended_s = time.monotonic()
             await asyncio.sleep(
-                self.rng.choice([0.01, 0.3, 0.3, 2, 5] + [11] * 3 * (self.habit is Habit.LIES))
+                self.rng.choice(
+                    [0.01, 0.3, 0.3, 2, self.long_pause_s] + [11] * 3 * (self.habit is Habit.LIES)
+                )
             )
 
     def headers(self, event: tuple[str, int] | None, *, is_latest: bool, tries: int) -> dict[str, Any]:
@@ -133,6 +137,8 @@ class Client:
         self._has_said_latest |= bool(event) and is_latest
         self.tries += 1
         self.tried_s = time.monotonic()
+        if event:
+            self.longest_absence_s = max(self.longest_absence_s, self.tried_s - self.ended_s)
         if not self.id:
             self.deadline_s = self.tried_s + self.allowed_s
         in_reach = [each for each in sorted(self.world.servers) if self.world.can_reach(self.name, each)]

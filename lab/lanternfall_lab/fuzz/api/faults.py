@@ -48,7 +48,7 @@ class Faults:
             for _ in range(rng.choice((2, 4, 8))):
                 at_s = rng.uniform(0, seconds - 1)
                 for _ in range(rng.choice((1, 2, 3))):
-                    for_s = min(rng.choice((0.05, 0.5, 1.5, 4.0, 8.0, 15.0)), seconds - at_s)
+                    for_s = min(rng.choice((0.05, 0.5, 1.5, 4.0, 8.0, seconds - 1)), seconds - at_s)
                     if for_s > 0:
                         group.create_task(self._later(at_s, rng.choice(kinds), for_s))
                     at_s += rng.choice((0.001, 0.05, 0.3, 1.1)) * rng.uniform(0.5, 1.5)
@@ -110,9 +110,15 @@ class Faults:
     def _kill(self, name: str, for_s: float) -> None:
         self._note(f"kills {name}", for_s)
         if name in self._world.schedulers:
-            self.trouble = self.trouble._replace(has_lost_facts=True)
+            self._note_losses(name)
         self._note_restart(name)
         self._world.faults.strike(name, Kill(for_s=for_s))
+
+    def _note_losses(self, scheduler: str) -> None:
+        """An ending waits only so long for its record, so these are the ids of replies that may go unbilled."""
+        ids = {client.id for client in self._clients if client.ending == "completed"}
+        unsaved = {fact.request_id for fact in self._world.records[scheduler].writer.unsaved_of(ids)}
+        self.trouble = self.trouble._replace(has_lost_facts=True, unsaved=self.trouble.unsaved | unsaved)
 
     def _note_restart(self, name: str) -> None:
         if name in self._doubtful_disks:
@@ -149,6 +155,7 @@ class Faults:
             self.trouble = self.trouble._replace(has_lost_facts=True)  # It may be cut off as it stops.
             host = world.host(names[0])
             await world.drain(names[0], self._rng.uniform(0, for_s - _DRAIN_S))
+            self._note_losses(names[0])
             self._note_restart(names[0])
             if world.host(names[0]) is host:
                 await world.restart(names[0])

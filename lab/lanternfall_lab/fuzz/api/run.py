@@ -6,6 +6,7 @@ import traceback
 from functools import partial
 from itertools import permutations
 from random import Random
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -23,8 +24,6 @@ from lanternfall_lab.fuzz.run import HUNG_CPU_S, SeedReport, cpu_limit
 # Each seed has the next of these in turn.
 ENGINES = ("simulated", "vLLM that repeats itself", "vLLM that does not", "vLLM that does not")
 _CLIENTS = 16
-_FAULTS_S = 16.0
-_ALLOWED_S = 40.0
 _TOKEN_S = 0.25
 _MAX_TOKENS = 40
 CALM_EVERY = 11  # Seeds. Such a one has no fault, so nothing excuses an error or a doubt.
@@ -34,6 +33,18 @@ _SKIPS_S = (7 * 3600, 15 * 60)
 _SKIP_TAKES_S = 5.0
 _SERVES_WITHIN_S = 30
 _COUNTED_WITHIN_S = 12
+
+
+class Pace(NamedTuple):
+    faults_s: float
+    allowed_s: float
+    long_pause_s: tuple[float, float]
+
+
+_BRISK = Pace(16.0, 40.0, (5.0, 5.0))
+# Its faults, and its clients' pauses, outlast the 30 s for which an event is recent and a completion unsettled.
+_SLOW = Pace(50.0, 100.0, (24.0, 38.0))
+_SLOW_EVERY = 7  # Seeds.
 
 
 def draw_fleet(rng: Random, *, has_real_engines: bool) -> Fleet:
@@ -65,7 +76,7 @@ def draw_fleet(rng: Random, *, has_real_engines: bool) -> Fleet:
     )
 
 
-def draw_client(world: World, rng: Random, number: int, *, is_calm: bool) -> Client:
+def draw_client(world: World, rng: Random, number: int, pace: Pace, *, is_calm: bool) -> Client:
     """Its prompt's first token and its prompt's length are its own, so each names it."""
     body = {"prompt": [int(world.alphabet[number])] * (number + 1), "max_tokens": _MAX_TOKENS}
     habit = rng.choice([*Habit, Habit.OURS, Habit.OURS, Habit.OURS])
@@ -81,7 +92,11 @@ def draw_client(world: World, rng: Random, number: int, *, is_calm: bool) -> Cli
     # A reply that is completed in the end hides what was recorded wrongly on the way, so many clients give up.
     gives_up = rng.choice((0.05, 0.05, 0.5))
     tenant = rng.choice(TENANTS).name
-    return Client(world, Random(rng.random()), habit, body | options, tenant, _ALLOWED_S, gives_up)
+    client = Client(
+        world, Random(rng.random()), habit, body | options, tenant, pace.allowed_s, gives_up=gives_up
+    )
+    client.long_pause_s = client.rng.uniform(*pace.long_pause_s)
+    return client
 
 
 def run_api_seed(seed: int) -> SeedReport:
@@ -103,16 +118,17 @@ async def _story(report: SeedReport, world: World) -> None:
     rng = Random(f"clients {report.seed}")
     world.set_token_s(_TOKEN_S)
     is_calm = report.seed % CALM_EVERY == 0
-    clients = [draw_client(world, rng, number, is_calm=is_calm) for number in range(_CLIENTS)]
+    pace = _BRISK if report.seed % _SLOW_EVERY != _SLOW_EVERY - 1 else _SLOW
+    clients = [draw_client(world, rng, number, pace, is_calm=is_calm) for number in range(_CLIENTS)]
     faults = Faults(world, clients, Random(f"faults {report.seed}"))
     faults.log = report.faults
     loop = asyncio.get_running_loop()
     looking = [loop.create_task(client.keep_looking_up()) for client in clients if rng.random() < 0.6]
     async with asyncio.TaskGroup() as group:
         if not is_calm:
-            group.create_task(faults.run(_FAULTS_S))
+            group.create_task(faults.run(pace.faults_s))
         for client in clients:
-            group.create_task(client.run(rng.uniform(0, _FAULTS_S / 2)))
+            group.create_task(client.run(rng.uniform(0, pace.faults_s / 2)))
     await asyncio.sleep(faults.trouble.calm_from_s - time.monotonic())
     await _settle(world, clients)
     report.breaches += await _check_service(world, rng)
@@ -123,7 +139,8 @@ async def _story(report: SeedReport, world: World) -> None:
     await asyncio.gather(*(client.look_up() for client in clients))
     for client in clients:
         _note(report, client, checks.judge(client, faults.trouble, is_late=client in late))
-    report.breaches += await _check_bills(world, clients, finals)
+    report.breaches += [*await _check_usage(world, finals), *checks.calls(clients, finals, faults.trouble)]
+    report.seen["completions that a crash left unsaved"] += len(faults.trouble.unsaved)
     report.seen["waived"] += sum(bool(final.get("waived")) for final in finals)
     if over := world.emulation.limit_violations:
         report.breaches.append(f"over: a memory or link limit, {over} times")
@@ -142,7 +159,7 @@ async def _settle(world: World, clients: list[Client]) -> None:
 async def _check_service(world: World, rng: Random) -> list[str]:
     """To refuse everything would keep every other promise, so a healed fleet must serve a new request."""
     for _ in range(_SERVES_WITHIN_S):
-        client = draw_client(world, rng, _CLIENTS, is_calm=False)
+        client = draw_client(world, rng, _CLIENTS, _BRISK, is_calm=False)
         client.body["max_tokens"] = 2
         await client.try_once(may_break=False)
         if client.ending == "completed":
@@ -169,14 +186,14 @@ async def _read_all_finals(world: World, rng: Random) -> list[checks.Answer]:
     raise AssertionError(f"unsettled: {sorted(tenants.keys() - answers.keys())} never became final")
 
 
-async def _check_bills(world: World, clients: list[Client], finals: list[checks.Answer]) -> list[str]:
+async def _check_usage(world: World, finals: list[checks.Answer]) -> list[str]:
     for _ in range(_COUNTED_WITHIN_S):
         calls = [world.call(world.schedulers[0], "GET /v1/usage", {}, key=tenant.name) for tenant in TENANTS]
         rows = [row for call in calls for row in (await call.json())["data"]]
         if not (breaches := list(checks.usage(rows, finals))):
             break
         await asyncio.sleep(1)
-    return [*breaches, *checks.calls(clients, finals)]
+    return breaches
 
 
 def _note(report: SeedReport, client: Client, breaches: list[str]) -> None:
