@@ -1,0 +1,56 @@
+# The campaign through the API
+
+The fault campaign ran the cores behind a stand-in API server, on engines that always repeat themselves. Nearly every open
+bug about records was in the two things that it left out. One test file did run real API servers in virtual time, but on
+one region, with no pauses or wrong clocks. All figures here are simulated, and times are from cores of a busy machine.
+
+## How to run asyncio code under faults
+
+| Option | Why, or why not |
+|---|---|
+| One virtual event loop for all nodes, as that test file had | A "kill" cancelled a list of tasks, so `finally` blocks ran and anything not on the list lived on. A pause was impossible, and all nodes shared one clock |
+| Live processes | That is the audit. A run takes minutes and does not repeat |
+| **A loop for each simulated host, on the simulator's clock** | Chosen. It is about 130 lines. Pauses, kills, links with their meters, lost messages and membership all come from the simulator, and `time.time` is the current host's |
+
+A seed takes 0.6 to 2.3 CPU-seconds, against 0.4 for the cores alone. The profile is flat: most of it is idle nodes' timers,
+and a fifth is health checks over real HTTP. One seed in seven runs more than twice as long, because nothing else reaches the
+30 s rules.
+
+A doubt settles after six hours, which no seed can wait out. So the run puts every clock forward at once, as if all machines had
+been suspended, and then requires a verdict for every request in the log.
+
+## What it found
+
+| Bug | Shown by | Cause |
+|---|---|---|
+| A delivered token changed | 2 of 12 seeds with only partitions | A checked resume was replayed a kept completion without comparing it with what other connections had been sent |
+| A quarter of all requests were never billed | 3 of 510 seeds | When a child of a `TaskGroup` fails, Python 3.11 leaves its parent marked as cancelled. One outage of the store so ended a partition's settler for good |
+| A client that counted its tries was taken for a late one | Reading a failed seed | Rank was the event's rank plus the count, so going back to an old event could lower it. It is now the greater of the two |
+| Every stream without `X-Resumable` crashed | The first run | Its encoder was given no key |
+
+Porting the older tests found two more. A failed reply was continued, because its error did not wait for its record. And a checked
+resume that had seen the last connection still open waited on a dead pod until its deadline.
+
+## What it excuses
+
+Each of these began as a failing seed. None is a bug in the code, and the first three are in the docs as limits.
+
+- Two recorders of a trio restart, one with an empty disk and one whose disk was full. Neither can be believed, so checked resumes time out.
+- A scheduler that is cut off from everything sends an ending after 0.25 s, and then loses its memory or its disk.
+- A client goes back after `X-Is-Latest`, and does not count its tries.
+- The only running scheduler starts with its clock 100 s fast. Nobody can tell it so, and its requests' deadlines are then wrong. The
+  campaign no longer starts a lone scheduler with a wrong clock.
+- A seeded reply is resumed half a minute after its attempt was stopped, on engines that cannot make it again.
+
+## Wrong guesses
+
+- Seeds did not repeat at first. `os.urandom` was bound as a default argument, before it could be replaced.
+- Closing a finished run's coroutines by hand broke every async generator that was in the middle of a step. They are now cancelled,
+  and unwound with the clock stopped.
+- "A resume is served unsaved" was planted, and 50 seeds missed it. Nearly every client completed in the end, and a completion hides
+  what was recorded wrongly on the way. Now a third of them give up readily. It still takes about 70 seeds to find.
+
+## What it does not do
+
+It has no restore or trimming of the store, no change of trios, no second machine under one name, and never two lost disks. The models
+cover the first three as designs, and `tests/records` has the code's own tests. Its store is a stand-in that never loses a write.
