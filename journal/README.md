@@ -141,6 +141,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [audit-first](audit-first.md): the promises, checked from outside.
 - [audit-second](audit-second.md): what the first left open, and the locks and clocks that it did not check.
 - [audit-third](audit-third.md): the rewritten serving path and its C, and the tests that changed with it.
+- [founding-a-store-once](founding-a-store-once.md): a store's id, streams that open only on every node, and the four mechanisms that those and `restore` replaced.
+- [pacing-the-store](pacing-the-store.md): a relay that holds the store's routes to the links' shares, and what it leaves open.
 - [audit-of-the-store](audit-of-the-store.md): every write recorded while store nodes are wiped and restored, and what that lost.
 - [audit-fourth](audit-fourth.md): power cuts and a destroyed machine under load, and a probe that crowds a collapsed link.
 - [audit-fifth](audit-fifth.md): a completion that its client never saw, and four more ways to shut others out.
@@ -239,7 +241,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A2: A scheduler that was cut off from the other nodes held its streams until their deadlines](bugs/bug-a2-cut-off-scheduler-strands-streams.md)
 - [A3: The client resumed at a scheduler that had said that it had no pod](bugs/bug-a3-resume-at-scheduler-without-pods.md)
 - [A4: Two gates owned one link after the store was wiped](bugs/bug-a4-two-gates-after-a-wipe.md)
-- [A5: A store node's copying put a link over its share](bugs/bug-a5-store-catch-up-exceeds-a-share.md) (**partly fixed**)
+- [A5: A store node's copying put a link over its share](bugs/bug-a5-store-catch-up-exceeds-a-share.md)
 - [A6: The last working decode pod stayed ejected](bugs/bug-a6-last-decode-pod-stays-ejected.md)
 - [A7: Requests hung on connections that their engine had forgotten](bugs/bug-a7-vanished-engine-hung-its-streams.md)
 - [A8: A resume ended a sampled stream, with every engine well](bugs/bug-a8-sampled-stream-died-on-resume.md)
@@ -438,11 +440,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A store node that awaited a give-back kept the giver from lending its vote](bugs/bug-new-a-node-that-awaited-a-give-back-kept-out-a-lender.md)
 - [A store node that stayed closed to give back was lent no vote](bugs/bug-new-a-closed-giver-was-lent-no-vote.md)
 - [A half-learned store node lent its vote, and lost the only copy of its streams](bugs/bug-new-a-half-learned-lender-lost-its-streams.md)
-- [Only half of what would fit was given back](bugs/bug-new-only-half-of-what-fits-is-given-back.md) (**open**)
-- [Two stranded streams stopped the store](bugs/bug-new-two-stranded-streams-stop-the-store.md) (**partly fixed**)
+- [Only half of what would fit was given back](bugs/bug-new-only-half-of-what-fits-is-given-back.md)
+- [Two stranded streams stopped the store](bugs/bug-new-two-stranded-streams-stop-the-store.md)
 - [Store data that was moved into an existing folder was deleted unread](bugs/bug-new-nested-data-was-deleted-unread.md)
 - [A leftover `vouched` opened an empty store disk](bugs/bug-new-a-leftover-voucher-opened-an-empty-disk.md)
-- [A backup without its seal was deleted, or stopped a new store](bugs/bug-new-a-backup-without-its-seal-was-deleted.md) (**partly fixed**)
+- [A backup without its seal was deleted, or stopped a new store](bugs/bug-new-a-backup-without-its-seal-was-deleted.md)
 - [Records that several disks gave back changed their order](bugs/bug-new-given-back-records-changed-their-order.md)
 - [`publish --force` over an unreadable fleet could change `stores`](bugs/bug-new-force-skipped-the-guard-on-stores.md)
 - [`publish` exited with 2 after it had written](bugs/bug-new-publish-said-that-it-wrote-nothing.md)
@@ -507,7 +509,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A scheduler on an old disk overlooked a resume, and its client was sent other tokens](bugs/bug-new-an-old-disk-hid-a-resume.md)
 - [A scheduler on an old disk turned a final `completed` into `running`](bugs/bug-new-an-old-disk-took-back-a-final-answer.md)
 - [After a restore of the store, a quiet scheduler said `unknown` of a final completion](bugs/bug-new-pages-outlived-a-restore.md)
-- [After a vouch for a stale disk, an honest disk was taken for another history](bugs/bug-new-an-honest-disk-could-not-be-vouched-for.md) (**partly fixed**)
+- [After a vouch for a stale disk, an honest disk was taken for another history](bugs/bug-new-an-honest-disk-could-not-be-vouched-for.md)
 - [A damaged disk that was behind filled up as it copied beside an empty one](bugs/bug-new-a-small-disk-fills-beside-an-empty-one.md)
 - [A short pause of an adapter's only engine failed its requests](bugs/bug-new-a-pause-failed-an-adapters-requests.md)
 - [One passing failure of its only engine ended a late request](bugs/bug-new-one-engine-failure-ended-a-late-request.md)
@@ -530,9 +532,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A node could go on dialling a dead store node](bugs/bug-new-a-dead-store-was-dialled-too-long.md)
 - [On Python 3.11.2, a node that could not run gave a traceback](bugs/bug-new-a-traceback-on-python-3-11-2.md)
 - [A reply was `completed` though its ending was never sent](bugs/bug-new-completed-without-an-ending.md) (**open**)
-- [A node that lent its vote stalled on a backup with no seal, or deleted it](bugs/bug-new-a-lender-kept-unsealed-data.md) (**partly fixed**)
+- [A node that lent its vote stalled on a backup with no seal, or deleted it](bugs/bug-new-a-lender-kept-unsealed-data.md)
 - [A resume from the last event lost its count of reasoning tokens](bugs/bug-new-a-resume-lost-its-reasoning-tokens.md)
-- [A backup that was copied over a store disk made look-ups fail](bugs/bug-new-a-backup-copied-over-a-disk.md) (**partly fixed**)
+- [A backup that was copied over a store disk made look-ups fail](bugs/bug-new-a-backup-copied-over-a-disk.md)
 - [A scheduler that was added to `up` kept a key that the fleet file had dropped](bugs/bug-new-an-added-node-kept-a-dropped-key.md) (**partly fixed**)
 - [A final answer had the old transport of a stream that was made again on the same pod](bugs/bug-new-a-move-to-the-same-pod-was-hidden.md)
 - [A resume that hung up hid the plan of the one that completed](bugs/bug-new-a-hang-up-hid-the-plan-that-completed.md)

@@ -1,6 +1,6 @@
 # A5: A store node's copying put a link over its share
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** the outside review of 0.2.0
 
@@ -30,5 +30,4 @@ second between the shipped fleets' regions. On Kubernetes the fleet file has mov
 on one that is invalid. After an outage of the store a backlog drains more slowly, and outcomes become final that much later: by arithmetic, a busy scheduler of `servers`
 needs longer than the outage lasted, and one of `laptop` ships 7 MB a second.
 
-**Known issue.** The store's own traffic is only partly paced, so on a link under about 10 Gb/s between store nodes give
-`lanternfall store` its `--fleet`, and leave slack under the share that you pay for.
+**Closed.** The relay was built after all, and paces every byte between store nodes. See [pacing the store](../pacing-the-store.md), and `tests/cluster/store/test_pacer.py`.

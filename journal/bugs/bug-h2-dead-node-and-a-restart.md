@@ -20,5 +20,4 @@ waits for.
 
 **Cost.** None.
 
-**Known issue.** With one of three store nodes dead, restarting another stops writes until the first is back or replaced, or you vouch for the
-restarted disk; five nodes avoid this.
+**Known issue.** With one of three store nodes dead, restarting another stops writes until the first is back or replaced; five nodes avoid this.

@@ -1,6 +1,6 @@
 # New: A backup that was copied over a store disk made look-ups fail
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the documented operations
 
@@ -15,5 +15,4 @@ At first disks were compared stream by stream, and another tester had three accu
 
 **Cost.** Such a node opens only once it has been copied.
 
-**Known issue.** If backups are copied over all of the store's disks without emptying them first, look-ups can get `503`, or the store may not open, so restore into empty disks.
-With doubles in one stream on all three there is no whole disk to copy, and 48 of 96 look-ups failed. One such store never opened, with or without this fix, and that was not traced.
+**Closed.** If no disk is better, the nodes stay shut and say why. `store restore` is the way back. See [founding a store once](../founding-a-store-once.md). The test is now in `tests/cluster/store/test_moved_data.py`.

@@ -1,6 +1,6 @@
 # New: A backup without its seal was deleted, or stopped a new store
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the documented operations
 
@@ -16,4 +16,4 @@ Setting it aside then, if a peer's notes showed another history, was tried and u
 
 **Cost.** A disk that has lost only its seal, or whose node was stopped as it founded the store, is copied again.
 
-**Known issue.** If another store's `jetstream` folder is restored without its `sealed` file while the other nodes cannot commit without that node, its records can be deleted or the store can stall, so back up and restore the whole of a store node's disk.
+**Closed.** The store's id is in the data itself, so another store's data is known without its seal. No server joins the peers on unsealed data. See [founding a store once](../founding-a-store-once.md). The test is now in `tests/cluster/store/test_moved_data.py`.

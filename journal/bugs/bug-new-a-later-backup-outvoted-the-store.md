@@ -22,6 +22,6 @@ for it if an open peer shows that.
 **Cost.** A node that restarts has its peers read their Raft logs once more. Records and keys of the history that was left come back, unless the store has a later value.
 Terms have 19 digits. `vouched` takes 2 s longer for a silent peer, and waits while a peer with a later disk is waiting too.
 
-**Known issue.** After the whole store has been restored or made anew, a disk or backup from before that can still write over later records if most store nodes' clocks were then behind the time of the last restart that it saw (as told by most clocks, or by that of a node that was vouched for), or if you wrongly vouch for it while no other node answers, so keep the clocks right, never vouch for a backup, and after a restore never start a node on a later one.
-Without clocks, nothing on the disks says which of two histories came later, and a later log beside two restored disks must go first, since it may be the last copy of confirmed writes.
-A node that hears no peer has only the operator's word.
+**Later.** `store restore` founds a store with a new id, which no earlier disk can join, and vouching is gone. See [founding a store once](../founding-a-store-once.md).
+
+**Known issue.** If every store disk is rolled back by hand while most nodes' clocks are behind the last restart, a later backup that is then put on one node can write over what was confirmed since, unless both other nodes still have another message under one of its numbers, so go back with `lanternfall store restore`.

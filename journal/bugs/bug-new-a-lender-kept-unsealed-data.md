@@ -1,6 +1,6 @@
 # New: A node that lent its vote stalled on a backup with no seal, or deleted it
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** `make test`, in which `test_an_earlier_stores_data_is_given_back_though_it_has_no_seal` failed once
 
@@ -17,6 +17,4 @@ whatever the store lacks is given back. Nothing is taken from a node whose vote 
 
 **Cost.** Such a node opens one commit later, and is copied again. On a file system with no hard links, or a disk too small for two copies, its old records can still be deleted, as that entry's known issue says.
 
-**Known issue.** If another store's `jetstream` folder is restored without its `sealed` file on a node whose vote a new stream needs, that stream can stay without a leader and the node shut, so back up and restore the whole of a store node's disk.
-An independent tester saw 19 of 23 such loans give everything back, 4 stall and none lose a record. Before the fix, 3 of 5 stalled and 2 lost the old records. In three stalls the lender kept the other store's list of streams.
-To set that aside first is what was tried and undone. NATS also changes linked files in place, so twice a record was left only in its Raft log. The test's case "it lends to another store" is expected to fail.
+**Closed.** No node lends its vote any more, and no server joins the peers on unsealed data. See [founding a store once](../founding-a-store-once.md). The test is now in `tests/cluster/store/test_moved_data.py`.

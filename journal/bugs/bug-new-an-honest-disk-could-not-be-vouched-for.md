@@ -1,6 +1,6 @@
 # New: After a vouch for a stale disk, an honest disk was taken for another history
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the store's fixes
 
@@ -19,4 +19,4 @@ To drop the notes of a node that was alone would have been simpler, but a store 
 
 **Cost.** The format of `eras` changes, and one with no checksum, which no release wrote, is ignored. An amendment counts among the 1,000 notes. It takes a few seconds to reach the peers, and if its node dies first, they refuse as before.
 
-**Known issue.** If you vouch for a store disk that is behind while no other node runs, and the others then join by themselves, an honest disk may be set aside and copied again, and cannot be vouched for meanwhile, so start every node that you can before you vouch for one.
+**Closed.** Vouching is gone, and with it the era that a stale disk could begin alone. See [founding a store once](../founding-a-store-once.md).

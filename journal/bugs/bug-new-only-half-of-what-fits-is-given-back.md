@@ -1,6 +1,6 @@
 # New: Only half of what would fit was given back
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the store's fixes
 
@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Known issue.** If the only copy of a full log's oldest records is on a store disk that was set aside, which takes three bad disks, up to half of those records are deleted though they would fit, so read the log often enough not to need its oldest quarter.
+**Closed.** Nothing is written back or trimmed any more. Data that was set aside stays whole until the store or the archive has all of it. See [founding a store once](../founding-a-store-once.md). The test is now in `tests/cluster/store/test_leftovers.py`.

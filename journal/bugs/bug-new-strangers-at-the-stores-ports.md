@@ -27,4 +27,6 @@ The lead is a relay that ends TLS itself and checks the password, in both of NAT
 
 **Cost.** `--monitor-port` starts one more process, and offers none of NATS's other pages, such as `/varz`. `/healthz` takes 0.1 s longer, and ignores a query.
 
-**Known issue.** A flood of connections with no secret at a store node's ports for clients and routes can fill its memory, so open them only to the cluster's own machines, as `deploy/kubernetes` does.
+**Later.** The route port is now behind [a relay](../pacing-the-store.md) that wants a key first, and keeps at most 256 callers without one.
+
+**Known issue.** A flood of connections with no secret at a store node's port for clients can make it hold up to 65,536 of them, at 16 to 45 KB each, so open that port only to the cluster's own machines, as `deploy/kubernetes` does.

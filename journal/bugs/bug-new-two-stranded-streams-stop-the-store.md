@@ -1,6 +1,6 @@
 # New: Two stranded streams stopped the store
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent tester of the fix for [a closed giver](bug-new-a-closed-giver-was-lent-no-vote.md)
 
@@ -25,4 +25,4 @@ By hand, the first case opened in 38 to 43 s, 3 times of 3. With five nodes it o
 
 **Cost.** The loans are made one after the other, so that is slower than a plain restart. A waiting node's report has one more field.
 
-**Known issue.** If all store nodes stop while two streams are being made, and each stream is logged on only one node, a different one, a store of five, or one of three with a damaged disk, may not take all writes again by itself; no record was lost, and the state has only been made by emptying Raft logs.
+**Closed.** A stream takes no write until every node has an entry of its log, and no node waits for a stream that is still being made. See [founding a store once](../founding-a-store-once.md). The test is now in `tests/cluster/store/test_founding.py`.

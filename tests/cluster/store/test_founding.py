@@ -15,6 +15,7 @@ from tests.cluster.store import test_last_copies
 from tests.cluster.store.test_empty_logs import empty
 from tests.cluster.store.test_last_copies import Store
 from tests.cluster.store.test_store import patiently
+from tests.migrations.frozen_state import NAMES, FrozenState
 
 store = test_last_copies.store
 
@@ -29,6 +30,16 @@ def has_logged_all(root) -> bool:
 
 def test_a_store_from_before_there_were_ids_is_known_by_its_first_revision():
     assert store_id_in({"first_seq": 255, "metadata": {"_nats.level": "1"}}) == "ff"
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_the_disks_of_an_earlier_release_are_stamped_with_one_id(name, tmp_path):
+    disks = FrozenState(name, tmp_path).disks
+    for root in disks:
+        assert disk.is_sealed(root)
+        disk.seal(root)
+    (store_id,) = set(map(stamped_id, disks))
+    assert store_id and store_id == disk.store_id(disks[0])
 
 
 @pytest.mark.live
