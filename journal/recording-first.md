@@ -41,6 +41,10 @@ A batch costs each node about 0.5 to 0.9 ms whatever its size, mostly in wake-up
 The two changes were not measured apart. An idle writer sends at once, and facts that tokens wait for gather for only 2 ms.
 At 40,000 requests/s a recorder used 22% of a core, and 31% if it also shipped. That is ten times the largest region's load, so its limit was not sought.
 
+Every ending now waits for another region, where before only a resumable one did. Live on `laptop`, an unstreamed reply of one token took a median of 63 or 64 ms
+in each region before. It now takes 125, 133 and 149 ms in us-west, us-east and eu-west, which is one round trip more (three runs of 25 requests
+each; the new code ran first, and then the old). That buys the bill for replies that complete just before their region is lost.
+
 ## What the seeded faults found
 
 `tests/records/test_recorder_faults.py` runs the real code in virtual time, and catches three planted bugs. It found four real ones.
@@ -52,6 +56,9 @@ At 40,000 requests/s a recorder used 22% of a core, and 31% if it also shipped. 
 - **A new run forgot its trio's highest mark.** Its first mark, which claims nothing, replaced the last on disk. The trio then restarted an hour slow,
   without the store, and took stamps behind its own marks. The disk now keeps the highest.
 - **Marks that no disk had** allow the same. So a recorder whose disk fails now sends no marks. That also removed the first bug's timer.
+
+A live test found one more. A store of one node founds no streams, and a recorder reads the log before it writes. So with `stores = 1` no recorder
+caught up, unless a fact happened to make the right stream. A reader now makes its partition's stream.
 
 ## Wrong guesses
 
