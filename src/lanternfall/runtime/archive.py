@@ -140,6 +140,10 @@ class LiveLog:
 
     async def state(self) -> LiveState:
         await self._connection.confirm_leader(self._stream)
+        return await self.unconfirmed_state()
+
+    async def unconfirmed_state(self) -> LiveState:
+        """Costs the store no write, but a leader that has just been deposed may answer."""
         info = await self._info({})
         config, state = info["config"], info["state"]
         first = whole_from = max(state["first_seq"], 1)
@@ -249,6 +253,8 @@ class LogReader:
 
     async def _read_live_subject(self, after: int, subject: str) -> Batch:
         last = await self._live.last_of(subject)
+        if 0 < last <= after:  # That message is still live, so nothing later has been purged.
+            return Batch(after, is_at_end=True)
         messages: list[Message] = []
         through, expected = after, 0
         with _errors_as_away():

@@ -132,7 +132,11 @@ class Archiver:
         async with self._working:
             if not self._logs:
                 await self._list_streams()
-            await _each(self._copy_log(name, is_due=False) for name in self._logs)
+            states = await _each(self._live(name).unconfirmed_state() for name in self._logs)
+            pressing = [
+                name for name, s in zip(self._logs, states, strict=True) if s and self._is_pressing(name, s)
+            ]
+            await _each(self._copy_log(name, is_due=False) for name in pressing)
 
     async def make_room(self) -> None:
         """Drops the oldest released files while the archive is too large, once the mirror has them."""
@@ -155,6 +159,10 @@ class Archiver:
 
     def _live(self, stream: str) -> LiveLog:
         return LiveLog(self._connection, stream)
+
+    def _is_pressing(self, name: str, state: LiveState) -> bool:
+        missing = missing_from(self._archive.shelf(name).spans, state.origin, state.last)
+        return _needs_trimming(state) or any(_cannot_wait(first, last, state) for first, last in missing)
 
     async def _read_table(self, name: str, state: LiveState) -> list[tuple[Span, list[Message]]]:
         """Reads on to the very end, since a key that is written meanwhile moves there.
@@ -199,8 +207,7 @@ class Archiver:
             await self._leave_other_history(name, state)
         # The live log comes first, since a peer that is away may keep an older hole open.
         for first, last in list(missing_from(shelf.spans, state.whole_from, state.last)):
-            bytes_each = state.size_bytes / (state.last - state.first + 1)
-            if is_due or last < state.last or (last - first + 1) * bytes_each >= _file_bytes(state):
+            if is_due or _cannot_wait(first, last, state):
                 await self._copy_live(name, first, last, state)
         await self._trim(name, state)
         if is_due:
@@ -292,8 +299,7 @@ class Archiver:
         self._archive.add(name, span, messages, state.config)
 
     async def _trim(self, name: str, state: LiveState) -> None:
-        max_bytes = state.config["max_bytes"]
-        if state.config["discard"] != "new" or not 0 < _TRIM_ABOVE * max_bytes < state.size_bytes:
+        if not _needs_trimming(state):
             return
         through = next(missing_from(self._archive.shelf(name).spans, state.first, state.last + 1))[0] - 1
         if self._peers:
@@ -302,7 +308,7 @@ class Archiver:
                 ask_archiver(self._connection, "extent", n, question, int) for n in self._peers
             )
             through = min(through, max(each or 0 for each in extents))
-        spare_bytes, purge_through = state.size_bytes - _TRIM_TO * max_bytes, 0
+        spare_bytes, purge_through = state.size_bytes - _TRIM_TO * state.config["max_bytes"], 0
         for span, size_bytes in (
             await asyncio.to_thread(self._archive.live_bytes, name, state.first)
         ).items():
@@ -370,6 +376,19 @@ def _file_bytes(state: LiveState) -> float:
     """A live log is trimmed a file at a time, so a small log has small files."""
     max_bytes = state.config["max_bytes"]
     return min(MAX_FILE_BYTES, max_bytes * _FILE_SHARE if max_bytes > 0 else math.inf)
+
+
+def _cannot_wait(first: int, last: int, state: LiveState) -> bool:
+    """Whether a range that the archive lacks is a hole, or is the log's end and would fill a file."""
+    if last < state.last or first < state.whole_from:
+        return True
+    return (last - first + 1) / (state.last - state.first + 1) * state.size_bytes >= _file_bytes(state)
+
+
+def _needs_trimming(state: LiveState) -> bool:
+    return state.config["discard"] == "new" and bool(
+        0 < _TRIM_ABOVE * state.config["max_bytes"] < state.size_bytes
+    )
 
 
 def _unrecoverable(first: int, last: int, answers: list[ArchiveAnswer | None]) -> Span:
