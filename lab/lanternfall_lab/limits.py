@@ -24,3 +24,11 @@ def ttft_limit_s(profile: Profile, prompt_tokens: int) -> float:
 def warm_ttft_limit_s(profile: Profile, prompt_tokens: int, warm_tokens: int) -> float:
     """How long a prompt turn may wait for its first token, if that many of its tokens are warm."""
     return 1.0 + 2 * profile.prefill_s(prompt_tokens - warm_tokens, warm_tokens)
+
+
+def decode_lane_s(profile: Profile, prompt_tokens: float, reply_tokens: float) -> float:
+    """How much of a full lane's time a reply takes, if its tokens come as slowly as they may."""
+    share_of_lane = profile.decode_load_s(1, prompt_tokens + reply_tokens / 2) / (
+        TPOT_LIMIT_S - profile.decode_d_ms / 1000
+    )
+    return share_of_lane * (reply_tokens - 1) * TPOT_LIMIT_S

@@ -76,7 +76,7 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
         else "",
         "first token": f"p50 {shown(r.ttft_p50_ms)} ms, p99 {shown(r.ttft_p99_ms)} ms",
         "gap": f"p99 {shown(r.gap_p99_ms)} ms",
-        "watched": f"{w.completed:,} of {w.offered:,} completed; "
+        "watched": f"{w.completed:,} of {w.offered:,} completed, {w.good / w.offered:.2%} good; "
         f"stall p50 {w.stall_p50_ms:,} ms, p99 {w.stall_p99_ms:,} ms, longest {w.stall_max_ms:,} ms"
         if (w := r.watched)
         else "",

@@ -74,6 +74,7 @@ class ScoreCounters(Struct):
     stall_ms: Histogram = {}  # The longest gap of each watched request that completed.
     pause_ms: Histogram = {}  # The same, of each whose client had to change scheduler.
     watched: int = 0
+    watched_good: int = 0
     shed: int = 0
     conversations: int = 0
     broken_conversations: int = 0  # Those of which some turn was not completed.
@@ -133,6 +134,7 @@ class ScoreCounters(Struct):
 
     def count_watched(self, verdict: Verdict, longest_gap_s: float) -> None:
         self.watched += 1
+        self.watched_good += verdict == "good"
         if verdict in COMPLETED:
             record(self.stall_ms, longest_gap_s)
 
@@ -175,6 +177,7 @@ class ScoreCounters(Struct):
         self.given_up += other.given_up
         self.false_hits += other.false_hits
         self.watched += other.watched
+        self.watched_good += other.watched_good
         self.shed += other.shed
         self.conversations += other.conversations
         self.broken_conversations += other.broken_conversations
@@ -225,6 +228,7 @@ class Watched(Struct):
     stall_p50_ms: int
     stall_p99_ms: int
     stall_max_ms: int
+    good: int
 
 
 class Flex(Struct):
@@ -442,8 +446,9 @@ def _flex(counters: ScoreCounters, seconds: float) -> Flex:
 
 
 def _watched(counters: ScoreCounters) -> Watched:
-    stalls_ms = (percentile(counters.stall_ms, fraction) for fraction in (0.5, 0.99, 1.0))
-    return Watched(counters.watched, sum(counters.stall_ms.values()), *stalls_ms)
+    p50_ms, p99_ms, max_ms = (percentile(counters.stall_ms, fraction) for fraction in (0.5, 0.99, 1.0))
+    completed = sum(counters.stall_ms.values())
+    return Watched(counters.watched, completed, p50_ms, p99_ms, max_ms, counters.watched_good)
 
 
 def lane_shares(before_s: dict[str, float], after_s: dict[str, float]) -> dict[str, float]:

@@ -55,7 +55,7 @@ def take_census(scenario: Scenario) -> Census:
             history_tokens = sum(length_of(message) + reply[2] for message, reply in thread.history)
         own_tokens = history_tokens + length_of(arrival.message)
         if thread:
-            threads[thread] = arrival.at_s, own_tokens + arrival.reply_tokens
+            threads[thread] = arrival.at_s, own_tokens + arrival.reply_tokens - arrival.dropped_tokens
         for source, tokens, last_s in hits:
             reusable[source] += tokens
             by_age[bisect(RETENTIONS_S, arrival.at_s - last_s)] += tokens

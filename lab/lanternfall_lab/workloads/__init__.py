@@ -26,6 +26,7 @@ from lanternfall_lab.workloads.peak import peak
 from lanternfall_lab.workloads.preemption import preemption, preemption_with_notice
 from lanternfall_lab.workloads.scenario import Scenario, Setting
 from lanternfall_lab.workloads.stale_directory import stale_directory
+from lanternfall_lab.workloads.target_traffic import FLOODS, agents, flood, reasoning, target
 
 WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "peak": peak,
@@ -40,6 +41,10 @@ WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "flex-day": flex_day,
     "surge": surge,
     "light": light,
+    "target": target,
+    "agents": agents,
+    "reasoning": reasoning,
+    **{f"flood-{name}": partial(flood, mix) for name, mix in FLOODS.items()},
     "outages": outages,
     "herding": herding,
     "stale-directory": stale_directory,

@@ -18,7 +18,6 @@ from math import ceil
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall_lab.limits import TPOT_LIMIT_S
 from lanternfall_lab.workloads.scenario import (
-    DEFAULT_DEADLINE_S,
     KEY_BITS,
     MAX_TOKENS,
     TENANT_SHARES,
@@ -27,6 +26,7 @@ from lanternfall_lab.workloads.scenario import (
     Shard,
     Text,
     Thread,
+    default_deadline_s,
     length_of,
 )
 from lanternfall_lab.workloads.shapes import TABLE_BITS, Catalogue, LogNormal, Zipf
@@ -53,11 +53,17 @@ class Mix:
     first_message_tokens: LogNormal | None = None  # If a conversation opens with a long text of its own.
     burst_factor: float = 1.5  # On a region's new conversations, for ten seconds in about every eighty.
     flex: bool = False
-    deadline_s: float = DEFAULT_DEADLINE_S
+    deadline_s: float | None = None  # By default, what the API allows.
+    kept_tokens: int = MAX_CONTEXT_TOKENS  # The most of a reply that later turns include.
 
 
 def conversations(mix: Mix, rates: Rates, setting: Setting, shard: Shard) -> Iterator[Arrival]:
     return _Talkers(mix, rates, setting, shard).arrivals()
+
+
+def reply_time_s(reply_tokens: float) -> float:
+    """Returns how long a reply is taken to last, whatever the system really does."""
+    return 1.0 + reply_tokens * TPOT_LIMIT_S
 
 
 class _Talkers:
@@ -125,7 +131,7 @@ class _Talkers:
         history = []
         for turn in range(past_turns):
             earlier = self._message(is_first=not turn)
-            reply_tokens = self._reply_tokens[rng.getrandbits(TABLE_BITS)]
+            reply_tokens = min(self._reply_tokens[rng.getrandbits(TABLE_BITS)], mix.kept_tokens)
             if prompt_tokens + earlier[0][1] + reply_tokens <= _LONGEST_PROMPT_TOKENS:
                 prompt_tokens += earlier[0][1] + reply_tokens
                 # No pod saw a turn from before the run, so any words will do for its reply.
@@ -133,16 +139,14 @@ class _Talkers:
         tenant = self._tenants[bisect(self._tenants_cdf, rng.random())]
         reply_tokens = self._reply_tokens[rng.getrandbits(TABLE_BITS)]
         thread = Thread(tuple(history)) if history else None
-        arrival = Arrival(
-            at_s, region, tenant, context, message, reply_tokens, thread, mix.flex, mix.deadline_s
-        )
+        arrival = Arrival(at_s, region, tenant, context, message, reply_tokens, thread, mix.flex)
         self._schedule(arrival, prompt_tokens)
 
     def _maybe_follow_up(self, last: Arrival, prompt_tokens: int) -> None:
         if self._rng.random() >= self._mix.follow_up_odds:
             return
         at_s, message = last.at_s + self._gap_s(last.reply_tokens), self._message()
-        prompt_tokens += last.reply_tokens + message[0][1]
+        prompt_tokens += last.reply_tokens - last.dropped_tokens + message[0][1]
         reply_tokens = self._reply_tokens[self._rng.getrandbits(TABLE_BITS)]
         if prompt_tokens <= _LONGEST_PROMPT_TOKENS:
             thread = last.thread = last.thread or Thread()
@@ -155,13 +159,16 @@ class _Talkers:
                 reply_tokens,
                 thread,
                 last.flex,
-                last.deadline_s,
                 conversation=last.conversation,
             )
             self._schedule(arrival, prompt_tokens)
 
     def _schedule(self, arrival: Arrival, prompt_tokens: int) -> None:
         if arrival.at_s < self._setting.duration_s:
+            room = MAX_TOKENS + max(_LONGEST_PROMPT_TOKENS - prompt_tokens, 0)
+            arrival.reply_tokens = min(arrival.reply_tokens, room)
+            arrival.dropped_tokens = max(arrival.reply_tokens - self._mix.kept_tokens, 0)
+            arrival.deadline_s = self._mix.deadline_s or default_deadline_s(arrival.reply_tokens)
             self._turns += 1
             due = self._waiting.setdefault(int(arrival.at_s), [])
             heappush(due, (arrival.at_s, self._turns, arrival, prompt_tokens))
@@ -171,4 +178,4 @@ class _Talkers:
         return ((bits(KEY_BITS), tokens[bits(TABLE_BITS)]),)
 
     def _gap_s(self, reply_tokens: int) -> float:
-        return 1.0 + reply_tokens * TPOT_LIMIT_S + self._think_s[self._rng.getrandbits(TABLE_BITS)]
+        return reply_time_s(reply_tokens) + self._think_s[self._rng.getrandbits(TABLE_BITS)]

@@ -151,7 +151,12 @@ class Composer:
             past: Past = ()
             if thread := arrival.thread:
                 past = thread.history
-                thread.history, thread.state = (*past, (messages[n], starts[n])), states[n]
+                state, position, reply_tokens = starts[n]
+                thread.history = (
+                    *past,
+                    (messages[n], (state, position, reply_tokens - arrival.dropped_tokens)),
+                )
+                thread.state = None if arrival.dropped_tokens else states[n]
             yield Call(arrival, messages[n], past, histories[n], starts[n][1], replies[n])
 
     def _write_histories(

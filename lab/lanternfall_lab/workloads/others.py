@@ -11,16 +11,13 @@ from heapq import merge
 from lanternfall_lab.workloads.chat import Mix, Rates, conversations
 from lanternfall_lab.workloads.peak import REQUESTS_PER_S, chat_mix
 from lanternfall_lab.workloads.scenario import Arrival, Scenario, Setting, Shard
-from lanternfall_lab.workloads.shapes import LogNormal, Zipf
+from lanternfall_lab.workloads.shapes import JUST_ONE, NO_DOCUMENTS, LogNormal, Zipf
 from lanternfall_lab.workloads.weather import skewed_rates, wandering_links
-
-_JUST_ONE = 0  # A catalogue always has one item, and this one never grows.
-_NO_DOCUMENTS = Zipf(_JUST_ONE, 1.0, LogNormal(1, 0, 1, 1))
 
 _SHORT = Mix(
     name="short",
     systems=Zipf(5000, 1.0, LogNormal(40, 0.5, 10, 100)),
-    documents=_NO_DOCUMENTS,
+    documents=NO_DOCUMENTS,
     document_share=0,
     message_tokens=LogNormal(500, 1.0, 8, 8000),
     reply_tokens=LogNormal(250, 0.8, 4, 2000),
@@ -40,7 +37,7 @@ _READERS = Mix(
 _TOOLS = Mix(
     name="tools",
     systems=Zipf(1000, 1.0, LogNormal(6000, 0.5, 1000, 20_000)),
-    documents=_NO_DOCUMENTS,
+    documents=NO_DOCUMENTS,
     document_share=0,
     message_tokens=LogNormal(800, 1.3, 8, 20_000),
     reply_tokens=LogNormal(120, 0.9, 4, 2000),
@@ -50,7 +47,7 @@ _TOOLS = Mix(
 _SESSIONS = Mix(
     name="sessions",
     systems=Zipf(160, 0.0, LogNormal(4096, 0, 4096, 4096)),
-    documents=_NO_DOCUMENTS,
+    documents=NO_DOCUMENTS,
     document_share=0,
     first_message_tokens=LogNormal(14_000, 1.0, 200, 90_000),
     message_tokens=LogNormal(600, 1.2, 8, 20_000),
@@ -61,7 +58,7 @@ _SESSIONS = Mix(
 _CODERS = Mix(
     name="coders",
     systems=Zipf(400, 1.0, LogNormal(10_000, 0.4, 2000, 25_000)),
-    documents=_NO_DOCUMENTS,
+    documents=NO_DOCUMENTS,
     document_share=0,
     first_message_tokens=LogNormal(25_000, 0.7, 2000, 80_000),
     message_tokens=LogNormal(700, 1.4, 8, 15_000),
@@ -72,8 +69,8 @@ _CODERS = Mix(
 )
 _CROWD = Mix(
     name="crowd",
-    systems=Zipf(_JUST_ONE, 1.0, LogNormal(1000, 0, 1000, 1000)),
-    documents=Zipf(_JUST_ONE, 1.0, LogNormal(29_000, 0, 29_000, 29_000)),
+    systems=Zipf(JUST_ONE, 1.0, LogNormal(1000, 0, 1000, 1000)),
+    documents=Zipf(JUST_ONE, 1.0, LogNormal(29_000, 0, 29_000, 29_000)),
     document_share=1,
     message_tokens=LogNormal(40, 0.7, 8, 500),
     reply_tokens=LogNormal(200, 0.7, 4, 2000),
@@ -83,7 +80,7 @@ _CROWD = Mix(
 _BATCH = Mix(
     name="batch",
     systems=Zipf(100, 1.0, LogNormal(1000, 0.5, 100, 5000)),
-    documents=_NO_DOCUMENTS,
+    documents=NO_DOCUMENTS,
     document_share=0,
     message_tokens=LogNormal(6000, 0.8, 200, 60_000),
     reply_tokens=LogNormal(400, 0.6, 4, 2000),

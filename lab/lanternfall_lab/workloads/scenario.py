@@ -35,7 +35,7 @@ class Thread:
     """A conversation so far. The composer adds each turn, with its reference reply."""
 
     history: Past = ()
-    state: int | None = None  # The reference state after the last reply. None until a turn is composed.
+    state: int | None = None  # The reference state after the last reply, if that is known.
     hashes: bytes = b""  # Of the last prompt's blocks.
 
 
@@ -45,6 +45,7 @@ class Conversation:
 
     is_counted: bool = False
     has_missed_a_turn: bool = False
+    sender: tuple[str, int] | None = None  # Its tenant and model, where `senders` deals them out.
 
 
 @dataclass(slots=True, eq=False)
@@ -58,10 +59,11 @@ class Arrival:
     thread: Thread | None = None  # Not needed for a conversation of one turn.
     flex: bool = False
     deadline_s: float = DEFAULT_DEADLINE_S  # Counted from `at_s`.
-    watched: bool = False  # The result reports the stalls of these apart.
+    watched: bool = False  # The result reports these apart.
     conversation: Conversation = field(default_factory=Conversation)
     model: str = ""  # By default, the fleet's own.
     tenant_label: str = ""  # What the result calls its tenant, if a trace's name for it is not the fleet's.
+    dropped_tokens: int = 0  # Of its reply, which later turns leave out, as they do reasoning.
 
 
 class Shard(NamedTuple):

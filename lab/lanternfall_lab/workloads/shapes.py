@@ -61,6 +61,10 @@ class Zipf:
         return [rounded[quantile] for quantile in quantiles.tolist()]
 
 
+JUST_ONE = 0  # A catalogue always has one item, and this one never grows.
+NO_DOCUMENTS = Zipf(JUST_ONE, 1.0, LogNormal(1, 0, 1, 1))
+
+
 class Catalogue:
     """System prompts, and documents that each follow the system prompt of the product that offers them.
 

@@ -141,7 +141,7 @@ def _check_event(event: Event, fleet: Fleet) -> None:
 
 def _check_in_fleet(field: str, name: str | None, known: Collection[str], fleet: Fleet) -> None:
     if name is not None and name not in known:
-        raise ValueError(f"`{field}` {name} is not in fleet {fleet.name}, which has {', '.join(known)}")
+        raise ValueError(f"`{field}` {name!r} is not in fleet {fleet.name}, which has {', '.join(known)}")
 
 
 def _blocks(hash_ids: list[int], tokens: int, rng: Random) -> Text:
@@ -177,7 +177,7 @@ def _read_cells(row: dict[str, Any]) -> None:
         if name not in row:
             raise ValueError(f"the CSV column {column} is missing or empty")
     for name in ("input_length", "output_length", "deadline_ms"):
-        if name in row and not re.fullmatch(r"[0-9]+(\.0{1,2})?", row[name]):
+        if name in row and not re.fullmatch(r"[0-9]+(\.0{1,2})?|[0-9.]+[eE]\+?[0-9]+", row[name]):
             raise ValueError(f"`{name}` is {row[name]!r}: write a whole number, with no separators or unit")
     stamp = row["timestamp"]
     if not re.match(r"[0-9]{4}-[0-9]{2}-[0-9]{2}[T ][0-9]", stamp):

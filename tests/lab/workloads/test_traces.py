@@ -113,7 +113,7 @@ def test_a_bad_event_is_named(replay, tmp_path, event):
 
 def test_a_model_that_the_fleet_lacks_is_refused_by_name(replay):
     with pytest.raises(
-        InputError, match="line 2: `model` model-1 is not in fleet laptop, which has lanternfall"
+        InputError, match="line 2: `model` 'model-1' is not in fleet laptop, which has lanternfall"
     ):
         replay({"model": "lanternfall"}, {"model": "model-1"})
 

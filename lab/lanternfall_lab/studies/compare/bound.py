@@ -12,9 +12,8 @@ memory's byte-seconds run out. No real cache can do better, since it must also f
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
-from lanternfall_lab.limits import HELD_IN_EACH_PART, HELD_OVERALL, TPOT_LIMIT_S
+from lanternfall_lab.limits import HELD_IN_EACH_PART, HELD_OVERALL, decode_lane_s
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.score import BANDS, band_of
 from lanternfall_lab.studies.compare.ideal import Reuse, ideal_requests
@@ -58,7 +57,7 @@ def bound_at(options: Options) -> Bound:
                 kept_s = arrival.at_s - max(reuse.since_s, from_s)
                 reuses.append((reuse.tokens * kept_s, len(costs_s), reuse))
             costs_s.append(
-                profile.work_s(tokens - hit, hit) + _decode_s(profile, tokens, arrival.reply_tokens)
+                profile.work_s(tokens - hit, hit) + decode_lane_s(profile, tokens, arrival.reply_tokens)
             )
             bands.append(band_of(tokens))
             prompt_tokens, hit_tokens = prompt_tokens + tokens, hit_tokens + hit
@@ -87,13 +86,6 @@ def _capacity(fleet: Fleet) -> tuple[int, int]:
     ]
     memory_bytes = sum(n * (kind.memory_bytes + kind.host_memory_bytes) for n, kind in pools)
     return sum(n * kind.lanes for n, kind in pools), memory_bytes
-
-
-def _decode_s(profile: Profile, prompt_tokens: int, reply_tokens: int) -> float:
-    share_of_lane = profile.decode_load_s(1, prompt_tokens + reply_tokens / 2) / (
-        TPOT_LIMIT_S - profile.decode_d_ms / 1000
-    )
-    return share_of_lane * (reply_tokens - 1) * TPOT_LIMIT_S
 
 
 def _less_the_dearest(costs_s: list[float], bands: list[str]) -> float:

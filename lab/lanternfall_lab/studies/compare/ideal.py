@@ -45,7 +45,7 @@ def ideal_requests(scenario: Scenario) -> Iterator[IdealRequest]:
             found.append(Reuse(position, history, spoke_s))
         own_tokens = history + length_of(arrival.message)
         if thread:
-            threads[thread] = now_s, own_tokens + arrival.reply_tokens
+            threads[thread] = now_s, own_tokens + arrival.reply_tokens - arrival.dropped_tokens
         prompt_tokens = length_of(arrival.context) + own_tokens
         hit_blocks = min(sum(each.tokens for each in found) // BLOCK_TOKENS, reusable_blocks(prompt_tokens))
         hit = hit_blocks * BLOCK_TOKENS
