@@ -50,7 +50,7 @@ class Lookups:
 
     async def describe(self, request: RequestRef, ask_running: AskRunning) -> Answer:
         """Raises `Expired`, or `StoreAway` if nothing can be said without the store."""
-        verdict, whole_since_ms = await self._read_verdict(request, _STORE_S)
+        verdict, whole_since_ms = await self._read_verdict(request)
         if verdict:
             return answer_of(request, verdict, is_final=True)
         view, running = await self._view_with_running(request, ask_running)
@@ -72,12 +72,12 @@ class Lookups:
             raise Expired
         return blank_answer(request) | {"last_known": None, "unaccounted_for": sorted(view.lagging)}
 
-    async def _read_verdict(self, request: RequestRef, within_s: float) -> tuple[Verdict | None, int | None]:
+    async def _read_verdict(self, request: RequestRef) -> tuple[Verdict | None, int | None]:
         """Also returns the time since which the log is whole, or `None` if the store did not answer."""
         if verdict := _first_verdict(self._pages.known(Kind.VERDICTS, request.page), request.id):
             return verdict, 0
         with suppress(StoreAway, TimeoutError):
-            async with asyncio.timeout(within_s):
+            async with asyncio.timeout(_STORE_S):
                 history = await self._pages.read(Kind.VERDICTS, request.page)
             return _first_verdict(history.entries, request.id), history.whole_since_ms
         return None, None
@@ -100,10 +100,14 @@ class Lookups:
         age_s = self._clock.now_s() - found.deciding.at_ms / 1000
         now_s = asyncio.get_running_loop().time
         until_s = now_s() + self._await_verdict_s - max(age_s, 0)
-        while due_of(found).covered_ms == 0 and now_s() + self._retry_s < until_s:
-            await asyncio.sleep(self._retry_s)
-            if verdict := (await self._read_verdict(request, until_s - now_s()))[0]:
-                return verdict
+        with suppress(StoreAway, TimeoutError):
+            while due_of(found).covered_ms == 0 and now_s() + self._retry_s < until_s:
+                await asyncio.sleep(self._retry_s)
+                # A peek costs the store's leader nothing, but only a sure read shows which verdict is the first.
+                async with asyncio.timeout_at(until_s):
+                    entries = await self._pages.peek(Kind.VERDICTS, request.page)
+                if _first_verdict(entries, request.id):
+                    return (await self._read_verdict(request))[0]
         return None
 
 
