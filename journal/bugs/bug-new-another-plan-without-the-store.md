@@ -22,4 +22,4 @@ final answer in memory gives it. One more field in `TellOutcome`, which the wire
 
 **What remained.** While the store is away, a final request that could not be resumed, and whose stream lasted over 90 s or whose scheduler has restarted, can be shown with `final: false`, `plan: null` and a shorter `timeline`, though with the same status, usage, pods and transport, so keep the final answer once you have it.
 
-**Closed** by [the new records](../settling-from-the-log.md). A connection's end now repeats all of its plans and times, so it gives the same answer alone. A resume's facts alone get `503` (`tests/api/test_outcomes.py`, `tests/records/test_lookups.py`).
+**Closed** by [the new records](../settling-from-the-log.md). A connection's end now repeats all of its plans and times, so it gives the same answer alone. A resumable request gets `503` unless its first record is still unshipped and every trio answers. A first fix asked only for a fact of the first connection, and a live run showed a cut-off region naming its own pods, three times (`tests/api/test_outcomes.py`, `tests/records/test_lookups.py`).

@@ -430,3 +430,14 @@ async def test_a_shipped_completion_is_found_without_waiting_for_a_complete_view
     monkeypatch.setattr(other.records.marks, "coverage", lambda _: asyncio.Event().wait())
     view = await other.records.views.view(request, lambda facts: any(fact.ending for fact in facts))
     assert [fact.ending for fact in view.facts] == [None, "completed"]
+
+
+async def test_a_cut_off_region_does_not_show_its_own_completion_of_a_request_that_is_final_elsewhere(rig):
+    near, far = await rig.start("a"), await rig.start("b", region=FAR)
+    rig.cut_off = {FAR}
+    heard = await far.run(completion())
+    await near.run(completion(), last_event_id=heard.marks[1][0])
+    answer = await rig.final(near, heard.id)
+    assert (await far.look_up(heard.id)).status_code == 503
+    rig.cut_off = set()
+    assert await rig.final(far, heard.id) == answer

@@ -10,7 +10,7 @@ from lanternfall.records.usage import Query
 def test_a_tenant_gets_its_own_totals_and_the_operator_anyones():
     assert read_query(b"", "acme") == read_query(b"tenant=acme", "acme") == Query("acme")
     assert read_query(b"", None) == Query()
-    assert read_query(b"tenant=b&from=3600&to=1970-01-01T03:00%2B01:00", None) == Query("b", 3600, 7200)
+    assert read_query(b"tenant=b&from=0&to=1970-01-01T03:00%2B01:00", None) == Query("b", 0, 7200)
 
 
 @pytest.mark.parametrize(
@@ -22,7 +22,7 @@ def test_a_tenant_gets_its_own_totals_and_the_operator_anyones():
         (b"start=5", 400, "start"),
         (b"from=%ff", 400, "from"),
         (b"to=", 400, "to"),
-        (b"from=9&to=8", 400, "to"),
+        (b"from=2027-01-09&to=2027-01-08", 400, "to"),
     ],
 )
 def test_refusals_name_the_parameter(query, status, param):

@@ -148,8 +148,10 @@ async def test_a_completion_that_may_have_a_rival_is_in_doubt(rig):
 
 async def test_without_the_store_only_a_completion_is_reported(rig):
     log = MemoryLog(rig.store, away)
-    assert (await rig.look_up(REF, View([ended(REF)], False, False), log=log))["status"] == "completed"
-    for fact in (HUNG_UP, resumed()):  # That resume may have followed a verdict with another plan.
+    assert (await rig.look_up(REF, View([opened(REF), ended(REF)], False, False), log=log))[
+        "status"
+    ] == "completed"
+    for fact in (HUNG_UP, resumed(), ended(REF)):  # A leg that was shipped may have decided otherwise.
         with pytest.raises(StoreAway):
             await rig.look_up(REF, View([fact], False, False), log=log)
 
@@ -220,3 +222,10 @@ async def test_the_plan_is_the_one_that_the_reply_ended_under(rig, facts, plan, 
     shown = [(each.decode_pod, each.predicted_s) for each in (answer["plan"], *answer["earlier_plans"])]
     assert shown == [(each.decode_pod, each.predicted_s) for each in (plan, *others)]
     assert answer["decode_pod"] == plan.decode_pod
+
+
+async def test_a_timeline_lists_connections_as_they_began_though_the_client_went_back(rig):
+    went_back = resumed(opened_ms=NOON_MS + 5000, at_ms=NOON_MS + 6000)
+    steps = (await rig.look_up(REF, View([HUNG_UP, left(rank=2), went_back])))["timeline"]
+    assert [step["at"] for step in steps] == sorted(step["at"] for step in steps)
+    assert steps[-1]["event"] == "completed"

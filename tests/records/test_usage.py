@@ -77,7 +77,26 @@ def test_times(text):
     assert read_time_s(text, "from") == NOON_S
 
 
-@pytest.mark.parametrize("text", ["", "yesterday", "-5", "nan", "1e9", "9" * 400, "2027-13-01", "0001-01-01"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "",
+        "yesterday",
+        "2027",
+        "1799409600000",
+        "2027-01-08+01:00",
+        "-5",
+        "nan",
+        "1e9",
+        "9" * 400,
+        "2027-13-01",
+        "0001-01-01",
+    ],
+)
 def test_bad_times(text):
     with pytest.raises(InputError, match="from must be"):
         read_time_s(text, "from")
+
+
+def test_eight_digits_are_a_date():
+    assert read_time_s("20270108", "from") == NOON_S - 12 * 3600

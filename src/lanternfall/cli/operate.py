@@ -101,6 +101,8 @@ def usage(
         raise InputError("--to is before --from")
     # Nothing is printed until all has come, so that a failure cannot pass for a short bill.
     rows = with_poller(find_cluster(state, store, secret_file, tls), lambda poller: poller.usage(query))
+    if not rows:
+        print(f"No usage is on record{f' for {tenant}' if tenant else ''} in that time.", file=sys.stderr)
     if as_json:
         print_json(rows)
         return

@@ -9,6 +9,7 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -136,7 +137,7 @@ class Poller:
         return rows
 
     async def _usage_page(self, query: Query) -> Export:
-        parameters = {"from": f"{query.from_s:f}", "to": f"{query.to_s:f}"}
+        parameters = {"from": _iso_time(query.from_s), "to": _iso_time(query.to_s)}
         parameters |= {} if query.tenant is None else {"tenant": query.tenant}
         for scheduler in self.schedulers()[:3]:
             try:
@@ -202,6 +203,10 @@ class Poller:
         if node.role in SETTLING_ROLES:
             with suppress(Unreachable):  # A node that is drained for its upgrade may lack this operation.
                 answers.records[node.name] = await call(url, "records", None, RecordsStatus)
+
+
+def _iso_time(at_s: float) -> str:
+    return datetime.fromtimestamp(at_s, UTC).isoformat()
 
 
 async def _first_manifest(discovery: Discovery, access: StoreAccess) -> ClusterManifest:

@@ -22,7 +22,7 @@ def answer_of(request: RequestRef, verdict: Verdict, *, is_final: bool) -> Answe
     named = {"tenant": verdict.tenant, "model": verdict.model}
     if verdict.answer:
         return msgspec.json.decode(verdict.answer, type=Answer) | named
-    legs = decode_facts(verdict.legs)
+    legs = sorted(decode_facts(verdict.legs), key=lambda leg: (bool(leg.leg), leg.opened_ms))
     deciding = next((leg for leg in legs if leg.leg == verdict.deciding_leg), None)
     return {
         **blank_answer(request),

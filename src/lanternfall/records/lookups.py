@@ -57,8 +57,7 @@ class Lookups:
         has_store = whole_since_ms is not None and view.has_store
         if request.arrived_ms < (whole_since_ms or 0) and not _has_first_open(view.facts):
             raise Expired  # The facts that are left might add up to another answer than its verdict gave.
-        # Without the store, a resume's facts alone may be a repeat of a reply that has another verdict there.
-        if any(has_store or not fact.leg for fact in view.facts):
+        if view.facts and (has_store or _stands_without_store(view)):
             found = outcome([*running, *_others(view.facts, running)])
             if has_store and (verdict := await self._await_verdict(request, found)):
                 return answer_of(request, verdict, is_final=True)
@@ -130,6 +129,16 @@ def _first_verdict(entries: list[Entry], request_id: str) -> Verdict | None:
     name = request_id.encode()
     verdicts = (each for entry in entries if name in entry.body for each in decode_verdicts(entry.body))
     return next((each for each in verdicts if each.id == request_id), None)
+
+
+def _stands_without_store(view: View) -> bool:
+    """Whether the store can have no verdict that another leg decided, with another plan.
+
+    It may have, if the first leg's facts have been shipped, or if a region that still reaches it is cut off.
+    """
+    if view.facts[0].resumes is Resumes.NEVER:
+        return True
+    return view.has_every_trio and _has_first_open(view.facts)
 
 
 def _has_first_open(facts: Sequence[Fact]) -> bool:

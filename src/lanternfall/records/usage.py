@@ -6,9 +6,11 @@ from a second settler, changes nothing.
 """
 
 import asyncio
+import re
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable
+from contextlib import suppress
 from datetime import UTC, datetime
 from typing import NamedTuple
 
@@ -28,6 +30,10 @@ _PAGE_ROWS = 20_000
 _PAGE_KEYS = 4096
 _KEYS_AT_ONCE = 96
 _LAST_S = 253_402_214_400  # The last day that a date can be written for.
+# A shorter number is more likely a year or a date, and a longer one milliseconds. Either would select the wrong hours.
+_UNIX_SECONDS = re.compile(r"(0|[0-9]{10})(\.[0-9]+)?")
+# Python takes any character between the two, so it would read a date's offset as a time of day.
+_DATE_AND_TIME = re.compile(r"[0-9]{4}-?[0-9]{2}-?[0-9]{2}([T ].+)?")
 
 
 class Row(Struct, frozen=True, gc=False):
@@ -75,14 +81,13 @@ _decode_models = msgspec.msgpack.Decoder(dict[str, Counts]).decode
 
 def read_time_s(text: str, name: str) -> float:
     """Reads Unix seconds, or an ISO 8601 date or time, which is in UTC unless it has an offset."""
-    try:
-        if text.replace(".", "", 1).isdecimal():
-            at_s = float(text)
-        else:
+    at_s = -1.0
+    if _UNIX_SECONDS.fullmatch(text):
+        at_s = float(text)
+    elif _DATE_AND_TIME.fullmatch(text):
+        with suppress(ValueError):
             moment = datetime.fromisoformat(text)
             at_s = moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
-    except ValueError:
-        at_s = -1
     if not 0 <= at_s <= _LAST_S:
         raise InputError(f"{name} must be Unix seconds, or a date or time such as 2027-01-08T12:00Z")
     return at_s

@@ -42,6 +42,7 @@ class View(NamedTuple):
     is_complete: bool  # It has every open and move that was saved before it was asked for.
     has_store: bool  # The log was read.
     lagging: tuple[str, ...] = ()  # The recorders for want of whose word it is not complete.
+    has_every_trio: bool = False  # Most of each trio answered, so no region is cut off from this one.
 
 
 @dataclass(eq=False)
@@ -111,6 +112,7 @@ class Views:
         self._source = source
         fleet = node.config.fleet
         self._wait_s = _SLACK_S + max(fleet.rtt_s(node.io.me.region, each.name) for each in fleet.regions)
+        self._trios = trios
         self._planned = [name for trio in trios for name in trio.recorders]
         self._recorders = (
             self._planned
@@ -170,10 +172,13 @@ class Views:
         finally:
             peeking.cancel()
             del self._questions[number]
+            has_all = all(
+                2 * len(question.unanswered & {*each.recorders}) < len(each.recorders) for each in self._trios
+            )
             for asker in askers:
                 if not asker.view.done():
                     facts = list(question.facts[asker.request.id])
-                    asker.view.set_result(View(facts, asker in complete, has_store, asker.lagging))
+                    asker.view.set_result(View(facts, asker in complete, has_store, asker.lagging, has_all))
 
     async def _await_coverage(self, question: _Question) -> list[_Asker]:
         """Returns the askers whose requests' lives are covered, once all are or no more answers can be expected."""
