@@ -24,7 +24,7 @@ Only the last was built; the others were ruled out on paper. A page's two subjec
 settled, so memory is only a cache of pages, and a checkpoint needs four numbers for each page that has a pending request.
 A verdict counts when it is read back, and only if it is the first. After that no lease was needed: nodes divide the
 partitions by the membership, and an overlap costs a few duplicate verdicts. Live, 75 s of kills, pauses and wipes made 20
-among 1,003 requests, and the exported totals equalled the sum of the final look-ups.
+among 1,003 requests, and a second run 5 among 962. In both, the exported totals equalled the sum of the final look-ups.
 
 ## Totals
 
@@ -55,6 +55,7 @@ All live, on three cores that the three store nodes, four settlers and the load 
 | 10 million, no archivers, with other jobs on the cores | 22,000/s | 18,424/s | 67 | 53 | 243 MB |
 | 1.3 million, with archivers | 22,000/s | 16,411/s | 67 | 93 | 226 MB |
 | 1.6 million on engines that do not repeat, with archivers and other jobs | 16,000/s | 14,290/s | 93 | 108 | 343 MB |
+| 480,000 of those, through a log of 128 MiB, so that pages came from the archive | 6,000/s | 5,999/s | 143 | 269 | 116 MB |
 
 The shortfall is the three cores: generator, settlers and store together need about 195 µs a request, or 4.3 cores. In memory, the core alone
 took 42 µs, of which `outcome` was nearly half. Not judging a lone `open` gave 22 µs in a second run, though the machine was also quieter,
@@ -78,6 +79,9 @@ the 542 compressed bytes a request.
 - **A late resume could not find its completion in time.** Recorders forget what they have shipped, and a sure read of the log takes five or six round
   trips. Live, with no fault, 7 of 100 resumes at 1.8 s of a 3 s deadline timed out, all between the two farthest regions. A resume needs only to find the fact, so it now
   also reads the nearest replica directly, and none of 100 did.
+- **Look-ups before the verdict are slow on busy cores.** Each is a chain of about ten round trips to the store. With a whole cluster and its clients on three cores, 17,000 look-ups
+  took 0.02 s at the median but 4.3 s at p99, and one got `503`. Waiting for a verdict now asks only the nearest replica; that was not measured alone.
+- **`--from 20270108` was read as Unix seconds,** and silently gave all of history. Only 0 and ten digits are seconds now.
 - **An outcome could show an earlier plan with the same pods.** Plans are now numbered, and an event id names its plan.
 
 ## What was given up

@@ -30,7 +30,7 @@ _PAGE_ROWS = 20_000
 _PAGE_KEYS = 4096
 _KEYS_AT_ONCE = 96
 _LAST_S = 253_402_214_400  # The last day that a date can be written for.
-# A shorter number is more likely a year or a date, and a longer one milliseconds. Either would select the wrong hours.
+# A shorter number is more likely a year or a date, and a longer one is in milliseconds.
 _UNIX_SECONDS = re.compile(r"(0|[0-9]{10})(\.[0-9]+)?")
 # Python takes any character between the two, so it would read a date's offset as a time of day.
 _DATE_AND_TIME = re.compile(r"[0-9]{4}-?[0-9]{2}-?[0-9]{2}([T ].+)?")
