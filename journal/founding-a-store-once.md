@@ -64,4 +64,5 @@ built-in fleets needed only `stores = 5`, since their first five regions are two
 
 `python -m tools.audit.store --plans plain one-disk` ran 32 rounds on three nodes, half of them across three regions. No write was
 lost of 22,142 confirmed, no read was stale and no round was stuck. The store was whole again, and checked, 4 to 32 s after the last
-fault.
+fault. After the rule of the majority was added, 16 more rounds on three nodes and 8 on five found nothing either, with 31,680
+confirmed writes.
