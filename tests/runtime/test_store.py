@@ -172,3 +172,21 @@ async def test_a_request_that_is_in_flight_at_a_move_gets_its_answer(stops_first
         if not stops_first:
             await until(lambda: old.is_closed)
     assert old.is_closed
+
+
+async def test_readers_share_one_commit_but_not_one_that_failed_or_was_on_another_connection():
+    async def ask(*_):
+        await asyncio.sleep(0)
+        return replies.pop(0)
+
+    connection, replies = StoreConnection([], b"", 3), [{"error": {}}, {}, {}]
+    connection.ask = ask
+    for expected in (store.StoreAway, type(None), type(None)):
+        readers = [asyncio.create_task(connection.confirm_leader("log")) for _ in range(5)]
+        await asyncio.sleep(0)
+        readers.pop(0).cancel()
+        assert set(map(type, await asyncio.gather(*readers, return_exceptions=True))) == {expected}
+    assert len(replies) == 1
+    connection.count += 1
+    await connection.confirm_leader("log")
+    assert not replies

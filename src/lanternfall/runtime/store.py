@@ -15,7 +15,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Seque
 from contextlib import asynccontextmanager, suppress
 from datetime import datetime
 from itertools import cycle
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote, unquote
 
 import msgspec
@@ -73,6 +73,12 @@ class _Client(Client):
             await super()._close(status, do_cbs)
 
 
+class _Commit(NamedTuple):
+    connection: int  # Its number.
+    asked_s: float
+    may_read: asyncio.Task[bool]
+
+
 class StoreConnection:
     """Tries each address in turn, nearest first, for ever.
 
@@ -104,9 +110,7 @@ class StoreConnection:
         self.name = secrets.token_hex(8)  # By which the servers' advisories refer to it.
         # How many connections have been made. Subscriptions end with the one that they were made on.
         self.count = 0
-        self._committed: dict[
-            str, tuple[int, float]
-        ] = {}  # By stream: on which connection, and asked for when.
+        self._commits: dict[str, _Commit] = {}  # By stream: the latest that has not failed.
 
     @property
     def is_up(self) -> bool:
@@ -152,18 +156,29 @@ class StoreConnection:
         return msgspec.json.decode(reply.data, type=dict[str, Any])
 
     async def confirm_leader(self, stream: str) -> None:
-        """Call before a read. A leader that is cut off answers for some seconds after another has taken over."""
-        count, asked_s = self._committed.get(stream, (0, -math.inf))
-        if count == self.count and time.monotonic() < asked_s + _LEADS_FOR_S:
-            return
+        """Call before a read. A leader that is cut off answers for some seconds after another has taken over.
+
+        Callers share one recent commit, even while it is under way.
+        """
         if self.replicas == 1 and await self.ask_copies() == 1:
             return
-        asked = self.count, time.monotonic()
-        reply = await self.ask(f"$JS.API.STREAM.PURGE.{stream}", PURGE_NOTHING)
-        if "error" not in reply:
-            self._committed[stream] = asked
-        elif reply["error"].get("err_code") != _NO_STREAM:
+        commit = self._commits.get(stream)
+        if not (
+            commit and commit.connection == self.count and time.monotonic() < commit.asked_s + _LEADS_FOR_S
+        ):
+            commit = _Commit(self.count, time.monotonic(), asyncio.create_task(self._commit_nothing(stream)))
+            self._commits[stream] = commit
+        if not await asyncio.shield(commit.may_read):
             raise StoreAway
+
+    async def _commit_nothing(self, stream: str) -> bool:
+        """Returns whether the stream has committed, or does not exist."""
+        reply: dict[str, Any] = {"error": {}}
+        with suppress(StoreAway):
+            reply = await self.ask(f"$JS.API.STREAM.PURGE.{stream}", PURGE_NOTHING)
+        if "error" in reply:
+            self._commits.pop(stream, None)
+        return "error" not in reply or reply["error"].get("err_code") == _NO_STREAM
 
     async def ask_for_last(self, stream: str, subject: str) -> dict[str, Any]:
         """NATS says "no message" of one that it cannot read too. Its index of subjects tells the two apart."""
