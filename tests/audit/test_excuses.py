@@ -224,6 +224,16 @@ def test_a_false_plan_or_timeline_is_named(check, fields):
     assert broken(record) == {check.__doc__}
 
 
+@pytest.mark.parametrize("moved_s", [2, 4])
+def test_only_a_move_after_the_completion_leaves_the_pods_that_are_named_true(moved_s):
+    record, exchange = alone("steady")
+    moved = step("moved", moved_s, prefill_pod="x", decode_pod="y")
+    amend(
+        record, timeline=sorted([*exchange.lookups[0].body["timeline"], moved], key=lambda each: each["at"])
+    )
+    assert broken(record) == ({outcomes.names_its_pods.__doc__} if moved_s < 3 else set())
+
+
 def test_a_pod_that_was_dead_cannot_have_finished_the_reply():
     record, _ = alone("steady", closed_s=9)
     amend(record, timeline=[*record.exchanges[0].lookups[0].body["timeline"][:-1], step("completed", 9)])

@@ -221,22 +221,40 @@ def timeline_is_true(record: Record, exchange: Exchange) -> Iterator[str]:
             yield f"its first token is dated {dated_s:.2f} s, and came at {seen_s:.2f} s"
 
 
+def _pods_of(source: Json) -> tuple[str, str]:
+    return source["prefill_pod"], source["decode_pod"]
+
+
+def _placed_completions(timeline: list[Json]) -> list[tuple[Json, Json]]:
+    """Returns each completion, after the last step before it that names pods."""
+    pairs, placed = [], None
+    for step in timeline:
+        if "decode_pod" in step:
+            placed = step
+        elif step["event"] == "completed" and placed:
+            pairs.append((placed, step))
+    return pairs
+
+
 def names_its_pods(record: Record, exchange: Exchange) -> Iterator[str]:
-    """A completed request's pods are its last plan's, and its decode pod was not killed before it had finished."""
+    """A completed request's pods are a completed connection's last, and its decode pod was not killed before it had finished."""
     outcome = final_outcome(exchange)
     if not (outcome and outcome["status"] == "completed" and outcome["plan"]):
         return
-    placed = [step for step in outcome["timeline"] if "decode_pod" in step]
     pod = outcome["decode_pod"]
-    for source in (outcome["plan"], *placed[-1:]):
-        if (source["prefill_pod"], source["decode_pod"]) != (outcome["prefill_pod"], pod):
-            yield f"it names {outcome['prefill_pod']} and {pod}, unlike {source}"
+    pods = outcome["prefill_pod"], pod
+    if _pods_of(outcome["plan"]) != pods:
+        yield f"it names {pods}, unlike {outcome['plan']}"
+    if not (completions := _placed_completions(outcome["timeline"])):
+        return
+    # A later connection may have had the reply made again. Its pods completed it too.
+    if not (named := [(placed, ending) for placed, ending in completions if _pods_of(placed) == pods]):
+        yield f"it names {pods}, unlike {completions[-1][0]}"
+        return
+    placed, ending = min(named, key=lambda pair: pair[1]["at"])
     # The timeline's times on our clock, early by as long as the request took to arrive.
     shift_s = exchange.attempts[0].sent_s - outcome["timeline"][0]["at"]
-    ending = min(_steps(outcome, "completed"), key=lambda step: step["at"], default=None)
-    if not (placed and ending):
-        return
-    from_s, until_s = placed[-1]["at"] + shift_s + 1, ending["at"] + shift_s - 1
+    from_s, until_s = placed["at"] + shift_s + 1, ending["at"] + shift_s - 1
     for fault in strikes(record, pod, from_s, until_s):
         is_kill = fault.what.startswith(_KILLS) and fault.from_s > from_s
         if is_kill and not hindered(record, ending["scheduler"], exchange.attempts[0].sent_s, until_s + 1):
