@@ -37,6 +37,9 @@ Each is now a planted bug, which the tests must catch.
 | Of one call, the first completed verdict is billed | Two settlers each think that theirs is the first | Billing follows the log's order |
 | A restore voids the gap | The gap was first taken to begin at a trio's highest mark, but two lagging recorders may hold older facts | It begins at the lowest |
 
+The models check rules, and only `replies` runs any of the product's code. `settling` gets the log's order by a conditional append,
+where the product lets the first completion in the log claim the call. [The campaign](the-campaign-through-the-api.md) checks the code.
+
 ## Limits that remain
 
 The tests show that each of these really gives a wrong verdict.

@@ -237,7 +237,7 @@ def _placed_completions(timeline: list[Json]) -> list[tuple[Json, Json]]:
 
 
 def names_its_pods(record: Record, exchange: Exchange) -> Iterator[str]:
-    """A completed request's pods are a completed connection's last, and its decode pod was not killed before it had finished."""
+    """A completed request's pods completed one of its connections, and the decode pod was alive until then."""
     outcome = final_outcome(exchange)
     if not (outcome and outcome["status"] == "completed" and outcome["plan"]):
         return
