@@ -29,14 +29,16 @@ been suspended, and then requires a verdict for every request in the log.
 | Every stream without `X-Resumable` crashed | The first run | Its encoder was given no key |
 
 Porting the older tests found two more. A failed reply was continued, because its error did not wait for its record. And a checked
-resume that had seen the last connection still open waited on a dead pod until its deadline.
+resume that had seen the last connection still open waited on a dead pod until its deadline. The first fix for that had a race of its
+own, which submitted one request twice and raised in the scheduler. The campaign caught it in 3 of about 800 seeds.
 
 ## What it excuses
 
-Each of these began as a failing seed. None is a bug in the code, and the first three are in the docs as limits.
+Each of these began as a failing seed. None is a bug in the code, and the first four are in the docs as limits.
 
 - Two recorders of a trio restart, one with an empty disk and one whose disk was full. Neither can be believed, so checked resumes time out.
 - A scheduler that is cut off from everything sends an ending after 0.25 s, and then loses its memory or its disk.
+- A client loses the end of a reply, and the schedulers that kept it crash. In one seed the copy had been sent into a partition, so one crash was enough.
 - A client goes back after `X-Is-Latest`, and does not count its tries.
 - The only running scheduler starts with its clock 100 s fast. Nobody can tell it so, and its requests' deadlines are then wrong. The
   campaign no longer starts a lone scheduler with a wrong clock.

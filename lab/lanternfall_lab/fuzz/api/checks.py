@@ -35,6 +35,8 @@ class Trouble(NamedTuple):
     has_lost_facts: bool = False  # A scheduler crashed, so a connection may have no end on record.
     # Two recorders restarted on disks that cannot be believed, so no view may ever be complete.
     has_gap: bool = False
+    # The completed replies whose last copy was in a scheduler that crashed.
+    unkept: frozenset[str] = frozenset()
     # The requests whose scheduler crashed while it could reach neither two recorders nor the store.
     unsaved: frozenset[str] = frozenset()
 
@@ -180,7 +182,8 @@ def _final(client: Client, trouble: Trouble) -> Iterator[str]:
         yield "untrue: a reply that was received whole has another record"
     # Such a resume looks like a late try, which gives way to the connection that its client had left.
     was_overtaken = client.has_gone_back and not client.habit.counts
-    if client.ending == "resume_mismatch" and status == "completed" and not was_overtaken:
+    is_end_lost = client.id in trouble.unkept
+    if client.ending == "resume_mismatch" and status == "completed" and not (was_overtaken or is_end_lost):
         yield "untrue: an error is on record as completed"
     if status == "completed" and billed not in map(len, _replies_received(client)):
         yield "untrue: the reply on record is not the one that was being received"

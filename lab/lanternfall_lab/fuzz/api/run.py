@@ -31,6 +31,7 @@ _SETTLES_WITHIN_S = 12.0  # Of a request's deadline, unless something about it i
 # A doubt is settled after six hours, and recorders then get ten minutes to ship.
 _SKIPS_S = (7 * 3600, 15 * 60)
 _SKIP_TAKES_S = 5.0
+_SHIPPED_WITHIN_S = 3.0
 _SERVES_WITHIN_S = 30
 _COUNTED_WITHIN_S = 12
 
@@ -130,8 +131,9 @@ async def _story(report: SeedReport, world: World) -> None:
         for client in clients:
             group.create_task(client.run(rng.uniform(0, pace.faults_s / 2)))
     await asyncio.sleep(faults.trouble.calm_from_s - time.monotonic())
-    await _settle(world, clients)
     report.breaches += await _check_service(world, rng)
+    await asyncio.sleep(_SHIPPED_WITHIN_S)
+    await _settle(world, clients)
     for task in looking:
         task.cancel()
     late = [client for client in clients if client.id and not client.is_final]

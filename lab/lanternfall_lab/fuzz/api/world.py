@@ -16,6 +16,7 @@ from typing import Any, TypeVar, cast
 
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.api.server import ApiServer
 from lanternfall.cluster.pods import vllm_pod
 from lanternfall.config.cost_model import Profile
@@ -92,6 +93,7 @@ class World:
         self.store = MemoryStore()
         self.records: dict[str, Records] = {}
         self.settlers: dict[str, Progress] = {}
+        self.kept: dict[str, CompletedReplies] = {}
         self.disks = defaultdict[str, Platter](Platter)
         self._seed = seed
         self._hosts = [self.outside]  # Dead ones too.
@@ -164,7 +166,9 @@ class World:
             progress = self.settlers[host.me.name] = Progress()
             jobs.append(partial(settle_own_share, node, records.log, records.usage_table, progress))
         if isinstance(node, Scheduler):
-            jobs.append(partial(self._serve, host, host.enter(ApiServer, node, records)))
+            server = host.enter(ApiServer, node, records)
+            self.kept[host.me.name] = server.kept
+            jobs.append(partial(self._serve, host, server))
         elif url:
             pod: Any = node
             jobs.append(partial(pod.engine.watch, pod.reporter.send_status))

@@ -96,6 +96,7 @@ class Resolver:
         self._submit = submit
         self._withdraw = withdraw
         self._on_stop = _OnStop.FAIL_OVER
+        self._attached: Resume | None = None  # What the core was given, for as long as it has the stream.
         # What has taken the stream out of the core: an error, or None for an attempt that has stopped.
         self._setbacks: asyncio.Queue[ApiError | None] = asyncio.Queue()
         self._timeout: asyncio.Timeout | None = None
@@ -220,14 +221,14 @@ class Resolver:
 
     async def _give_up_once_sure(self, until_s: float) -> None:
         """Decides again if the open legs end while its pod is silent, since the reply may then be made again."""
-        stream, resume = self._stream, self._request.resume
-        while time.monotonic() < until_s:
+        stream, resume = self._stream, self._attached
+        while resume and time.monotonic() < until_s:
             await asyncio.sleep(_ASK_AGAIN_S)
-            if stream.outcome.first_token_s or self._request.resume is not resume:
+            if stream.outcome.first_token_s or self._attached is not resume:
                 return
             facts = await self._complete_view()
             decision = rules.decide(facts, stream.outcome.so_far(), self._token, says_latest=False)
-            is_waiting = not stream.outcome.first_token_s and self._request.resume is resume
+            is_waiting = not stream.outcome.first_token_s and self._attached is resume
             has_time = time.monotonic() < until_s and self._left_s > 2 * _ASK_AGAIN_S
             if is_waiting and has_time and isinstance(decision, rules.Attach) and decision.is_sure:
                 self.on_failure(_UNKNOWN_EXTENT)
@@ -346,12 +347,13 @@ class Resolver:
 
     def _attach(self, resume: Resume) -> None:
         if not self._stream.is_over:
-            self._request.resume = resume
+            self._request.resume = self._attached = resume
             self._submit(self._stream)
 
     def _take_back(self) -> None:
         """Takes the stream out of the core. It will be submitted again from the last token that it has sent."""
         stream, sent = self._stream, self._stream.sse_encoder
+        self._attached = None
         known = self._withdraw(stream)[: sent.position * TOKEN_BYTES]
         stream.source.start_afresh()
         if sent.position != self._resume.position:
