@@ -7,6 +7,7 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import msgspec
+import openai
 import pytest
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ from lanternfall.protocol.node import Member
 from lanternfall.runtime.node import last_port
 from lanternfall.runtime.tls import key_for
 from tests.api.rig import tenant
-from tests.cluster.bare import SECRET, BareCluster, streaming
+from tests.cluster.bare import API_KEY, SECRET, BareCluster, streaming
 from tests.cluster.live import eventually, small_fleet
 
 pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]  # The SDK's `completions`.
@@ -193,3 +194,34 @@ def test_a_region_is_added_and_the_first_is_drained_without_losing_a_stream(bare
         seen = bare.status()
     assert (seen["down"], seen["needs_restart"]) == (["us-east-pod-0", "us-east-pod-1"], [])
     assert seen["regions"][1]["pods"][0]["streams"] > 0 and seen["links"][0]["estimated_gbps"] > 0
+
+
+@pytest.mark.parametrize("cause", ["its name is taken", "another model"])
+def test_a_scheduler_that_may_not_run_on_gives_its_streams_an_ending_and_records_it(bare, cause):
+    fleet, name = replace(small_fleet(1), stores=1, controllers=0), "us-east-scheduler-0"
+    bare.publish(fleet)
+    bare.node("scheduler", name, "us-east")
+    bare.node("decode", "us-east-pod-0", "us-east")
+    bare.until_healthy(name, "us-east-pod-0")
+    older = bare.processes["older"] = bare.processes[name]
+    client = openai.OpenAI(base_url=f"{bare.urls[name]}/v1", api_key=API_KEY, max_retries=20)
+    options = {"model": "lanternfall", "stream": True, "extra_body": {"ignore_eos": True}}
+    stream = client.completions.create(prompt="Hi", max_tokens=100_000, **options)
+    next(stream)
+    if cause == "another model":
+        (path := bare.folder / "other.json").write_bytes(msgspec.json.encode(replace(fleet, model="another")))
+        bare.start("publish", "publish", f"--fleet={path}", "--force")
+        older.wait(60)
+    bare.urls[name] = f"http://127.0.0.1:{(port := bare.ports.take())}"
+    place = (
+        f"--name={name}",
+        "--region=us-east",
+        f"--http-port={port}",
+        f"--state={bare.folder / 'elsewhere'}",
+    )
+    bare.start(name, "node", "scheduler", *place)
+    with pytest.raises(openai.APIError, match="shutting down"):
+        list(stream)
+    assert older.wait(60) == 2
+    path = f"/v1/requests/{stream.response.headers['X-Request-Id']}"
+    eventually(lambda: bare.get(name, path).json().get("status") == "cancelled", within_s=90)

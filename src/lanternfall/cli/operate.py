@@ -138,7 +138,7 @@ def drain(
     async def run(poller: "Poller") -> dict[str, object]:
         node, started_s = await check_drain(poller, name, force), time.monotonic()
         print(f"Draining {name}.", file=sys.stderr)
-        drained = await drain_node(poller, node, within)
+        drained = await drain_node(poller, node, within, force)
         took_s = round(time.monotonic() - started_s, 1)
         return {"node": name, "role": node.role, "took_s": took_s} | drained._asdict()
 

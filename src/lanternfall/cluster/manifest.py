@@ -177,17 +177,22 @@ def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> 
     The copy also wins if it is newer, since the store may have been restored from a backup.
     """
 
+    obstacle = "no store there answers to this secret"
+
     async def read(table: Table) -> bytes:
-        return (await table.get(BOOTSTRAP_KEY)).value
+        nonlocal obstacle
+        if table.connection.is_up:
+            obstacle = "the store answers, but has no majority, and this node has no copy of its fleet"
+        content = (await table.get(BOOTSTRAP_KEY)).value
+        obstacle = "no fleet is published in it"
+        return content
 
     saved = read_copy(copy, secret)
     within_s = _AWAIT_NEWER_S if saved else _AWAIT_BOOTSTRAP_S
     connection = StoreAccess(stores, secret, tls).connection()
     content = asyncio.run(retry_in_store(connection, read, within_s)) or saved
     if not content:
-        raise InputError(
-            f"--store {','.join(stores)}: no store there answers to this secret, or no fleet is published in it"
-        )
+        raise StoreAccess(stores, secret, tls).complaint(obstacle)
     bootstrap = decode_bootstrap(content)
     with suppress(InputError):
         kept = decode_bootstrap(saved or b"")

@@ -55,7 +55,18 @@ _MIN_HAND_OVER_S = 3.0  # With less, a pod is stopping with its whole cluster, a
 _AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
 _AWAIT_ENGINE_S = 120.0  # One that takes longer to show its model is probably hung.
 
-Stopping = asyncio.Future[float]
+
+class Stopping(asyncio.Future[float]):
+    """Is done once the node must stop. Its result is how long its streams have."""
+
+    failure = ""  # Why it may not run on, if nobody asked it to stop.
+
+    def give_up(self, why: str) -> None:
+        """Stops at once, but in good order, so that every stream gets an ending and every end is recorded."""
+        if not self.done():
+            log.error("stopping, since %s", why)
+            self.failure = why
+            self.set_result(0.0)
 
 
 class Emulation(Protocol):
@@ -140,7 +151,7 @@ def run_core(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
 
 
 async def _run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
-    stopping: Stopping = asyncio.Future()
+    stopping = Stopping()
     for number, drain_s in _DRAIN_S.items():
         if signal.getsignal(number) != signal.SIG_IGN:  # A supervised node leaves Ctrl-C to the supervisor.
             asyncio.get_running_loop().add_signal_handler(number, _stop, stopping, drain_s)
@@ -157,12 +168,15 @@ async def _run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
             await stopping
         return
     runtime = NodeRuntime(setup.site(spec), setup.config)
+    runtime.replaced.add_done_callback(lambda why: stopping.give_up(why.result()))
     REGISTRY.register(RuntimeMetrics(runtime))
     if not await _unless_stopped(runtime.take_quota_lease(), stopping):
         return
     run = _run_scheduler if spec.role == "scheduler" else _run_behind_admin_server
     await run(setup, runtime, pipe, stopping)
     log.info("stopped")
+    if stopping.failure:
+        raise InputError(stopping.failure)
 
 
 def _stop(stopping: Stopping, drain_s: float) -> None:
@@ -175,10 +189,7 @@ def _follow_settings(
 ) -> SettingsFollower:
     def stop_as_outdated() -> None:
         """Until then it would serve its own clients from the old model, or hold a lease that nobody hears of."""
-        if not stopping.done():
-            why = "another model, tokenizer or chat template was published; a restart takes that up"
-            log.error("stopping, since %s", why)
-            stopping.set_exception(InputError(why))
+        stopping.give_up("another model, tokenizer or chat template was published; a restart takes that up")
 
     return SettingsFollower(
         setup, core, runtime.control, reconfigure_api, runtime.io.heard_lately, stop_as_outdated
@@ -215,7 +226,6 @@ async def _unless_stopped(step: Coroutine[None, None, None], stopping: Stopping)
     await asyncio.wait([running, stopping], return_when=asyncio.FIRST_COMPLETED)
     if stopping.done():
         running.cancel()
-        stopping.result()
         return False
     running.result()
     return True

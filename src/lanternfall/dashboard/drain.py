@@ -115,11 +115,11 @@ async def _is_leaving(poller: Poller, node: NodeEntry, for_s: float | None = Non
 
 class Drained(NamedTuple):
     outcome: Outcome
-    # A scheduler's streams that were cut and cannot be resumed, or those last seen on a real engine's pod.
+    # A scheduler's streams that were cut and cannot be resumed, or a pod's that may not survive it.
     streams_cut: int
 
 
-async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None) -> Drained:
+async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None, force: bool) -> Drained:
     """Takes one node out of a running cluster, and waits until that is really done.
 
     Under `up`, a pod goes for good, by a notice from the emulated cloud if there is one, and the supervisor
@@ -145,7 +145,8 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None) ->
         if time.monotonic() > give_up_s:
             must_return = poller.manifest.is_supervised and not is_pod
             raise NoAnswer(f"{node.name} {'has not come back' if must_return else 'is still listed'}")
-        if is_pod and poller.manifest.fleet.has_real_engines:  # A simulated pod's streams always fail over.
+        # A simulated pod's streams fail over exactly, if `check_drain` has found another pod.
+        if is_pod and (force or poller.manifest.fleet.has_real_engines):
             with suppress(Unreachable):
                 streams_cut = int(await poller.admin.call(node.url, "streams", None, int))
         await asyncio.sleep(_POLL_S)

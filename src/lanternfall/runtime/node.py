@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from lanternfall.config.errors import InputError
 from lanternfall.config.quotas import senders_in
 from lanternfall.config.settings import startup_digest
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role
@@ -98,6 +99,7 @@ class NodeRuntime:
         self.connection = StoreConnection(site.stores, config.secret, config.fleet.stores, site.tls, probe_s)
         self.control = Table(self.connection, CONTROL_TABLE)
         self.io = SocketIO(me, config, NatsStore(self.control), known, site.via, site.tls, site.is_dynamic)
+        self.replaced = asyncio.Future[str]()  # Says so, once a later node has taken this one's name.
         members = Table(self.connection, MEMBERS_TABLE)
         self.membership = Membership(me, members, self.io.member_list, self.io.notify_members)
 
@@ -115,7 +117,7 @@ class NodeRuntime:
     async def running(self, node: Node) -> AsyncIterator[None]:
         """A failure of any background task ends the node: it is better restarted than half alive."""
         await self.io.open(node, self.site.bind_host)
-        jobs = [self.connection.keep(), self.membership.follow(), self.membership.beat(), self._remember()]
+        jobs = [self.connection.keep(), self._follow_members(), self.membership.beat(), self._remember()]
         if self.site.role == "scheduler":
             jobs += [self._introduce_without_store(), self.membership.vouch()]
         if self._is_failure_detector():
@@ -130,6 +132,12 @@ class NodeRuntime:
                     task.cancel()
         finally:
             self.io.close()
+
+    async def _follow_members(self) -> None:
+        try:
+            await self.membership.follow()
+        except InputError as error:
+            self.replaced.set_result(str(error))
 
     async def _introduce_without_store(self) -> None:
         """Pods and gates report only to schedulers that they know, and forget one that is down for long."""
