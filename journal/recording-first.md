@@ -47,7 +47,7 @@ each; the new code ran first, and then the old). That buys the bill for replies 
 
 ## What the seeded faults found
 
-`tests/records/test_recorder_faults.py` runs the real code in virtual time, and catches three planted bugs. It found four real ones.
+`tests/records/test_recorder_faults.py` runs the real code in virtual time, and catches three planted bugs. It found five real ones.
 
 - **A pause looked like a stalled disk.** A mark went to the log without waiting over a second for its copy on disk. After a pause
   the timer fired first, so the next run found its disk behind the log, and left a gap.
@@ -56,6 +56,8 @@ each; the new code ran first, and then the old). That buys the bill for replies 
 - **A new run forgot its trio's highest mark.** Its first mark, which claims nothing, replaced the last on disk. The trio then restarted an hour slow,
   without the store, and took stamps behind its own marks. The disk now keeps the highest.
 - **Marks that no disk had** allow the same. So a recorder whose disk fails now sends no marks. That also removed the first bug's timer.
+- **A run that heard of a higher one of its name stopped believing its disk,** though the higher one was only its own predecessor with a fast clock. With another disk lost,
+  that left a gap, in two of 1,000 seeds. It now only waits for both peers.
 
 A live test found one more. A store of one node founds no streams, and a recorder reads the log before it writes. So with `stores = 1` no recorder
 caught up, unless a fact happened to make the right stream. A reader now makes its partition's stream.

@@ -17,6 +17,7 @@ from lanternfall.records.trios import planned_trios
 from tests.records.recorders import LAPTOP, STORE, Fleet, one_region
 
 SEEDS = range(int(os.environ.get("LANTERNFALL_RECORDER_SEEDS", "24")))
+ONCE_FAILED = 15, 39, 53, 59, 98, 442
 FLEETS = LAPTOP, one_region(2, 2), one_region(2, 2), one_region(1, 0)
 TICK_S, TROUBLE_S, CALM_S = 0.1, 60.0, 30.0
 
@@ -153,7 +154,7 @@ class Trial:
         return self.broken
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", sorted({*SEEDS, *ONCE_FAILED}))
 def test_no_saved_fact_is_lost_or_overlooked_and_all_recovers(seed):
     trial = Trial(seed)
     with closing(trial.rig) as rig:

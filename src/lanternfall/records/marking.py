@@ -148,7 +148,9 @@ class Marker:
             is_news |= number > self._numbers[name]
             self._numbers[name] = max(self._numbers[name], number)
         if self._run and self.is_caught_up and self._numbers[self._io.me.name] > self._number:
-            self._start_run()
+            # Another run may be taking stamps under this name. That says nothing against this one's disk.
+            intact_from_ms = self._run.intact_from_ms
+            self._run = replace(self._start_run(), intact_from_ms=intact_from_ms)
         self._vouch_once_known()
         if is_news:
             self.beat()
@@ -234,8 +236,9 @@ class Marker:
         if not run or run.from_ms < FOREVER_MS or self._confirmed[0] != run.started_ms:
             return
         if self._is_known_to_peers() and not any(beat.has_backlog for beat in beats):
-            from_ms = max([self._clock.now_ms(), *(beat.now_ms for beat in beats)]) + _HAND_OVER_MS
-            self._run = replace(run, from_ms=from_ms, intact_from_ms=from_ms)
+            times_ms = [run.started_ms, self._clock.now_ms(), *(beat.now_ms for beat in beats)]
+            from_ms = max(times_ms) + _HAND_OVER_MS
+            self._run = replace(run, from_ms=from_ms, intact_from_ms=min(run.intact_from_ms, from_ms))
 
     def _compare_with_log(self, marks: list[Mark]) -> Mark | None:
         """Notes who is listed and how far they have marked, and returns this recorder's last mark."""
