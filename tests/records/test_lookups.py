@@ -7,9 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.records.facts import Plan, Resumes
+from lanternfall.records.log import Kind
 from lanternfall.records.lookups import Expired
 from lanternfall.records.memory import MemoryLog
-from lanternfall.records.reading import MarkReader
+from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.verdicts import Verdict, append_verdicts
 from lanternfall.runtime.store import StoreAway
 from tests.records.rig import NOON_MS, PLAN, Rig, View, ended, opened, request
@@ -229,3 +230,19 @@ async def test_a_timeline_lists_connections_as_they_began_though_the_client_went
     steps = (await rig.look_up(REF, View([HUNG_UP, left(rank=2), went_back])))["timeline"]
     assert [step["at"] for step in steps] == sorted(step["at"] for step in steps)
     assert steps[-1]["event"] == "completed"
+
+
+async def test_a_read_outlives_a_caller_that_gives_up_but_never_answers_a_later_one(rig):
+    async def trip():
+        await is_open.wait()
+
+    is_open = asyncio.Event()
+    pages = PageCache(MemoryLog(rig.store, trip))
+    await rig.ship(opened(REF))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(pages.read(Kind.FACTS, 0), 0.01)
+    is_open.set()
+    await asyncio.sleep(0.01)
+    assert len(pages.known(Kind.FACTS, 0)) == 1
+    await rig.ship(ended(REF))
+    assert len((await pages.read(Kind.FACTS, 0)).entries) == 2

@@ -18,7 +18,7 @@ from lanternfall.records.verdicts import Verdict, decode_verdicts, due_of, verdi
 from lanternfall.records.views import View
 from lanternfall.runtime.store import StoreAway
 
-_STORE_S = 3.0
+_STORE_S = 6.0
 _RUNNING = {"status": "running", "error": None}
 # A request that is older, and of which nothing is found, is taken to be from before the log began.
 _UNRECORDED_FOR_MS = 47 * 3600 * 1000

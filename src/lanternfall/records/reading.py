@@ -3,32 +3,47 @@
 import asyncio
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from lanternfall.records.log import Entry, History, Kind, Log, Table
 from lanternfall.records.marks import Coverage, decode_mark
 from lanternfall.records.settling import read_checkpoint
+from lanternfall.runtime.store import StoreAway
 
 _MAX_PAGES = 1024
 _MAX_BYTES = 32 * 2**20
+_READ_S = 6.0  # A read is several calls, each of which fails sooner if the store is away.
 _KEEP_S = 60.0  # Since the last use. By size alone, a quiet fleet's memory would grow for hours.
 
 
 class _Refresher:
-    """Lets the callers that wait together share one read, which begins after each of them called."""
+    """Lets the callers that wait together share one read, which begins after each of them called.
+
+    A read outlives a caller that gives up. Otherwise, on a slow store, each would begin again and none would end.
+    """
 
     def __init__(self) -> None:
         self._turn = asyncio.Lock()
-        self._begun = 0
-        self._done = 0
+        self._next: asyncio.Future[bool] | None = None  # The read that has yet to begin.
+        self._reads: set[asyncio.Future[bool]] = set()
 
     async def refresh(self, read: Callable[[], Awaitable[None]]) -> None:
-        too_early = self._begun
+        if not self._next:
+            self._next = asyncio.ensure_future(self._read_in_turn(read))
+            self._reads.add(self._next)
+            self._next.add_done_callback(self._reads.discard)
+        if not await asyncio.shield(self._next):
+            raise StoreAway
+
+    async def _read_in_turn(self, read: Callable[[], Awaitable[None]]) -> bool:
         async with self._turn:
-            if self._done <= too_early:
-                self._begun += 1
-                await read()
-                self._done = self._begun
+            self._next = None
+            with suppress(StoreAway, TimeoutError):
+                async with asyncio.timeout(_READ_S):
+                    await read()
+                return True
+        return False
 
 
 @dataclass

@@ -28,7 +28,7 @@ from lanternfall.runtime.store import StoreAway
 _GATHER_S = 0.002
 _REQUESTS_AT_ONCE = 200
 _SLACK_S = 0.25  # Recorders have this long to answer, on top of the longest round trip.
-_AWAIT_STORE_S = 3.0
+_AWAIT_STORE_S = 6.0
 _RETRY_S = 0.25
 _decode = msgspec.msgpack.Decoder(Fact).decode
 # Reading the log finds all that was saved there directly, up to the present.
