@@ -206,6 +206,20 @@ async def test_a_late_resume_is_served_by_a_pod_if_both_schedulers_that_kept_the
     assert (await far.run(completion(), last_event_id=whole.marks[0][0])).tokens == whole.tokens
 
 
+@pytest.mark.parametrize("asked", "cde")
+async def test_a_reply_that_completes_just_in_time_can_be_fetched_in_a_region_that_is_cut_off(
+    rig, monkeypatch, wide_margins, asked
+):
+    monkeypatch.setattr("lanternfall.api.resume.kept._JUST_IN_TIME_S", 41)
+    first, _ = await rig.start("a"), await rig.start("b")
+    far = {name: await rig.start(name, stepping=True, region=FAR) for name in "cde"}
+    whole = await first.run(completion(), x_deadline_ms="60000")
+    assert sum(keeps(site, whole) for site in far.values()) == 2
+    rig.cut_off = {FAR}
+    set_clock(far[asked], monkeypatch, first.core.last, 0.2)
+    assert (await far[asked].run(completion(), last_event_id=whole.marks[0][0])).tokens == whole.tokens
+
+
 async def test_a_late_resume_of_a_whole_reply_needs_no_pod(rig, monkeypatch, wide_margins):
     first, other = await rig.start("a"), await rig.start("b", stepping=True)
     body, headers = completion(stream=False), {"x_resumable_whole": "1", "x_deadline_ms": "60000"}

@@ -52,6 +52,7 @@ class Outcome:
         self.attempt = token.stem.attempt if token else None
         # Whether the next attempt only makes the same reply again. Otherwise it follows a fault, and branches.
         self.keeps_branch = False
+        self.is_checked = False  # It is held to the records, so it can fail with no fault.
         self.ending: Ending | None = None
         self.is_recorded = False
         self._hit = Hit.FIXED if token else Hit.MEASURED
@@ -214,7 +215,7 @@ class Outcome:
         """
         self.ending = ending
         self.leg = replace(self.leg, reason=reason)
-        if is_after_fault and self.leg.is_latest and not self.keeps_branch:
+        if is_after_fault and self.leg.is_latest and not self.is_checked:
             # Its client has been told of the failure, whatever the old attempt goes on to do.
             self._begin_attempt()
         if self.is_recorded and then:

@@ -394,9 +394,8 @@ class ResponseStream:
             return ""
         tokens = reply[: self.sse_encoder.position * TOKEN_BYTES]
         plan, end = self.outcome.outline, self.source.end_to_keep
-        return self._kept.keep(
-            KeepReply(leg.request.id, tokens, end, plan, leg.attempt or 0, leg.branch or 0, deltas)
-        )
+        kept = KeepReply(leg.request.id, tokens, end, plan, leg.attempt or 0, leg.branch or 0, deltas)
+        return self._kept.keep(kept, self.parsed.request.give_up_s)
 
     def _on_recorded(self) -> None:
         if send_ending := self._send_ending:

@@ -83,9 +83,8 @@ class Stem(NamedTuple):
     def spell(self, request_id: str) -> bytes:
         cached = "" if self.cached_tokens is None else self.cached_tokens
         attempt = "-".join([f"{number:x}" for number in self.attempt or ()])
-        plan = "/".join((f"{self.plan.number:x}", *self.plan[:4])).replace(
-            " ", "_"
-        )  # Clients treat an id as one word.
+        # Clients treat an id as one word.
+        plan = "/".join((f"{self.plan.number:x}", *self.plan[:4])).replace(" ", "_")
         return (
             f"{request_id}.{_EVENT_ID_VERSION}.{self.rank}.{cached}.{self.identity:x}.{attempt}"
             f".{self.dating}{self.token_ms:x}.{self.source_mark}~{self.dialect_mark}.{plan}."

@@ -6,6 +6,9 @@ reply that it has completed, and sends a copy to a second scheduler, its *keeper
 names both. Replies are kept only in memory, since no log may hold one, until their deadlines, and only while there
 is room.
 
+A reply that completes just before its deadline also goes to two schedulers of every region, its *outposts*.
+A resume of it would have no time to find the record and fetch it from afar.
+
 A keeper that restarts is sent its replies again, and a scheduler that drains hands all of its own on. So restarts
 that come one after another lose none.
 
@@ -18,6 +21,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from zlib import crc32
 
 from lanternfall.api.peers import Questions
 from lanternfall.api.resume.ids import allowed_s
@@ -25,6 +29,7 @@ from lanternfall.protocol.node import Member, Node
 from lanternfall.protocol.peers import AskReply, KeepReply, TellReply
 
 _ASK_S = 0.75
+_JUST_IN_TIME_S, _OUTPOSTS = 1.0, 2
 _REVIEW_S = 0.5
 _SWEEP_S = 10.0
 _MAX_KEPT_BYTES, MAX_SHORT_BYTES = 32 * 1024 * 1024, 64 * 1024
@@ -56,11 +61,12 @@ class CompletedReplies:
         self._sweep_at_s = 0.0
         self._members: Mapping[str, Member] | None = None  # The list that `_keeper` was chosen from.
         self._keeper = ""
+        self._by_region: dict[str, list[str]] = {}  # The schedulers' names, in order.
         self._incarnations: dict[str, int] = {}  # Of each holder, when it was last sent or sent us a reply.
         self._questions = Questions(node, TellReply)
         node.handlers |= {KeepReply: self._on_keep, AskReply: self._on_ask}
 
-    def keep(self, reply: KeepReply) -> str:
+    def keep(self, reply: KeepReply, give_up_s: float) -> str:
         """Returns the keeper that was sent a copy, if any."""
         keeper = self._choose_keeper()
         if keeper and (_is_short(reply) or self._is_neighbour(keeper)):
@@ -68,7 +74,18 @@ class CompletedReplies:
         else:
             keeper = ""
         self._on_keep(keeper, reply)
+        if give_up_s - time.monotonic() < _JUST_IN_TIME_S and _is_short(reply):
+            outposts = {
+                name for region in self._by_region for name in self.outposts(reply.request_id, region)
+            }
+            self._node.io.broadcast(sorted(outposts - {keeper, self._node.io.me.name}), reply)
         return keeper
+
+    def outposts(self, request_id: str, region: str) -> list[str]:
+        self._follow_members()
+        names = self._by_region.get(region, [])
+        first = crc32(request_id.encode())
+        return [names[(first + offset) % len(names)] for offset in range(min(len(names), _OUTPOSTS))]
 
     def recall(self, request_id: str) -> KeepReply | None:
         kept = self._kept.get(request_id)
@@ -124,20 +141,26 @@ class CompletedReplies:
             await asyncio.sleep(pause_s)  # For the last to leave.
 
     def _choose_keeper(self) -> str:
-        """Returns the next scheduler by name in this region, or else the nearest."""
-        node, me = self._node, self._node.io.me
-        if node.members is not self._members:
-            self._members = node.members
-
-            def order(peer: Member) -> tuple[float, bool, str]:
-                rtt_s = -1.0 if peer.region == me.region else node.config.fleet.rtt_s(me.region, peer.region)
-                return rtt_s, peer.name < me.name, peer.name
-
-            peers = [
-                each for each in node.members.values() if each.role == "scheduler" and each.name != me.name
-            ]
-            self._keeper = min(peers, key=order).name if peers else ""
+        self._follow_members()
         return self._keeper
+
+    def _follow_members(self) -> None:
+        """The keeper is the next scheduler by name in this region, or else the nearest."""
+        node, me = self._node, self._node.io.me
+        if node.members is self._members:
+            return
+        self._members = node.members
+
+        def order(peer: Member) -> tuple[float, bool, str]:
+            rtt_s = -1.0 if peer.region == me.region else node.config.fleet.rtt_s(me.region, peer.region)
+            return rtt_s, peer.name < me.name, peer.name
+
+        schedulers = [node.members[name] for name in node.names_of("scheduler")]
+        peers = [each for each in schedulers if each.name != me.name]
+        self._keeper = min(peers, key=order).name if peers else ""
+        self._by_region = {}
+        for each in schedulers:
+            self._by_region.setdefault(each.region, []).append(each.name)
 
     def _is_neighbour(self, peer: str) -> bool:
         member = self._node.members.get(peer)

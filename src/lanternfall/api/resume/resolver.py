@@ -105,8 +105,7 @@ class Resolver:
         stream, token = self._stream, self._token
         repeats = engines_repeat_themselves or token.stem.attempt is None
         is_late = not token.end and self._request.give_up_s <= time.monotonic() + _CLOCKS_AGREE_S
-        is_recent = token.stem.dating is not Dating.COMPLETED and self._now_ms() < self._recent_until_ms
-        is_latest = stream.parsed.says_latest and is_recent and not (repeats or is_late)
+        is_latest = self._may_be_latest() and not (repeats or is_late)
         stream.hold()
         stream.accept(Resumes.SAME_REPLY if repeats else Resumes.ANY_REPLY, is_latest=is_latest)
         stream.start(self._run(is_late))
@@ -201,6 +200,7 @@ class Resolver:
 
     async def _follow_records(self, facts: list[Fact]) -> ApiError:
         stream, patient_until_s = self._stream, time.monotonic() + _AWAIT_ENDS_S
+        stream.outcome.is_checked = True
         while True:
             own = stream.outcome.so_far()
             decision = rules.decide(facts, own, self._token, says_latest=stream.parsed.says_latest)
@@ -286,8 +286,11 @@ class Resolver:
         """Finishes a reply that has completed from a scheduler's copy. Returns how else to repeat it, if found."""
         stream, leg = self._stream, self._stream.outcome.leg
         is_same_reply = leg.resumes is Resumes.SAME_REPLY
-        if (is_same_reply or leg.is_latest) and (own := self._services.kept.recall(self._request.id)):
-            self._finish_with(own)
+        if is_same_reply or self._may_be_latest():  # Any completed reply that matches its event will do.
+            if own := self._services.kept.recall(self._request.id):
+                self._finish_with(own)
+            if extends_time and not stream.is_over:
+                stream.start(self._finish_from_outposts())
         if stream.is_over:
             return None
         views, request = self._services.records.views, self._token.signed_id
@@ -316,17 +319,30 @@ class Resolver:
         if reply := await self._services.kept.fetch(self._request.id, holders, fits):
             self._finish_with(reply)
 
+    async def _finish_from_outposts(self) -> None:
+        kept, request_id = self._services.kept, self._request.id
+        outposts = kept.outposts(request_id, self._services.node.io.me.region)
+        if reply := await kept.fetch(request_id, outposts, self._stream.can_finish_from):
+            self._finish_with(reply)
+
     def _finish_with(self, reply: KeepReply) -> None:
         started_s = time.monotonic()
         self._stream.finish_from(reply)
         self._stream.parsed.account.quota.cpu.charge_delivery(started_s)
+        if self._stream.is_over:  # It now waits only for its own record.
+            self._allow(min((self._request.deadline_s - started_s) / 2, _WORLD_TRIP_S))
 
     def _narrow_margin(self) -> None:
         """Gives a reply that has completed more time, since no other scheduler could do better with it."""
-        request, timeout = self._request, self._timeout
+        request = self._request
         request.margin_s = min(LATE_MARGIN_S, request.deadline_s - request.give_up_s)
+        self._allow(self._left_s)
+
+    def _allow(self, seconds: float) -> None:
+        """Puts the timeout off, unless it is at least that far away."""
+        timeout = self._timeout
         if timeout and not timeout.expired() and (at_s := timeout.when()):
-            timeout.reschedule(max(at_s, asyncio.get_running_loop().time() + self._left_s))
+            timeout.reschedule(max(at_s, asyncio.get_running_loop().time() + seconds))
 
     async def _open(self) -> None:
         """Lets tokens flow once the resume is on record. If it fails the stream, that cancels the calling task."""
@@ -383,8 +399,11 @@ class Resolver:
         rtt_ms = max((link.rtt_ms for link in self._services.node.config.fleet.links), default=0)
         return max(_MIN_VIEW_S, _VIEW_TRIPS * rtt_ms / 1000)
 
-    def _now_ms(self) -> int:
-        return self._services.records.clock.now_ms()
+    def _may_be_latest(self) -> bool:
+        is_recent = self._services.records.clock.now_ms() < self._recent_until_ms
+        return (
+            self._stream.parsed.says_latest and is_recent and self._token.stem.dating is not Dating.COMPLETED
+        )
 
     @property
     def _left_s(self) -> float:
