@@ -54,15 +54,19 @@ so the two small tables whose keys can expire are still copied whole.
   that or a lost request was the cause, since the caller waited in silence for either. Both are fixed: the archiver fetches the
   whole purged range, and a caller polls its flush every 2 s.
 - With those fixes, 6 million records went through a live log of 128 MiB while nodes were killed, erased and frozen and
-  archivers killed, eight times in all. Every confirmed message was read back, before and after a backup and a restore. That
-  is one run.
+  archivers killed, eight times in all. Every confirmed message was read back, before and after a backup and a restore. Two
+  runs were made, and both passed.
 
 ## Cost
 
 An archiver takes 2.4 to 2.9 s of CPU for a million records, 19,000 messages and 95 MB, its imports included. The target's
 22,000 requests/s make 44,000 records/s and their verdicts, so about a fifth of a core. We did not tune it further.
 
-It is forked from the store node as the keeper is, and imports pyarrow only when it first writes, a minute after the start.
+It is forked from the store node as the keeper is, and imports pyarrow once its server answers, which takes 0.1 s and 38 MB.
+At first it put that off until its first file, and a test of flat memory rightly saw the step. With that first version, `up`
+on two cores took 7.8, 8.0 and 14.4 s, against 8.3, 8.5 and 11.4 s with no archivers, run alternately. The store's elections
+hide any difference. The three idle archivers cost 0.02 to 0.14 of a core, since each look confirmed every log's leader with a
+write. A look now confirms only a log that it must act on. We did not measure that again.
 
 It is a grandchild of the server, under a parent that only starts it again. The keeper's death ends the server, which is right
 for a guard. But a file that crashed pyarrow would then have taken the node down at every start.
@@ -71,5 +75,6 @@ for a guard. But a file that crashed pyarrow would then have taken the node down
 
 - No real bucket was tried, only a mock of S3, and no archive above 575 MB.
 - No metric shows an archiver's lag or a failing upload. Its log does, and a stopped archive shows as recorders' backlog.
+- `store backup` fetches through one connection, and is paced only by its round trips of 1 MiB.
 - A restore holds the tables in memory.
 - Files are never merged. A quiet store writes one small file a minute for each log that changed.

@@ -49,3 +49,24 @@ disks. They take 0.6 MB together.
   up. The first test failed on the unchanged old reader. A final answer was a prefix of the page, so its timeline depended on
   which scheduler shipped its leftovers first. Answers that had been given are compared in every field, and the others in
   status, usage and pods.
+
+## Checked against the old releases under faults
+
+Each old release served 4,000 streams on the `laptop` fleet, a third of them resumed, while three schedulers, two pods and a
+store node were killed. Every accepted request was looked up, the cluster was killed, and this release was started on its
+directory. One run each:
+
+| Release | Final before | Changed | `unknown` before, and final as `unknown` now | Wrong tenant |
+|---|--:|--:|--:|--:|
+| 0.2.0 | 3,534 | 0 | 311 | 0 |
+| The next | 3,666 | 0 | 0 | 0 |
+
+That first `up` took 43 and 37 s, which includes the store's recovery from `kill -9`.
+
+On a store of one node, 400,000 made-up requests took 34 s and 134 MB, and usage then had each of them once. So a full old log
+of the target fleet, about 75 million requests, would take nearly two hours. It was not tried, and the work is not divided among
+cores.
+
+**A wrong guess:** any gap in an old stream was taken to put all earlier requests in doubt. A restore always leaves one at the
+end, so a cancelled request became `unknown` in a store that had lost nothing. The old watermarks already say what a lost end has
+taken, so only a gap with messages after it counts.

@@ -307,7 +307,7 @@ class Machine:
         access = StoreAccess(setup.layout.stores_from(region), setup.secret, setup.tls)
         migrate = partial(migrations.run_for_up, access.connection, setup.secret, setup.state)
         async with in_a_child(migrate, setup.directory("logs") / "supervisor.stderr") as result:
-            await self._until_ready(result)
+            await self._until_ready(result, or_for="the migration")
             for warning in result.result().decode().splitlines():
                 log.warning(warning)
                 print(f"lanternfall: {warning}", file=sys.stderr, flush=True)
@@ -353,7 +353,7 @@ class Machine:
     def _uptime_s(self) -> float:
         return monotonic() - self._started_s
 
-    async def _until_ready(self, *tasks: asyncio.Task[bytes]) -> None:
+    async def _until_ready(self, *tasks: asyncio.Task[bytes], or_for: str = "an engine") -> None:
         """Stores do not report: the nodes that join through them are the proof."""
         children, logs = self._supervisor.children, self._setup.state / "logs"
         complain_at_s = monotonic() + AWAIT_OTHERS_S
@@ -368,7 +368,7 @@ class Machine:
             if monotonic() > complain_at_s:
                 complain_at_s = math.inf
                 print(
-                    f"Still waiting for most of the store's nodes to be reachable, or for an engine; see {logs}",
+                    f"Still waiting for most of the store's nodes to be reachable, or for {or_for}; see {logs}",
                     file=sys.stderr,
                 )
             await asyncio.sleep(0.02)

@@ -42,6 +42,11 @@ def live_bytes_of(message: Message) -> int:
     return _RECORD_BYTES + len(message.subject) + headers_bytes + len(message.body)
 
 
+def load() -> None:
+    """Loads all of pyarrow that is used here, so that a broken install shows at once and memory then stays flat."""
+    read_messages(encode([Message(1, 0, "subject", b"", b"")], {}))
+
+
 def encode(messages: Sequence[Message], config: dict[str, Any]) -> bytes:
     import pyarrow as pa
     import pyarrow.parquet as pq

@@ -15,7 +15,7 @@ import psutil
 
 from lanternfall.cluster.local.supervisor import die_with
 from lanternfall.cluster.store import disk
-from lanternfall.cluster.store.archive import shelf
+from lanternfall.cluster.store.archive import parquet, shelf
 from lanternfall.cluster.store.archive.archiver import Archiver, Timings
 from lanternfall.cluster.store.archive.index import Archive
 from lanternfall.cluster.store.archive.mirror import Mirror
@@ -87,6 +87,7 @@ async def _run(site: StoreSite) -> None:
     while why := disk.why_unwritable(site.disk):
         log.error("the archiver waits, since %s", why)
         await rest(10 * _RESTART_S)
+    parquet.load()
     shelf.rename_if_present(site.disk, shelf.RESTORED, store_id)
     archive = Archive(site.disk / shelf.FOLDER / store_id)
     options, connection = site.archive, site.local_connection(site.own_address)
