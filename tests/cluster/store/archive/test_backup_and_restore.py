@@ -158,6 +158,22 @@ async def test_bad_input_is_refused_before_anything_is_written(rig, tmp_path):
         assert not seed.is_present(target)
 
 
+async def test_a_damaged_file_is_mended_before_it_is_mirrored(rig, tmp_path):
+    await rig.stop(0)
+    archiver = await rig.start(0, mirror=partial(Mirror, url=str(tmp_path / "mirror")))
+    await Table(rig.connection, "control").put("settings", b"value")
+    await rig.append(5)
+    await archiver.flush()
+    files = rig.archives[0].shelf("log")
+    files.path(files.files[0]).write_bytes(b"rot")
+    with pytest.raises(OSError, match="damaged"):
+        await archiver.make_room()
+    await archiver.flush()
+    await archiver.make_room()
+    result, warnings = merge(tmp_path / "new", tmp_path / "mirror")
+    assert result.count == 5 and not warnings
+
+
 class MockBucket(BaseHTTPRequestHandler):
     """As much of S3 as obstore uses here."""
 

@@ -9,6 +9,7 @@ from collections.abc import Collection
 from lanternfall.cluster.store.archive import parquet
 from lanternfall.cluster.store.archive.index import Archive
 from lanternfall.cluster.store.archive.places import Place, open_place
+from lanternfall.cluster.store.archive.shelf import Span
 
 
 class Mirror:
@@ -29,9 +30,8 @@ class Mirror:
                 name = f"{store_id}/{stream}/{span.name}"
                 place = self._open()
                 if name not in self._there:
-                    content = shelves[stream].path(span).read_bytes()
-                    self._check(name, content)
-                    place.put(name, content)
+                    self._check(stream, span)
+                    place.put(name, shelves[stream].path(span).read_bytes())
                     self._there.add(name)
                 if stream in tables:
                     table_files.add(name)
@@ -47,8 +47,9 @@ class Mirror:
             self._place = place
         return self._place
 
-    def _check(self, name: str, content: bytes) -> None:
+    def _check(self, stream: str, span: Span) -> None:
+        """A damaged file is set aside as it is read, so the next update finds a good copy in its place."""
         try:
-            parquet.read_messages(content)
+            self._archive.read(stream, span)
         except parquet.Unreadable as error:
-            raise OSError(f"{name} is damaged: {error}") from None
+            raise OSError(f"{stream}/{span.name} is damaged: {error}") from None
