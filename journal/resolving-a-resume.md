@@ -36,8 +36,10 @@ The records now make one thing certain: a resume that was served is on record fi
   connections, and the first may complete last. Legs are now ordered by when they opened.
 - **The broadcast of replies that end just in time seemed dispensable.** Without it, 26 of 717 clients that lost an end and resumed 0.3 to 1.1 s before a 3 s deadline timed out (live, on busy cores): they have
   60 to 300 ms, and finding the record and fetching the reply take two round trips. Two copies in each region cost one trip inside it, and do not grow with the number of schedulers.
+  With them, 1 of 336 timed out, whose two schedulers froze just as it completed. The last release had none in one run of the same seed.
 - **A latest leg that fails seemed always to follow a fault, and so to start a branch.** A tenant could arrange for the records to refuse one, which dropped its earlier legs and billed 0 of 124 tokens. A leg
   that has been checked now never branches by failing.
+- **One kept reply for each request seemed enough.** An abandoned attempt that completed later displaced the one that stood. They are kept by attempt.
 - **Any failed latest leg seemed a rival of a completion.** A timeout tells its client that the outcome is open, so it is not one.
 - **A late try seemed to be stopped by the rule on latest legs.** A ported test showed a later try that had failed without `X-Is-Latest`. That now stops a checked resume too.
 

@@ -497,6 +497,15 @@ async def test_a_latest_resume_whose_attempt_has_stopped_does_not_wait_for_a_reg
     assert await settled(rig, east, first, 40) == ("completed", 30, False)
 
 
+async def test_a_rival_that_completes_later_does_not_displace_the_kept_reply_that_stands(rig, east, west):
+    first, resumed = await diverged(rig, east, west)
+    rig.cut_off, event_id = set(), resumed.marks[-1][0]
+    await finish(west, resumed, 40)
+    await finish(east, first, 30)
+    async with asyncio.timeout(10):
+        assert (await east.run(STREAMED, last_event_id=event_id)).tokens == resumed.tokens[7:]
+
+
 async def test_only_tokens_keep_an_id_recent(rig, east):
     first, event_id = await begin(east)
     await hang_up(east, first)

@@ -34,6 +34,7 @@ class KeepReply(Message, tag="KeepReply"):
 class AskReply(Message, tag="AskReply"):
     question: Id
     request_id: Annotated[str, Meta(max_length=64)]
+    attempt: Id | None = None  # By default, whichever was kept last.
 
 
 class TellReply(Message, tag="TellReply"):

@@ -37,6 +37,8 @@ _OVERHEAD_BYTES = 400  # Of the Python objects around a reply's tokens.
 _NEAR_PAUSE_S, _FAR_PAUSE_S = 0.01, 0.05  # After each `MAX_SHORT_BYTES` of replies that are passed on.
 _HAND_OVER_S = 1.0
 
+_Key = tuple[str, int]  # A request and an attempt. On a real engine, two attempts may each complete a reply.
+
 
 @dataclass(slots=True)
 class _Kept:
@@ -56,7 +58,8 @@ def _size_bytes(reply: KeepReply) -> int:
 class CompletedReplies:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._kept: OrderedDict[str, _Kept] = OrderedDict()  # By request.
+        self._kept: OrderedDict[_Key, _Kept] = OrderedDict()
+        self._newest: dict[str, int] = {}  # By request: the attempt that was kept last.
         self._size_bytes = 0
         self._sweep_at_s = 0.0
         self._members: Mapping[str, Member] | None = None  # The list that `_keeper` was chosen from.
@@ -87,22 +90,27 @@ class CompletedReplies:
         first = crc32(request_id.encode())
         return [names[(first + offset) % len(names)] for offset in range(min(len(names), _OUTPOSTS))]
 
-    def recall(self, request_id: str) -> KeepReply | None:
-        kept = self._kept.get(request_id)
+    def recall(self, request_id: str, attempt: int | None = None) -> KeepReply | None:
+        """Returns that attempt's reply, or by default the request's newest."""
+        kept = self._kept.get((request_id, self._newest.get(request_id, 0) if attempt is None else attempt))
         return kept.reply if kept else None
 
     async def fetch(
-        self, request_id: str, holders: Iterable[str], fits: Callable[[KeepReply], bool]
+        self,
+        request_id: str,
+        holders: Iterable[str],
+        fits: Callable[[KeepReply], bool],
+        attempt: int | None = None,
     ) -> KeepReply | None:
         """Returns a reply that fits, from here or from one of those schedulers."""
-        if (own := self.recall(request_id)) and fits(own):
+        if (own := self.recall(request_id, attempt)) and fits(own):
             return own
 
         def is_enough(tell: TellReply) -> bool:
             return tell.reply is not None and fits(tell.reply)
 
         answers = await self._questions.ask(
-            holders, lambda number: AskReply(number, request_id), _ASK_S, is_enough
+            holders, lambda number: AskReply(number, request_id, attempt), _ASK_S, is_enough
         )
         reply = next((tell.reply for tell in answers.values() if is_enough(tell)), None)
         if reply:
@@ -170,22 +178,27 @@ class CompletedReplies:
         kept, now_s = self._kept, time.monotonic()
         if member := self._node.members.get(holder):
             self._incarnations.setdefault(holder, member.incarnation)
-        if earlier := kept.get(reply.request_id):  # On a real engine, the newer may be another reply.
+        key = reply.request_id, reply.attempt
+        if earlier := kept.get(key):
             holder = holder or earlier.holder
-            self._forget(reply.request_id)
-        kept[reply.request_id] = _Kept(reply, now_s + allowed_s(reply.request_id), holder)
+            self._forget(key)
+        kept[key] = _Kept(reply, now_s + allowed_s(reply.request_id), holder)
+        self._newest[reply.request_id] = reply.attempt
         self._size_bytes += _size_bytes(reply)
         if now_s > self._sweep_at_s:
             self._sweep_at_s = now_s + _SWEEP_S
-            for request_id in [name for name, each in kept.items() if each.until_s < now_s]:
-                self._forget(request_id)
+            for expired in [name for name, each in kept.items() if each.until_s < now_s]:
+                self._forget(expired)
         while self._size_bytes > _MAX_KEPT_BYTES:
             self._forget(next(iter(kept)))
 
-    def _forget(self, request_id: str) -> None:
-        self._size_bytes -= _size_bytes(self._kept.pop(request_id).reply)
+    def _forget(self, key: _Key) -> None:
+        self._size_bytes -= _size_bytes(self._kept.pop(key).reply)
+        request_id, attempt = key
+        if self._newest.get(request_id) == attempt:
+            del self._newest[request_id]
 
     def _on_ask(self, sender: str, ask: AskReply) -> None:
-        reply = self.recall(ask.request_id)
+        reply = self.recall(ask.request_id, ask.attempt)
         may_send = reply and (_is_short(reply) or self._is_neighbour(sender))
         self._node.io.send(sender, TellReply(ask.question, reply if may_send else None))

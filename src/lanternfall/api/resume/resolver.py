@@ -316,7 +316,7 @@ class Resolver:
             return is_as_long and resume.is_met_by(reply.tokens) and self._stream.can_finish_from(reply)
 
         holders = completion.scheduler, completion.keeper
-        if reply := await self._services.kept.fetch(self._request.id, holders, fits):
+        if reply := await self._services.kept.fetch(self._request.id, holders, fits, completion.attempt or 0):
             self._finish_with(reply)
 
     async def _finish_from_outposts(self) -> None:
