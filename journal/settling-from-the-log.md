@@ -81,6 +81,8 @@ the 542 compressed bytes a request.
   also reads the nearest replica directly, and none of 100 did.
 - **Look-ups before the verdict are slow on busy cores.** Each is a chain of about ten round trips to the store. With a whole cluster and its clients on three cores, 17,000 look-ups
   took 0.02 s at the median but 4.3 s at p99, and one got `503`. Waiting for a verdict now asks only the nearest replica; that was not measured alone.
+  A later run on a busier machine had 70 `503`s: a caller that gave up after 3 s cancelled the read that others were waiting behind. Shared reads now outlive their callers, and have 6 s.
+  The one run since had none among 17,000, but its p99 was still 5 s.
 - **`--from 20270108` was read as Unix seconds,** and silently gave all of history. Only 0 and ten digits are seconds now.
 - **An outcome could show an earlier plan with the same pods.** Plans are now numbered, and an event id names its plan.
 
