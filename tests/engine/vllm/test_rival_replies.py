@@ -381,3 +381,60 @@ def test_nor_one_that_its_old_disk_lacks():
         assert not client.wrongs
 
     run_in_virtual_time(0, story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A claim names a request, and not an attempt.")
+def test_a_resume_is_not_sent_an_older_attempt_while_the_one_on_record_is_prefilled():
+    async def story(world):
+        client, (one, other, _), engine = slow_client(world, Habit.SILENT), world.schedulers, world.engines[0]
+        for spare in world.engines[1:]:
+            spare.is_dead = True
+        await asyncio.sleep(3)
+        headers = client.headers(None, is_latest=False, tries=0)
+        reading = asyncio.create_task(
+            client.read(world.call(one, "POST /v1/completions", headers, client.body), 0)
+        )
+        await asyncio.sleep(4 * TOKEN_S)
+        world.far_side = {
+            world.pods[0]
+        }  # Its attempt runs on meanwhile, and makes tokens that nobody is sent.
+        world.break_cut_links()
+        await asyncio.sleep(0.6)
+        world.far_side = set()
+        engine.prefill_s = 1.0
+        async with asyncio.timeout(20):
+            while len(engine.calls[-1]["prompt"]) == 1:
+                await asyncio.sleep(0.01)
+        await asyncio.sleep(0.1)
+        reading.cancel()
+        had = list(client.tokens)
+        await read_from(client, other, -1, 0.5, is_latest=False)
+        assert client.tokens == had  # The attempt that it goes on with has made no token yet.
+
+    run_in_virtual_time(0, story)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It gives up on legs that are open on two attempts."
+)
+def test_a_resume_does_not_fail_while_a_connection_that_its_client_left_completes():
+    async def story(world):
+        client, (one, other, third) = slow_client(world, Habit.SILENT), world.schedulers
+        for engine in world.engines:
+            engine.prefill_s = 5.0
+        headers = client.headers(None, is_latest=False, tries=0)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(
+                client.read(world.call(one, "POST /v1/completions", headers, client.body), 0), 0.3
+            )
+        world.kill(one)
+        await asyncio.sleep(1)
+        headers = client.headers(client.events[0], is_latest=False, tries=0)
+        world.call(other, "POST /v1/completions", headers, client.body)  # Nobody reads this one.
+        await asyncio.sleep(1)
+        await read_from(client, third, 0, 30, is_latest=False)
+        await world.restart(one)
+        await last_answer(client)
+        assert not checks.judge(client, Trouble(calm_from_s=1.0, has_lost_facts=True))
+
+    run_in_virtual_time(0, story)

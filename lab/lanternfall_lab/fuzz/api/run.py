@@ -151,11 +151,12 @@ async def _story(report: SeedReport, world: World) -> None:
 async def _settle(world: World, clients: list[Client]) -> None:
     """Waits until each client has a final answer, or should have."""
     until_s = max(client.deadline_s for client in clients) + _SETTLES_WITHIN_S
-    while (
-        waiting := [each for each in clients if each.id and not each.is_final]
-    ) and time.monotonic() < until_s:
+    while True:
+        is_last_try = time.monotonic() >= until_s
+        await asyncio.gather(*(client.look_up() for client in clients if not client.is_final))
+        if is_last_try or all(client.is_final or not client.id for client in clients):
+            return
         await asyncio.sleep(min(4, until_s - time.monotonic()))
-        await asyncio.gather(*(client.look_up() for client in waiting))
 
 
 async def _check_service(world: World, rng: Random) -> list[str]:
