@@ -417,6 +417,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After hundreds of resumes, a client could void its bill or be sent other tokens](bugs/bug-new-merged-connections-hid-their-replies.md)
 - [Without the store, a failure that was already final named no pods](bugs/bug-new-a-failure-lost-its-pods.md)
 - [A late try completed a reply whose client had been told of an error](bugs/bug-new-a-late-try-completed-after-an-error.md) (**partly fixed**)
+- [A resume was sent an older attempt than the one on its record](bugs/bug-new-a-claim-names-no-attempt.md) (**open**)
+- [A resume failed while a connection that its client had left went on to complete](bugs/bug-new-a-resume-gave-up-on-open-legs.md) (**open**)
 - [Two late tries in a partition became the record of a reply that their client never had](bugs/bug-new-two-late-tries.md)
 - [One resume just before the deadline could void a bill](bugs/bug-new-a-hurried-resume-voided-a-bill.md)
 - [A restarted scheduler reused its connection ids](bugs/bug-new-connection-ids-were-reused.md)

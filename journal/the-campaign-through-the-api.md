@@ -26,11 +26,16 @@ been suspended, and then requires a verdict for every request in the log.
 | A delivered token changed | 2 of 12 seeds with only partitions | A checked resume was replayed a kept completion without comparing it with what other connections had been sent |
 | A quarter of all requests were never billed | 3 of 510 seeds | When a child of a `TaskGroup` fails, Python 3.11 leaves its parent marked as cancelled. One outage of the store so ended a partition's settler for good |
 | A client that counted its tries was taken for a late one | Reading a failed seed | Rank was the event's rank plus the count, so going back to an old event could lower it. It is now the greater of the two |
+| A finished reply could not be fetched | 1 of 750 seeds | Kept replies were keyed by request, so an abandoned rival that completed later replaced the one that counted |
 | Every stream without `X-Resumable` crashed | The first run | Its encoder was given no key |
 
 Porting the older tests found two more. A failed reply was continued, because its error did not wait for its record. And a checked
 resume that had seen the last connection still open waited on a dead pod until its deadline. The first fix for that had a race of its
 own, which submitted one request twice and raised in the scheduler. The campaign caught it in 3 of about 800 seeds.
+
+Two faults are still open, and fail about three seeds in a thousand: [a claim names no attempt](bugs/bug-new-a-claim-names-no-attempt.md), and
+[a resume gives up on open legs](bugs/bug-new-a-resume-gave-up-on-open-legs.md). The campaign does not excuse them. The model missed both, because
+its pods always send the attempt that is asked for, and it judges only a latest resume's failure.
 
 ## What it excuses
 
