@@ -220,3 +220,26 @@ The lines of tests and rigs that were changed or removed up to 5707b19 were read
 | `test_unconfirmed_tails.py`: an expected failure is skipped if its fault could not be set up in time | As strict. It can no longer pass, or count as failing, without its fault | By reading |
 | `test_moved_data.py`: disks with doubles, in two streams | As strict. The four old cases remain | Planted: it caught six faults of six |
 | `test_live_bench.py`: the overload lasts 12 s, and not 6 | The old one was wrong. The same shares, but **shedding may start later** | Planted: with half the gain, `test_an_overload_sheds_the_costliest_and_so_serves_more` fails |
+
+## Since 5f4403d7
+
+This is a partial reading, by someone who wrote none of the changes. It covers the rows below, as they were at b32d08e4, and the two checkers up to 66af4de9.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `tools/audit/outcomes.py`: when an outcome may stay `unknown` | Stricter on whose stop counts, which must now be a scheduler that had one of the request's connections. **Looser** in one way: a SIGTERM excuses it if any scheduler or gate had a fault at that time, and not only the one that was stopped | By reading |
+| The same file: a final `unknown` with `usage_in_doubt` is accepted | It follows a changed promise. Nothing bounds such an answer's usage from above, though it should be only what is proven | By reading |
+| The same file: the pods named may be those of any connection that completed | A little looser. They had to be the last plan's | By reading |
+| `tools/audit/streams.py`: only a draining scheduler may answer `503` | Stricter | By reading |
+| `tools/audit/store`: the new log's streams, and a seal with no time in it | As strict. It does not check the `usage` table, and no part of the live audit reads `/v1/usage` | By reading |
+| The campaign's older files | As strict. Only imports and names changed | By reading |
+| `fuzz/api/checks.py`, which is new | Two excuses were added after its first version: a crash that took a reply's last copy or its unsaved end, and any error on real engines once a client was away for over 10 s, **even with no fault**. Its lying client never counted its tries or sent a checked resume, so it missed a way to undo a bill | Run: `test_refused_resumes.py` has that case. After the fix, 1,056 clients that mix those headers at random were billed for all that they received |
+| `test_share.py`: the flood must fill a part of the share less the spare quota | The limit is the same, and the floor is lower by design. **The spare could hide a sender that is over by one quota** | Run: all four storms also stay within the share less the spare, so that can be required |
+| `test_changing_counts.py`: the expected failure for nodes that never meet | As strict. It asserts that those counts would exceed the share, and that `publish` refuses them. Room for a twin is checked by arithmetic only | By reading |
+| `test_membership.py`: the older node of one name runs for 6 s, and not 3, and must now pass | Stricter on the result, but **the case changed**. The old one is back as an expected failure, in `test_close_starts.py` | Run: with 3 s it still fails |
+| `test_following_settings.py`: `up` publishes its file, and added nodes no longer follow the bootstrap config | As strict on keys. Three cases went by design: an added node no longer stops for other timings, only the first machine's file counts, and a changed file needs the store. **The test that an outdated node stops in good order was deleted, and it no longer did** | Live: a node whose name was taken left 14 streams with no end on record. 95ed0982 restored the orderly stop for both causes |
+| `test_machines.py` waits for `/live`, and `test_certificates.py` for service after each restart | As strict. The same assertions | By reading |
+| `test_large_regions.py`: the caches of 35,000 pods must all be followed | Stricter. The old test required the bug | By reading |
+| `test_one_model.py`: the tests of weights that are loaded under a running reply are gone | By design, since such engines are now refused, and that is tested. With `?weights=fixed` nothing is promised or tested about a load | By reading |
+
+**Not read:** every other changed or deleted test, among them all of `tests/api`, the old request log's and the store's. Nor were `fuzz/api/faults.py`, `loop.py`, `machine.py` and `pipes.py`, or the records' models. No bug was planted.
