@@ -1,6 +1,6 @@
 # New: A running node whose clock was ahead evicts its replacement
 
-**Status:** fixed since, as [two nodes of one name](../two-nodes-of-one-name.md) says
+**Status:** partly fixed. [Uptimes now decide](../two-nodes-of-one-name.md), except between starts within 5 s of each other (`tests/runtime/test_close_starts.py`)
 
 **Found by:** an independent tester of the store, by reading
 
