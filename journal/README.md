@@ -128,6 +128,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [the-campaign-through-the-api](the-campaign-through-the-api.md): real API servers and records in virtual time, and the bugs that it found.
 - [modelling-the-records](modelling-the-records.md): four small models of the records, and the holes that they found in its rules.
 - [peak-workload](peak-workload.md): what `peak` is made of, and which parts are assumed.
+- [workloads-for-the-target](workloads-for-the-target.md): mixes that vary by seed, agents and floods, and the scores to beat.
 - [finding-warm-turns](finding-warm-turns.md): scoring warm turns exactly and cheaply, across many load generators.
 - [tuning-the-baselines](tuning-the-baselines.md): showing each published rule at its best.
 - [real-routers-on-our-pods](real-routers-on-our-pods.md): letting other routers drive our pods, fairly.

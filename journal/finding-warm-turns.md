@@ -37,5 +37,5 @@ search of every pair of prompts, on three workloads, with one generator and with
 We expected warm turns to be mostly follow-ups, which are half of `peak`. In fact 83% of its requests are warm (simulated, scale 0.05, load 0.7). A
 short question under a popular system prompt has no whole block of its own, so it warms everything else under that prompt.
 
-On that run, which is `make bench`'s load, every older field equals the last release's, but for the ninth digit of the dollars and the eleventh of
-the lane time.
+On that run, which is `make bench`'s load, every older field equals what it was just before this change. The last release differs from both in
+the ninth digit of the dollars and the eleventh of the lane time.
