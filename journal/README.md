@@ -382,6 +382,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Nothing restarted a store node's monitor](bugs/bug-new-a-dead-monitor-stayed-dead.md)
 - [A store node's monitor turned an orderly stop into a kill](bugs/bug-new-a-monitor-turned-a-stop-into-a-kill.md)
 - [After a restore of the store, a controller that led again forgot another's starts](bugs/bug-new-a-controller-forgot-another-leaders-starts.md)
+- [A scheduler that stops just after losing its trio drops its last ends](bugs/bug-new-a-stop-drops-the-last-ends.md) (**open**)
+- [`up` does not retire the recorders of an earlier fleet](bugs/bug-new-up-retires-no-trio.md) (**open**)
 - [A running node whose clock was ahead evicts its replacement](bugs/bug-new-a-fast-clock-evicts-a-replacement.md) (**partly fixed**)
 - [A restored store listed nodes at their old addresses for good](bugs/bug-new-a-restored-store-lists-earlier-starts.md)
 - [After a restore of the store, a pod was started twice](bugs/bug-new-a-restored-store-starts-a-pod-twice.md) (**partly fixed**)
