@@ -1,6 +1,6 @@
 # A scheduler that stops just after losing its trio drops its last ends
 
-**Status:** open
+**Status:** fixed. Every late batch now goes to the log while no trio is in reach. What follows was written before that.
 
 **Found by:** an independent tester
 

@@ -1,6 +1,6 @@
 # `up` does not retire the recorders of an earlier fleet
 
-**Status:** open
+**Status:** fixed. `up` now tells its schedulers too that every node is starting at once. What follows was written before that.
 
 **Found by:** an independent tester
 

@@ -3,14 +3,12 @@
 import asyncio
 from random import Random
 
-import pytest
 from msgspec.structs import replace
 
 from lanternfall_lab.fuzz.api.clients import Client, Habit
 from lanternfall_lab.fuzz.api.world import STORE, World, fleet_of_engines
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the first late batch goes to the log.")
 def test_replies_that_end_as_the_trio_is_lost_are_billed_after_an_orderly_stop():
     async def story(world):
         stopped = world.schedulers[3]  # It hosts no recorder.

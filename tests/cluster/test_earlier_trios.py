@@ -16,7 +16,6 @@ def trios_of(cluster):
 
 
 @pytest.mark.live
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No scheduler is told that all start at once.")
 def test_up_with_a_smaller_fleet_retires_the_earlier_trio(start_cluster):
     small = replace(small_fleet(1), stores=1)
     first = start_cluster(replace(small, regions=(replace(small.regions[0], schedulers=2),)))

@@ -90,6 +90,7 @@ def test_the_share_holds_through_pauses_failover_and_store_loss(seed, reserved_g
     fleet = two_regions(1, reserved_gbps)
     quotas = LinkQuotas(fleet, fleet.links[0])  # No node runs twice here, so the spare quota stays unused.
     assert reading.peak_bytes_per_s > least_peak * (quotas.fixed_bytes_per_s + quotas.leased_bytes_per_s)
+    assert reading.peak_bytes_per_s <= quotas.fixed_bytes_per_s + quotas.leased_bytes_per_s
     assert reading.peak_bytes_per_s > 0.75 * LinkQuotas(fleet, fleet.links[0]).leased_bytes_per_s
 
 

@@ -204,14 +204,13 @@ class Writer:
 
     def _on_late(self, sent: _Sent) -> None:
         """Stops waiting for the recorders that have not answered, and tries others."""
-        had_trio = self._reach.has_trio
         self._reach.note_silent(name for name in sent.message.holders if name not in sent.takers)
         if self._is_safe(sent):
             self._finish(sent)
             return
         self._release(sent)
         self._widen(sent, self._reach.holders(with_far_copy=True))
-        if had_trio and not self._reach.has_trio:
+        if not self._reach.has_trio:
             self._append_to_log(sent)
         self._io.call_at(self._io.now_s() + _FORGET_AFTER_S, self._forget, sent)
 

@@ -246,10 +246,8 @@ class Supervisor:
 
     def _restart(self, child: Child) -> None:
         setup, spec = self.setup, child.spec
-        if not child.pid and spec.role in ("link", "controller") and len(setup.layout.hosts) == 1:
-            setup = dataclasses.replace(
-                setup, is_founding=True
-            )  # We have just started all of its rivals too.
+        if not child.pid and len(setup.layout.hosts) == 1:  # We have just started every other node too.
+            setup = dataclasses.replace(setup, is_founding=spec.role in ("link", "controller", "scheduler"))
 
         def run(pipe: SupervisorPipe) -> None:
             self._run_node(setup, spec, pipe)
