@@ -13,3 +13,7 @@ record said `completed`, with no doubt, for a reply whose tokens were not the cl
 another, and the two looked like one branch. No token was seen to change, since later resumes are held to each connection's digest.
 
 **A fix** would put the record's attempt number in offers and claims, and have a pod answer only for that attempt.
+
+**What failed.** A smaller fix had the pod forget a stopped, unfinished attempt when a claim came while a new attempt of that request was being prefilled. This bug's
+test then passed. But in two seeds of `test_after_partitions_our_clients_records_are_all_final_and_true`, a record of the shipped client's kind was no longer final. That was not
+traced, and the change was taken back.
