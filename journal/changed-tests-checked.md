@@ -223,7 +223,7 @@ The lines of tests and rigs that were changed or removed up to 5707b19 were read
 
 ## Since 5f4403d7
 
-This is a partial reading, by someone who wrote none of the changes. It covers the rows below, as they were at b32d08e4, and the two checkers up to 66af4de9.
+This is a partial reading, by someone who wrote none of the changes. It covers the rows below, as they were at 65b4b8f3, and the two checkers up to 6e84c2d9.
 
 | Change | Verdict | Evidence |
 |---|---|---|
@@ -237,7 +237,7 @@ This is a partial reading, by someone who wrote none of the changes. It covers t
 | `test_share.py`: the flood must fill a part of the share less the spare quota | The limit is the same, and the floor is lower by design. **The spare could hide a sender that is over by one quota** | Run: all four storms also stay within the share less the spare, so that can be required |
 | `test_changing_counts.py`: the expected failure for nodes that never meet | As strict. It asserts that those counts would exceed the share, and that `publish` refuses them. Room for a twin is checked by arithmetic only | By reading |
 | `test_membership.py`: the older node of one name runs for 6 s, and not 3, and must now pass | Stricter on the result, but **the case changed**. The old one is back as an expected failure, in `test_close_starts.py` | Run: with 3 s it still fails |
-| `test_following_settings.py`: `up` publishes its file, and added nodes no longer follow the bootstrap config | As strict on keys. Three cases went by design: an added node no longer stops for other timings, only the first machine's file counts, and a changed file needs the store. **The test that an outdated node stops in good order was deleted, and it no longer did** | Live: a node whose name was taken left 14 streams with no end on record. 95ed0982 restored the orderly stop for both causes |
+| `test_following_settings.py`: `up` publishes its file, and added nodes no longer follow the bootstrap config | As strict on keys. Three cases went by design: an added node no longer stops for other timings, only the first machine's file counts, and a changed file needs the store. **The test that an outdated node stops in good order was deleted, and it no longer did** | Live: a node whose name was taken left 14 streams with no end on record. d47959e1 restored the orderly stop for both causes |
 | `test_machines.py` waits for `/live`, and `test_certificates.py` for service after each restart | As strict. The same assertions | By reading |
 | `test_large_regions.py`: the caches of 35,000 pods must all be followed | Stricter. The old test required the bug | By reading |
 | `test_one_model.py`: the tests of weights that are loaded under a running reply are gone | By design, since such engines are now refused, and that is tested. With `?weights=fixed` nothing is promised or tested about a load | By reading |
