@@ -20,6 +20,7 @@ _BUSIEST = ("test_rollout.py", "test_audit.py")
 _LONGEST = (
     "test_rollout.py",
     "test_audit.py",
+    "test_frozen_state.py",
     "test_last_copies.py",
     "test_empty_logs.py",
     "test_store.py",
@@ -61,6 +62,11 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
     for item in items:
         if fixture := next((name for name in _SHARED if name in item.fixturenames), None):
             item.add_marker(pytest.mark.xdist_group(fixture))
+        elif (
+            item.path.name == "test_frozen_state.py"
+        ):  # Copies of one state have one secret and one set of ports.
+            name = item.callspec.params["name"]
+            item.add_marker(pytest.mark.xdist_group("bare" if "bare" in name else name))
         elif item.path.name in _BUSIEST and item.get_closest_marker("live"):
             item.add_marker(pytest.mark.xdist_group("busiest"))
     items.sort(key=turn)

@@ -1,6 +1,6 @@
 # New: A resume was sent an older attempt than the one on its record
 
-**Status:** open
+**Status:** fixed in the case that was found
 
 **Found by:** [the campaign through the API](../the-campaign-through-the-api.md), in one of about 2,000 seeds
 
@@ -12,8 +12,8 @@ record said `completed`, with no doubt, for a reply whose tokens were not the cl
 **Cause.** A claim names the request. Pods do not know the attempt numbers that records use, so the resume recorded one attempt and sent
 another, and the two looked like one branch. No token was seen to change, since later resumes are held to each connection's digest.
 
-**A fix** would put the record's attempt number in offers and claims, and have a pod answer only for that attempt.
+**Fix.** When a claim comes while a new attempt of its request is being prefilled, the pod forgets the stopped, unfinished attempt. The resume then asks again.
 
-**What failed.** A smaller fix had the pod forget a stopped, unfinished attempt when a claim came while a new attempt of that request was being prefilled. This bug's
-test then passed. But in two seeds of `test_after_partitions_our_clients_records_are_all_final_and_true`, a record of the shipped client's kind was no longer final. That was not
-traced, and the change was taken back.
+**What is left.** Pods still do not know the records' attempt numbers. Putting those in offers and claims would rule out the whole kind, and has not been done. We know of no other case.
+
+**Our wrong guess.** We first blamed this fix for two failed seeds, and took it back. They came from [another change](bug-new-a-stop-drops-the-last-ends.md).

@@ -11,3 +11,10 @@
 **A fix that was tried.** Appending every late batch while there is no trio makes the test pass. No other test was run with it.
 
 **Test.** `tests/api/test_last_facts.py` is expected to fail.
+
+**What failed.** The first fix sent every late batch to the log, also one that had gone there already. That doubled the appends of a scheduler with no trio, so each batch now goes once.
+The extra appends also moved the seeded runs of `test_after_partitions_our_clients_records_are_all_final_and_true`, and seeds 2 and 11 then failed. The narrower fix hides what those runs showed, so it stands here:
+
+- In seed 11 a reply that was accepted late had the right usage, and was not yet final at the test's last look-up.
+- In seed 2 a client that counts its tries received 80 tokens. A connection that it had left completed with 72, and the record had that length, with `usage_in_doubt`. So
+  [a record with a rival's usage](bug-new-two-completions-of-one-reply.md) can befall the shipped client too, after a partition. It is flagged, and was not traced.

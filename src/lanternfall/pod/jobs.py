@@ -8,6 +8,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from lanternfall.config.models import Recovery
 from lanternfall.pod.admission import Admission, InFlightPrefixes, grant_fits, is_well_formed
 from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.kv_transfer import KvSender
@@ -445,8 +446,21 @@ class Jobs:
             self._streams.cancel(cancel.attempt)
 
     def on_attach(self, scheduler: str, attach: Attach) -> None:
-        if attach.attempt not in self.by_attempt:  # Otherwise it has no tokens yet, but is not gone.
-            self._streams.attach(scheduler, attach)
+        if attach.attempt in self.by_attempt:  # It has no tokens yet, but is not gone.
+            return
+        buffer = self._streams.replay_buffer
+        if attach.claim and buffer.has_unfinished(attach.request_id) and self._begins_anew(attach.request_id):
+            # The records name the new attempt, whose tokens may differ from those that the stopped one left.
+            buffer.forget(attach.request_id)
+        self._streams.attach(scheduler, attach)
+
+    def _begins_anew(self, request_id: str) -> bool:
+        """Whether an attempt that may make another reply to that request is here, and is not yet decoding."""
+        replies = (job.offer.reply for job in self.by_attempt.values())
+        return any(
+            reply and reply.request_id == request_id and reply.recovery is Recovery.REGENERATE
+            for reply in replies
+        )
 
     def _fail(self, job: Job, decline_reason: DeclineReason, blame: str | None = None) -> None:
         if job.phase is not Phase.CLOSED:

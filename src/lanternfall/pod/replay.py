@@ -53,11 +53,17 @@ class ReplayBuffer:
         self.replies.pop(request_id, None)
         self.replies[request_id] = now_s + REPLAY_BUFFER_S, tokens, end
 
+    def has_unfinished(self, request_id: str) -> bool:
+        return request_id in self.replies and self.replies[request_id][2] == GOES_ON
+
+    def forget(self, request_id: str) -> None:
+        del self.replies[request_id]
+        self._deltas.pop(request_id, None)
+        self.hit_tokens.pop(request_id, None)
+
     def expire(self, now_s: float) -> None:
         while self.replies and next(iter(self.replies.values()))[0] < now_s:
-            request_id, _ = self.replies.popitem(last=False)
-            self._deltas.pop(request_id, None)
-            self.hit_tokens.pop(request_id, None)
+            self.forget(next(iter(self.replies)))
         while self._not_begun and next(iter(self._not_begun.values())) < now_s:
             self._not_begun.popitem(last=False)
 

@@ -55,6 +55,7 @@ class _Sent:
     saves: list[_Save] = field(default_factory=list)
     takers: dict[str, FactsSaved] = field(default_factory=dict)  # Each recorder that has it, and its answer.
     is_saved: bool = False
+    went_to_log: bool = False  # It has been sent straight to the store.
     has_left_region: bool = False
 
     def has_quorum(self, trio: str) -> bool:
@@ -210,7 +211,7 @@ class Writer:
             return
         self._release(sent)
         self._widen(sent, self._reach.holders(with_far_copy=True))
-        if not self._reach.has_trio:
+        if not (self._reach.has_trio or sent.went_to_log):
             self._append_to_log(sent)
         self._io.call_at(self._io.now_s() + _FORGET_AFTER_S, self._forget, sent)
 
@@ -262,6 +263,7 @@ class Writer:
         self._io.call_at(self._io.now_s() + _FORGET_AFTER_S, self._forget, sent)
 
     def _append_to_log(self, sent: _Sent) -> None:
+        sent.went_to_log = True
         task = asyncio.ensure_future(self._save_in_log(sent))
         self._appends.add(task)
         task.add_done_callback(self._appends.discard)

@@ -383,7 +383,6 @@ def test_nor_one_that_its_old_disk_lacks():
     run_in_virtual_time(0, story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A claim names a request, and not an attempt.")
 def test_a_resume_is_not_sent_an_older_attempt_while_the_one_on_record_is_prefilled():
     async def story(world):
         client, (one, other, _), engine = slow_client(world, Habit.SILENT), world.schedulers, world.engines[0]
