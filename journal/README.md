@@ -124,6 +124,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 
 ## Measuring and checking
 
+- [the-new-records-under-faults](the-new-records-under-faults.md): what 16 live scenarios found.
 - [cpu-across-releases](cpu-across-releases.md): what `make bench` cost in earlier releases.
 - [resolving-a-resume](resolving-a-resume.md): one resolver on the records in place of asking every scheduler, and a reply as a pipeline.
 - [the-campaign-through-the-api](the-campaign-through-the-api.md): real API servers and records in virtual time, and the bugs that it found.
