@@ -197,6 +197,15 @@ async def test_a_store_that_has_lost_a_revocation_is_given_it_again(backup, tmp_
     assert not node.takes("leaked") and not newcomer.takes("leaked")
 
 
+async def test_settings_that_came_without_the_store_are_stored_at_the_next_poll(tmp_path):
+    node = Follower(tmp_path, table := FakeTable(settings(2, "first", "leaked"), 5))
+    await node.settings.catch_up()
+    node.settings.hear(handed := settings(3, "first"))
+    await node.settings.hear_peers_out()
+    await node.settings.catch_up()
+    assert table.entry.value == handed
+
+
 def test_a_node_keeps_its_copy_of_the_fleet_if_the_store_has_an_older_one(tmp_path, monkeypatch):
     def fetch(stored_serial, secret=SECRET):
         async def read(*_):

@@ -178,6 +178,7 @@ async def test_a_disk_of_an_earlier_store_keeps_all_that_it_has_where_a_peer_lac
             store.erase(node)
     await store.append(range(4, 8))
     store.until_all_hold(range(4, 8))
+    eventually(lambda: stored_at(store.disks[0], "control"))  # A restore needs it, and nodes write it again.
     with store.stopped(signal.SIGKILL, 0, 1, 2):
         empty(store.disks[1]) if lacks == "a log" else store.erase(1)
         restore(store, 2, tmp_path / "earlier")

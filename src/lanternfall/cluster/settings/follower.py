@@ -257,6 +257,8 @@ class SettingsFollower:
                     self._content = content if newest is settings else msgspec.msgpack.encode(newest)
                     self._checksum = zlib.crc32(self._content)
                     self._has_changed.set()
+                    if not is_stored:  # The store may lack these, so the next poll reads what it has.
+                        self._seen_revision = 0
                 self._stored = self._stored and newest
                 self._followed = newest if newest.history else newer_of(self._followed or settings, settings)
         except (msgspec.DecodeError, InputError) as error:
