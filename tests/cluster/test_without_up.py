@@ -197,7 +197,9 @@ def test_a_region_is_added_and_the_first_is_drained_without_losing_a_stream(bare
 
 
 @pytest.mark.parametrize("cause", ["its name is taken", "another model"])
-def test_a_scheduler_that_may_not_run_on_gives_its_streams_an_ending_and_records_it(bare, cause):
+def test_a_scheduler_that_may_not_run_on_gives_its_streams_an_ending_and_records_it(tmp_path, request, cause):
+    bare = BareCluster(tmp_path)
+    request.addfinalizer(bare.close)
     fleet, name = replace(small_fleet(1), stores=1, controllers=0), "us-east-scheduler-0"
     bare.publish(fleet)
     bare.node("scheduler", name, "us-east")
