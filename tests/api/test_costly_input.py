@@ -10,7 +10,7 @@ import pytest
 from lanternfall.api.dialects.openai import read_options
 from lanternfall.api.errors import ApiError
 from lanternfall.api.server import LoopSaturation
-from lanternfall.api.tenants.quotas import CpuBudget
+from lanternfall.api.tenants.cpu import CpuBudget
 from lanternfall.runtime.process import return_free_memory
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.api.test_quotas import exhaust, head, is_served, status

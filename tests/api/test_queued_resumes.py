@@ -9,7 +9,7 @@ import pytest
 
 from lanternfall.api.errors import ApiError
 from lanternfall.api.prompt import workers as task_pool
-from lanternfall.api.tenants.quotas import CpuBudget
+from lanternfall.api.tenants.cpu import CpuBudget
 from tests.api.rig import completion, eventually
 from tests.api.test_quotas import LARGE, exhaust, head
 from tests.api.test_quotas import send as send

@@ -14,8 +14,9 @@ import pytest
 from lanternfall.api.http import connection as http
 from lanternfall.api.prompt.workers import INLINE_BODY_BYTES
 from lanternfall.api.reply import delivery as streams
+from lanternfall.api.tenants import cpu
 from lanternfall.api.tenants import quotas as tenants
-from lanternfall.api.tenants.quotas import CpuBudget
+from lanternfall.api.tenants.cpu import CpuBudget, CpuPeers
 from lanternfall.cluster.local.up import tls_from
 from lanternfall.runtime.tls import Acceptor
 from tests.api.rig import completion, eventually, expected
@@ -253,9 +254,9 @@ async def test_a_resume_for_which_there_is_no_room_hears_its_ending_in_the_end(r
 
 async def test_backlogged_tenants_divide_the_cpu_by_weight(monkeypatch):
     now_s, done = [0.0], {1: 0, 3: 0}
-    monkeypatch.setattr(tenants, "time", type("Clock", (), {"monotonic": lambda: now_s[0]}))
+    monkeypatch.setattr(cpu, "time", type("Clock", (), {"monotonic": lambda: now_s[0]}))
     monkeypatch.setattr(CpuBudget, "_sleep", lambda self: None)
-    peers = set()
+    peers = CpuPeers()
     budgets = {weight: CpuBudget(0.5, weight, peers) for weight in done}
 
     def work(weight):

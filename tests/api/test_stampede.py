@@ -11,7 +11,8 @@ import pytest
 import uvloop
 
 from lanternfall.api.tenants import quotas as tenants
-from lanternfall.api.tenants.quotas import TENANTS_CPU_SHARE, CpuBudget
+from lanternfall.api.tenants.cpu import CpuBudget
+from lanternfall.api.tenants.quotas import TENANTS_CPU_SHARE
 from lanternfall.client import AsyncPools, AsyncResumingTransport, ClientTimeouts
 from lanternfall.client.endpoints import MAX_RESUMES_IN_FLIGHT, Endpoints
 from lanternfall.runtime.tls import listen

@@ -27,7 +27,8 @@ from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, 
 
 from lanternfall.api.http.connection import MAX_HEAD_BYTES, drop, limit_buffers
 from lanternfall.api.http.orphans import Orphans
-from lanternfall.api.tenants.quotas import PROBES_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE, CpuBudget
+from lanternfall.api.tenants.cpu import CpuBudget
+from lanternfall.api.tenants.quotas import PROBES_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE
 from lanternfall.cluster.local.layout import Setup
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.inlet import read_at_s

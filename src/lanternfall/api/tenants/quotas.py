@@ -5,16 +5,16 @@ the request makes the scheduler hold or do is charged to that tenant's `Quota`.
 """
 
 import asyncio
-import time
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from hashlib import sha256
-from math import exp, inf
+from math import inf
 
 from msgspec import Struct
 
 from lanternfall.api.errors import ApiError
+from lanternfall.api.tenants.cpu import CpuBudget, CpuPeers
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.tenants import Tenant
 
@@ -28,14 +28,6 @@ MAX_LOOKUPS = 2048
 MAX_RENDERS = 16
 # Shares of the event loop's time. What is left over is for the scheduler's own work, and for other tenants.
 TENANTS_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE, PROBES_CPU_SHARE, OPERATOR_CPU_SHARE = 0.5, 0.05, 0.05, 0.25
-_BURST_S = 0.05  # Of CPU time, which a caller that has been quiet may use at once.
-_MAX_DELIVERY_DEBT_S, _MAX_DELIVERY_CHARGE_S = 0.25, 0.005
-_MAX_CHARGE_S = (
-    0.1  # Work that only seems to take longer was interrupted: the process was paused or preempted.
-)
-# Of waiting. Some work cannot be made to wait, and a flood of it must not be paid for long after it has ended.
-_MAX_DEBT_S = 10.0
-_RECENT_S = 1.0
 
 
 @dataclass(slots=True)
@@ -59,95 +51,6 @@ class PoolUsage:
     def add(self, amount: int) -> None:
         self.held += amount
         self.pool.used += amount
-
-
-class CpuBudget:
-    """A token bucket of CPU time. Work is charged when it is done, and the next waits until that is paid off."""
-
-    def __init__(self, share: float, weight: float = 1.0, peers: set["CpuBudget"] | None = None) -> None:
-        """Budgets with the same `peers` divide `share` by weight, among those that have work waiting."""
-        self.waiting: dict[Callable[[], None], None] = {}  # In order of arrival.
-        self._share, self._weight = share, weight
-        self._backlogged = set() if peers is None else peers
-        self._credit_s = self._delivery_credit_s = _BURST_S
-        self._updated_s = time.monotonic()
-        self._recent_s = 0.0  # What has been charged, fading with age.
-
-    @property
-    def share(self) -> float:
-        if not self._backlogged:
-            return self._share
-        others = sum([budget._weight for budget in self._backlogged if budget is not self])
-        return self._share * self._weight / (self._weight + others)
-
-    def set_share(self, share: float, weight: float) -> None:
-        self._share, self._weight = share, weight
-
-    def is_free(self, now_s: float) -> bool:
-        """Whether new work may run at once."""
-        return not self.waiting and (self._min_credit_s > 0 or self._refill(now_s) > 0)
-
-    def recent_use(self, now_s: float) -> float:
-        """The share of a core that it has had in about the last second."""
-        self._refill(now_s)
-        return self._recent_s / _RECENT_S
-
-    def charge(self, started_s: float, unmeasured_s: float = 0.0, *, cpu_s: float = 0.0) -> None:
-        """For work from then until now, and for what it costs the kernel or a later turn of the loop.
-
-        Work that its caller can make long must also give `cpu_s`, the thread's own time for it.
-        """
-        self._refill(started_s)
-        used_s = max(min(time.monotonic() - started_s, _MAX_CHARGE_S), cpu_s) + unmeasured_s
-        self._credit_s = max(
-            self._credit_s - used_s, min(-self._share * _MAX_DEBT_S, -used_s, self._credit_s)
-        )
-        self._recent_s += used_s
-
-    def charge_delivery(self, started_s: float) -> None:
-        """Running streams cannot wait, so their CPU time delays new work instead, by a bounded debt."""
-        self._refill(started_s)
-        used_s = min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
-        self._recent_s += used_s
-        if self._delivery_credit_s > -_MAX_DELIVERY_DEBT_S:
-            self._delivery_credit_s -= used_s
-
-    def wait(self, take_turn: Callable[[], None]) -> None:
-        """Calls `take_turn` once there is credit, unless it has been taken out of `waiting` by then."""
-        self.waiting[take_turn] = None
-        if self not in self._backlogged:
-            self._backlogged.add(self)
-            self._sleep()
-
-    @property
-    def _min_credit_s(self) -> float:
-        return min(self._credit_s, self._delivery_credit_s)
-
-    def _refill(self, now_s: float) -> float:
-        if (elapsed_s := now_s - self._updated_s) > 0:
-            self._credit_s = min(self._credit_s + elapsed_s * self.share, _BURST_S)
-            self._delivery_credit_s = min(self._delivery_credit_s + elapsed_s * self._share, _BURST_S)
-            self._recent_s *= exp(-elapsed_s / _RECENT_S)
-            self._updated_s = now_s
-        return self._min_credit_s
-
-    def _sleep(self) -> None:
-        # The share may grow meanwhile, so no sleep is long.
-        wait_s = min(max(-self._refill(time.monotonic()) / self.share, 0.001), 0.1)
-        asyncio.get_running_loop().call_later(wait_s, self._give_turns)
-
-    def _give_turns(self) -> None:
-        self._refill(time.monotonic())
-        try:
-            while self.waiting and self._min_credit_s > 0:
-                take_turn = next(iter(self.waiting))
-                del self.waiting[take_turn]
-                take_turn()
-        finally:
-            if self.waiting:
-                self._sleep()
-            else:
-                self._backlogged.discard(self)
 
 
 @dataclass(slots=True, eq=False)
@@ -188,7 +91,7 @@ class Quotas:
         self.buffered_bytes = Pool(MAX_BUFFERED_BYTES)
         self.prompt_bytes, self._lookups = Pool(MAX_PROMPT_BYTES), Pool(MAX_LOOKUPS)
         self.unread_bytes, self.head_bytes = Pool(MAX_UNREAD_BYTES), Pool(MAX_HEADS_BYTES)
-        self._peers: set[CpuBudget] = set()
+        self._peers = CpuPeers()
         self.of_tenant: dict[str, Quota] = {}
         self.set_tenants(tenants)
         self.unauthenticated = _unshared_quota(UNAUTHENTICATED_CPU_SHARE, MAX_UNAUTHENTICATED_BYTES)

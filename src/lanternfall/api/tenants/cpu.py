@@ -1,0 +1,121 @@
+"""Divides the event loop's time between callers."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from math import exp
+
+_BURST_S = 0.05  # Of CPU time, which a caller that has been quiet may use at once.
+_MAX_DELIVERY_DEBT_S, _MAX_DELIVERY_CHARGE_S = 0.25, 0.005
+_MAX_CHARGE_S = (
+    0.1  # Work that only seems to take longer was interrupted: the process was paused or preempted.
+)
+# Of waiting. Some work cannot be made to wait, and a flood of it must not be paid for long after it has ended.
+_MAX_DEBT_S = 10.0
+_RECENT_S = 1.0
+
+
+class CpuPeers:
+    """The budgets that divide one share between them. Only those with work waiting count."""
+
+    def __init__(self) -> None:
+        self.waiting_weight = 0.0
+        self._waiting = 0
+
+    def join(self, weight: float) -> None:
+        self._waiting += 1
+        self.waiting_weight += weight
+
+    def leave(self, weight: float) -> None:
+        self._waiting -= 1
+        self.waiting_weight = self.waiting_weight - weight if self._waiting else 0.0
+
+
+class CpuBudget:
+    """A token bucket of CPU time. Work is charged when it is done, and the next waits until that is paid off."""
+
+    def __init__(self, share: float, weight: float = 1.0, peers: CpuPeers | None = None) -> None:
+        """Budgets with the same `peers` divide `share` by weight, among those that have work waiting."""
+        self.waiting: dict[Callable[[], None], None] = {}  # In order of arrival.
+        self._share, self._weight = share, weight
+        self._peers = peers or CpuPeers()
+        self._waiting_weight = 0.0  # What it has added to its peers' sum. Zero unless a turn is due.
+        self._credit_s = self._delivery_credit_s = _BURST_S
+        self._updated_s = time.monotonic()
+        self._recent_s = 0.0  # What has been charged, fading with age.
+
+    @property
+    def share(self) -> float:
+        others = max(self._peers.waiting_weight - self._waiting_weight, 0.0)
+        return self._share * self._weight / (self._weight + others)
+
+    def set_share(self, share: float, weight: float) -> None:
+        self._share, self._weight = share, weight
+
+    def is_free(self, now_s: float) -> bool:
+        """Whether new work may run at once."""
+        return not self.waiting and (self._min_credit_s > 0 or self._refill(now_s) > 0)
+
+    def recent_use(self, now_s: float) -> float:
+        """The share of a core that it has had in about the last second."""
+        self._refill(now_s)
+        return self._recent_s / _RECENT_S
+
+    def charge(self, started_s: float, unmeasured_s: float = 0.0, *, cpu_s: float = 0.0) -> None:
+        """For work from then until now, and for what it costs the kernel or a later turn of the loop.
+
+        Work that its caller can make long must also give `cpu_s`, the thread's own time for it.
+        """
+        self._refill(started_s)
+        used_s = max(min(time.monotonic() - started_s, _MAX_CHARGE_S), cpu_s) + unmeasured_s
+        self._credit_s = max(
+            self._credit_s - used_s, min(-self._share * _MAX_DEBT_S, -used_s, self._credit_s)
+        )
+        self._recent_s += used_s
+
+    def charge_delivery(self, started_s: float) -> None:
+        """Running streams cannot wait, so their CPU time delays new work instead, by a bounded debt."""
+        self._refill(started_s)
+        used_s = min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
+        self._recent_s += used_s
+        if self._delivery_credit_s > -_MAX_DELIVERY_DEBT_S:
+            self._delivery_credit_s -= used_s
+
+    def wait(self, take_turn: Callable[[], None]) -> None:
+        """Calls `take_turn` once there is credit, unless it has been taken out of `waiting` by then."""
+        self.waiting[take_turn] = None
+        if not self._waiting_weight:
+            self._waiting_weight = self._weight
+            self._peers.join(self._weight)
+            self._sleep()
+
+    @property
+    def _min_credit_s(self) -> float:
+        return min(self._credit_s, self._delivery_credit_s)
+
+    def _refill(self, now_s: float) -> float:
+        if (elapsed_s := now_s - self._updated_s) > 0:
+            self._credit_s = min(self._credit_s + elapsed_s * self.share, _BURST_S)
+            self._delivery_credit_s = min(self._delivery_credit_s + elapsed_s * self._share, _BURST_S)
+            self._recent_s *= exp(-elapsed_s / _RECENT_S)
+            self._updated_s = now_s
+        return self._min_credit_s
+
+    def _sleep(self) -> None:
+        # The share may grow meanwhile, so no sleep is long.
+        wait_s = min(max(-self._refill(time.monotonic()) / self.share, 0.001), 0.1)
+        asyncio.get_running_loop().call_later(wait_s, self._give_turns)
+
+    def _give_turns(self) -> None:
+        self._refill(time.monotonic())
+        try:
+            while self.waiting and self._min_credit_s > 0:
+                take_turn = next(iter(self.waiting))
+                del self.waiting[take_turn]
+                take_turn()
+        finally:
+            if self.waiting:
+                self._sleep()
+            else:
+                self._peers.leave(self._waiting_weight)
+                self._waiting_weight = 0.0
