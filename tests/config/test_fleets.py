@@ -92,8 +92,9 @@ def test_scaling_shrinks_pods_and_schedulers_but_not_links():
 def test_servers_are_the_same_gpus_as_racks_at_every_scale(scale, tier):
     racks, servers = load_fleet(f"lanternfall{tier}", scale), load_fleet(f"servers{tier}", scale)
     rack, server = racks.default_profile, servers.default_profile
-    assert [(18 * region.pods, region.schedulers) for region in racks.regions] == [
-        (region.decode_pods + region.prefill_pods, region.schedulers) for region in servers.regions
+    assert [18 * r.pods for r in racks.regions] == [r.decode_pods for r in servers.regions]
+    assert [r.schedulers for r in servers.regions] == [
+        40 if scale == 1 else r.schedulers for r in racks.regions
     ]
     assert (servers.links, servers.scale) == (racks.links, scale)
     assert (server.lanes, server.memory_bytes, server.fabric_bytes_per_s) == (1, 516e9, 100e9)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from random import Random
 
+from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, Role
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host
@@ -31,7 +32,7 @@ class VirtualCluster:
     def add(self, name: str, role: Role, region: str, build: Build) -> Host:
         """Makes a node, or a new incarnation of one. It starts once it can reach the store."""
         self._incarnations += 1
-        me = Member(name, role, region, self._incarnations)
+        me = Member(name, role, region, self._incarnations, cell=cell_of(self.config.fleet, region, name))
         rng = Random(self.rng.getrandbits(64))
         host = self.hosts[name] = self._host_kind(me, self.clock, self.network.send, rng)
         host.store = StoreClient(self.store, host)

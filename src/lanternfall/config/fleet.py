@@ -22,6 +22,7 @@ from lanternfall.config.tenants import Tenant
 BYTES_PER_S_PER_GBPS = 125_000_000
 DEFAULT_PROFILE = "default"
 STORE_COUNTS = (1, 3, 5)  # Odd, for a majority. Each node has everything, and NATS keeps at most five copies.
+MIN_CELL_SCHEDULERS = 2  # So that the loss of one leaves no cell without any.
 _REAL_ENGINES_ADMISSION_WAIT_S = 60.0
 _Sha256 = Annotated[str, Meta(pattern="^([0-9a-f]{64})?$")]
 
@@ -137,6 +138,8 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     stores: Count = 3
     store_regions: tuple[Name, ...] = ()  # One for each store node. By default, the first regions in turn.
     controllers: Size = 2
+    # A region has a cell for each this many pods, if it has the schedulers for them. See docs/cells.md.
+    cell_pods: PositiveSize = 144
     boot_s: Delay = 120.0
     role_change_s: Delay = 10.0
     objectives: Objectives = Objectives()
@@ -211,6 +214,12 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
         place = self.region_named[region]
         return self.profiles[place.prefill_profile if role == "prefill" else place.decode_profile]
 
+    def cells_in(self, region: str) -> int:
+        """Counts a region's cells. They grow with it, to about twice their size at its quota."""
+        place = self.region_named[region]
+        by_pods = max(place.pods, place.quota_pods // 2) // self.cell_pods
+        return max(min(by_pods, place.schedulers // MIN_CELL_SCHEDULERS), 1)
+
     def delay_s(self, source: str, target: str) -> float:
         return 0.0 if source == target else self.link_between[source, target].delay_s
 
@@ -221,11 +230,11 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
         """More or fewer pods and schedulers, on the same links."""
         if factor == 1:
             return self
-        regions = tuple(_scale_region(region, factor) for region in self.regions)
+        regions = tuple(_scale_region(region, factor, self.cells_in(region.name)) for region in self.regions)
         return replace(self, regions=regions, scale=self.scale * factor)
 
 
-def _scale_region(region: Region, factor: float) -> Region:
+def _scale_region(region: Region, factor: float, cells: int) -> Region:
     def scale(pods: int) -> int:
         return max(round(pods * factor), 1) if pods else 0
 
@@ -235,8 +244,8 @@ def _scale_region(region: Region, factor: float) -> Region:
         region,
         prefill_pods=pods - decode_pods,
         decode_pods=decode_pods,
-        # A square root, so that a small fleet still has a replica to resume at.
-        schedulers=math.ceil(region.schedulers * math.sqrt(factor)),
+        # In proportion down to one cell. Below that by a square root, which leaves a replica to resume at.
+        schedulers=math.ceil(region.schedulers * max(factor, math.sqrt(factor / cells)) - 1e-9),
         min_prefill_pods=min(scale(region.min_prefill_pods), pods - decode_pods),
         min_decode_pods=min(scale(region.min_decode_pods), decode_pods),
         max_pods=region.max_pods and max(scale(region.max_pods), pods),

@@ -3,7 +3,7 @@
 A mistake in a fleet file is refused when the file is read, with the name of the key that is wrong, so the rest of
 the code can trust any `Fleet` that it is given. The built-in fleets are the files in `fleets/`, and variants
 that run the `lanternfall` fleet's GPUs in another way. A variant is derived after scaling, so it has exactly the
-same GPUs, links and schedulers at every scale.
+same GPUs and links at every scale.
 """
 
 import os
@@ -32,6 +32,7 @@ BASE = "lanternfall"
 _SERVER_FABRIC_BYTES_PER_S = 100e9
 # In a region. Fewer cannot disaggregate prefill from decode, and make the region's own requests late.
 _MIN_SERVERS = 8
+_SCHEDULERS_PER_CELL = 4  # Of servers. Each then has about 100 chat requests a second.
 _RACK_HOST_MEMORY_BYTES = 11_000_000_000_000
 
 
@@ -225,6 +226,7 @@ def as_servers(racks: Fleet) -> Fleet:
             region,
             prefill_pods=0,
             decode_pods=lanes * region.pods,
+            schedulers=max(region.schedulers, lanes * region.pods // racks.cell_pods * _SCHEDULERS_PER_CELL),
             min_prefill_pods=0,
             min_decode_pods=lanes * region.min_pods,
             max_pods=region.max_pods and lanes * region.max_pods,

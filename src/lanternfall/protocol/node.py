@@ -34,6 +34,7 @@ class Member(Struct, frozen=True):
     fleet_digest: str = ""  # Identifies the fleet file that it read as it started.
     model_digest: str = ""  # Nodes that differ in it never speak, or list each other.
     sender_counts: tuple[int, ...] = ()  # By which it divides its region's links. See `LinkQuotas`.
+    cell: int = 0  # Its part of the region. See `cell_of`.
 
 
 @dataclass(frozen=True)

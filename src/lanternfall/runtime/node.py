@@ -17,6 +17,7 @@ import msgspec
 from lanternfall.config.errors import InputError
 from lanternfall.config.quotas import senders_in
 from lanternfall.config.settings import startup_digest
+from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role
 from lanternfall.runtime.members import Membership
 from lanternfall.runtime.process import read_if_present, write_atomically
@@ -93,6 +94,7 @@ class NodeRuntime:
             startup_digest(config.fleet),
             config.model_digest,
             tuple(senders_in(config.fleet, site.region).values()),
+            cell=cell_of(config.fleet, site.region, site.name),
         )
         pods = sum(region.pods for region in config.fleet.regions) if site.role in POD_ROLES else 0
         probe_s = max(PROBE_S, pods / _PODS_PROBES_PER_S)
