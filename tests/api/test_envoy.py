@@ -183,7 +183,7 @@ async def test_a_short_stream_that_it_may_hedge_does_not_complete_before_its_sta
 ):
     monkeypatch.setattr("lanternfall.api.reply.writer._RETRANSMITTED_BY_S", 60, raising=False)
     with monkeypatch.context() as lost:
-        lost.setattr("lanternfall.api.http.connection.unacked_bytes", lambda _: 100)
+        lost.setattr("lanternfall.api.http.sockets.unacked_bytes", lambda _: 100)
         assert (await site.run(completion())).ending == "length"
         heard = await site.open(completion(), x_proxy_takes_heartbeats="1")
         await asyncio.sleep(0.1)

@@ -12,8 +12,9 @@ import openai
 import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
-from lanternfall.client.call import ClientState, Journey
+from lanternfall.client.call import Journey
 from lanternfall.client.endpoints import Endpoints
+from lanternfall.client.state import ClientState
 from lanternfall.client.transports import AsyncResumingTransport, ResumingTransport
 from lanternfall.protocol.reply import Refusal
 from tests.api.rig import completion, eventually
@@ -116,9 +117,8 @@ async def test_the_client_raises_by_itself_at_its_deadline(rig, frozen, read, st
 
 @pytest.mark.parametrize("read", [read_async, read_sync])
 async def test_behind_a_proxy_the_client_outwaits_a_queue_at_admission(site, read, monkeypatch):
-    monkeypatch.setattr(
-        "lanternfall.client.call._ASK_FOR_HEARTBEATS", "keep-alive"
-    )  # As a proxy passes it on.
+    for module in ("call", "probes"):  # As a proxy passes it on.
+        monkeypatch.setattr(f"lanternfall.client.{module}.ASK_FOR_HEARTBEATS", "keep-alive")
     submit, loop = site.core.submit, asyncio.get_running_loop()
     site.core.submit = lambda request: loop.call_later(0.7, lambda: request.client and submit(request))
     chunks = await read([site.url], 60_000, ClientTimeouts(admission_s=0.05, outage_s=0.2, silence_s=30))
@@ -128,6 +128,7 @@ async def test_behind_a_proxy_the_client_outwaits_a_queue_at_admission(site, rea
 def test_minutes_of_heartbeats_between_two_pauses_do_not_count_as_silence(monkeypatch):
     now_s = time.monotonic()
     monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
     endpoints = Endpoints.of(["http://a", "http://b"], Random(0))
     request = httpx2.Request("POST", "http://a/v1/completions", json={"stream": True})
     journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
@@ -150,6 +151,7 @@ def test_minutes_of_heartbeats_between_two_pauses_do_not_count_as_silence(monkey
 def test_tries_that_a_slow_upload_makes_long_still_get_twice_as_long_each_time(monkeypatch):
     now_s, limits_s = time.monotonic(), []
     monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
     endpoints = Endpoints.of(["http://a", "http://b"], Random(0))
     request = httpx2.Request("POST", "http://a/v1/completions", json={"stream": True})
     journey = Journey(request, endpoints, ClientTimeouts(), ClientState())
@@ -166,6 +168,7 @@ def test_tries_that_a_slow_upload_makes_long_still_get_twice_as_long_each_time(m
 def test_a_slow_upload_ends_by_the_deadline(monkeypatch, upload_s):
     now_s = time.monotonic()
     monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
 
     class Uplink(httpx2.BaseTransport):
         def handle_request(self, request):
@@ -197,6 +200,7 @@ def test_the_time_that_a_long_body_takes_to_parse_comes_out_of_its_deadline(monk
 def test_a_slow_upload_does_not_use_up_the_sdks_timeout_and_is_made_twice_at_most(monkeypatch, timeout_s):
     now_s, tries = time.monotonic(), 0
     monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
     monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
 
     class Uplink(httpx2.BaseTransport):
@@ -219,6 +223,7 @@ def test_a_slow_upload_does_not_use_up_the_sdks_timeout_and_is_made_twice_at_mos
 async def test_the_asyncio_client_does_not_cut_off_an_upload_that_makes_progress(monkeypatch):
     now_s, tries = time.monotonic(), 0
     monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
     monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
 
     class Uplink(httpx2.AsyncBaseTransport):
@@ -253,6 +258,7 @@ async def test_its_upload_ends_by_the_deadline_though_a_piece_is_still_on_its_wa
 def test_a_long_prompt_does_not_lengthen_the_sdks_timeout_at_a_frozen_scheduler(monkeypatch):
     began_s = now_s = time.monotonic()
     monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
     monkeypatch.setattr("lanternfall.client.transports.monotonic", lambda: now_s)
 
     class Frozen(httpx2.BaseTransport):

@@ -15,7 +15,7 @@ from lanternfall.api.dialects.chat import CHAT
 from lanternfall.api.dialects.completions import COMPLETIONS
 from lanternfall.api.dialects.openai import ChatMessage
 from lanternfall.api.errors import ApiError
-from lanternfall.api.http.connection import HttpRequest
+from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.intake import Preprocessor
 from lanternfall.api.prompt.template import DEFAULT_TEMPLATE, ChatTemplate, ModelTemplate, template_for
 from lanternfall.api.prompt.tokenizer import load_tokenizer

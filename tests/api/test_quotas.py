@@ -15,7 +15,6 @@ from lanternfall.api.http import connection as http
 from lanternfall.api.prompt.workers import INLINE_BODY_BYTES
 from lanternfall.api.reply import delivery as streams
 from lanternfall.api.tenants import cpu
-from lanternfall.api.tenants import quotas as tenants
 from lanternfall.api.tenants.cpu import CpuBudget, CpuPeers
 from lanternfall.cluster.local.up import tls_from
 from lanternfall.runtime.tls import Acceptor
@@ -184,7 +183,7 @@ async def test_writing_a_tenants_tokens_uses_its_cpu_time_and_leaves_little_debt
     bob, ada = (site.api_server.quotas.of_tenant[name].cpu for name in ("bob", "ada"))
     bob.set_share(0.1, 1)
     with monkeypatch.context() as slow_machine:
-        for module in (tenants, streams):
+        for module in (cpu, streams):
             slow_machine.setattr(module, "time", SimpleNamespace(monotonic=ticks.__next__))
         for _ in range(2000):
             site.core.emit(1)

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from lanternfall.api import server
-from lanternfall.api.http.connection import HttpRequest
+from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.liveness import LoopSaturation
 from tests.api.rig import completion, eventually, expected
 

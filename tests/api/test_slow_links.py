@@ -13,8 +13,9 @@ import httpx2
 import pytest
 
 from lanternfall.client import AsyncResumingTransport, ClientTimeouts, ResumingTransport
-from lanternfall.client.call import ClientState, Journey
+from lanternfall.client.call import Journey
 from lanternfall.client.endpoints import Endpoints
+from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Sending, Wire
 
 EMPTY = b"HTTP/1.1 %d Said\r\nContent-Length: 0\r\n\r\n"
@@ -167,6 +168,7 @@ class Link:
     def __init__(self, monkeypatch):
         self.now_s = self.began_s = 1000.0
         monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: self.now_s)
+        monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: self.now_s)
         endpoints, client = Endpoints.of(["http://a", "http://b"], Random(0)), ClientState()
         self.endpoint = endpoints.all[0]
         self.endpoint.sends_early_heartbeats = True
@@ -283,6 +285,7 @@ def test_the_only_proxy_is_asked_again_for_the_same_call(
 def test_some_504s_are_still_the_answer(monkeypatch, why):
     now_s, tries = time.monotonic(), 0
     monkeypatch.setattr("lanternfall.client.call.monotonic", lambda: now_s)
+    monkeypatch.setattr("lanternfall.client.state.monotonic", lambda: now_s)
 
     def proxy(request):
         nonlocal now_s, tries

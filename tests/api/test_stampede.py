@@ -10,7 +10,6 @@ import httpx2
 import pytest
 import uvloop
 
-from lanternfall.api.tenants import quotas as tenants
 from lanternfall.api.tenants.cpu import CpuBudget
 from lanternfall.api.tenants.quotas import TENANTS_CPU_SHARE
 from lanternfall.client import AsyncPools, AsyncResumingTransport, ClientTimeouts
@@ -33,7 +32,9 @@ def client_of(transport):
 
 def test_a_tenant_is_not_slowed_while_the_event_loop_has_time_to_spare(monkeypatch):
     now_s = [0.0]
-    monkeypatch.setattr(tenants, "time", type("Clock", (), {"monotonic": lambda: now_s[0]}))
+    monkeypatch.setattr(
+        "lanternfall.api.tenants.cpu.time", type("Clock", (), {"monotonic": lambda: now_s[0]})
+    )
     budget = CpuBudget(TENANTS_CPU_SHARE)
     for _ in range(1000):  # Of each 10 ms, it reads requests for 2.5 and writes tokens for 4.5.
         assert budget.is_free(now_s[0])

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from lanternfall.api.http.connection import limit_buffers
+from lanternfall.api.http.sockets import limit_buffers
 from tests.api.rig import eventually
 
 HALF_A_REQUEST = b"POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nContent-Length: 100\r\n\r\n{"

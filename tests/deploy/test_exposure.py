@@ -2,8 +2,9 @@
 
 import pytest
 
-from lanternfall.api.http.connection import CONGESTED_BYTES, KERNEL_BUFFER_BYTES, MAX_HEAD_BYTES
+from lanternfall.api.http.connection import MAX_HEAD_BYTES
 from lanternfall.api.http.orphans import MAX_ORPHANS
+from lanternfall.api.http.sockets import CONGESTED_BYTES, KERNEL_BUFFER_BYTES
 from lanternfall.api.tenants import quotas as tenants
 from lanternfall.cluster.admin import MAX_IDLE_CONNECTIONS
 from lanternfall.runtime.tls import MAX_HANDSHAKES

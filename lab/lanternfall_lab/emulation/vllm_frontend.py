@@ -16,7 +16,9 @@ from lanternfall.api import errors
 from lanternfall.api.dialects.chat import CHAT
 from lanternfall.api.dialects.completions import COMPLETIONS, DONE, to_json, usage_json
 from lanternfall.api.errors import ApiError, invalid
-from lanternfall.api.http.connection import MAX_HEAD_BYTES, REQUEST_S, TOO_SLOW, HttpRequest, reset_on_close
+from lanternfall.api.http.connection import MAX_HEAD_BYTES, REQUEST_S, TOO_SLOW
+from lanternfall.api.http.request import HttpRequest
+from lanternfall.api.http.sockets import reset_on_close
 from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.resume.ids import IdSigner

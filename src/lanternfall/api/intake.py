@@ -26,7 +26,7 @@ from lanternfall.api.dialects.openai import (
     sampling_for,
 )
 from lanternfall.api.errors import ApiError, invalid
-from lanternfall.api.http.connection import HttpRequest
+from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.prompt.template import Moment, template_for, template_inputs
 from lanternfall.api.prompt.tokenizer import Tokenizer
 from lanternfall.api.resume.ids import IdSigner, ResumeToken

@@ -2,7 +2,8 @@
 
 from math import exp, inf
 
-from lanternfall.api.http.connection import HttpConnection, HttpRequest
+from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.reply.delivery import SWEEP_S
 from lanternfall.protocol.request import FAST_QUIET_S, QUIET_S
 

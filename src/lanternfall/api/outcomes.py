@@ -6,7 +6,8 @@ from dataclasses import replace
 import msgspec
 
 from lanternfall.api.errors import ApiError
-from lanternfall.api.http.connection import HttpConnection, HttpRequest
+from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.prompt.workers import TaskPool
 from lanternfall.api.reply.stream import ReplyServices
 from lanternfall.api.resume.ids import read_unverified

@@ -25,7 +25,9 @@ from lanternfall.api.dialects.base import Dialect
 from lanternfall.api.dialects.chat import CHAT
 from lanternfall.api.dialects.completions import COMPLETIONS
 from lanternfall.api.errors import ApiError
-from lanternfall.api.http.connection import HttpConnection, HttpRequest, LastCall, Listener, Routed
+from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.http.listener import Listener
+from lanternfall.api.http.request import HttpRequest, LastCall, Routed
 from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.liveness import LATE_SWEEP_S, EarlyHeartbeats, LoopSaturation, asks_for_heartbeats
 from lanternfall.api.observe.metrics import Metrics

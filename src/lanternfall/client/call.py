@@ -14,22 +14,20 @@ import random
 import re
 import secrets
 import threading
-from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from time import monotonic
-from urllib.parse import quote, urlsplit
 
 import httpx2
 
 from lanternfall.client.endpoints import (
     ANY_OTHER,
+    ASK_FOR_HEARTBEATS,
     DEFAULT_DEADLINE_S,
     HINT_LASTS_S,
     MAX_REDIRECTS,
-    PROBE_TIMEOUT_S,
     ClientTimeouts,
     Endpoint,
     Endpoints,
@@ -37,16 +35,28 @@ from lanternfall.client.endpoints import (
     ProbeT,
     Search,
     delivered_text_header,
-    is_running,
     is_worth_moving,
     last_try_s,
     with_delivered_text,
 )
+from lanternfall.client.events import (
+    DEADLINE_ERROR,
+    ends_whole,
+    fields_of,
+    finishes,
+    is_error,
+    is_last,
+    json_answer,
+    place_of,
+    refusal_event,
+    text_of,
+)
+from lanternfall.client.probes import root_of
+from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Sending, Wire
 
 PIECE_BYTES = 2**13  # A socket that has room takes this much without blocking.
 _SLOW_UPLOAD_S = 0.3  # One that still makes progress after this long is held up by the link.
-_BUSY_FOR_S = 1.0  # How long the link counts as full after such progress.
 _MAX_CROWDED_OUT_S = 10.0  # On a full link, TCP can leave one connection idle for seconds.
 _MIN_LOOK_GAP_S, _MAX_LOOK_GAP_S = 0.001, 0.05
 _PROXY_ROUNDS = 12  # Each may be given to a dead machine, perhaps every second one.
@@ -54,7 +64,6 @@ _FIRST_SDK_BACKOFF_S, _MAX_SDK_BACKOFF_S = 0.5, 8.0
 _MAX_EVENTS_KEPT = 1024  # Then only their text is.
 _RAISING_S, _RAISING_SHARE = 0.05, 0.025  # The end of a deadline is kept for raising in.
 _NEARLY_DUE_S = 3.0
-_WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
 _MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would have given up even sooner.
 _MAX_HELD_BACK_S = 3600.0
 _SHORT_TRIES = 4
@@ -62,14 +71,7 @@ _DEFERRABLE_DEADLINE_S, _DEFERRED_WAIT_S = 900.0, 60.0
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
 _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
-_ASK_FOR_HEARTBEATS = "keep-alive, heartbeat"
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
-# The client knows only what it has received. A scheduler may have sent the whole reply.
-_DEADLINE = {
-    "message": "The whole reply did not arrive within `X-Deadline-Ms`.",
-    "code": "deadline_exceeded",
-    "request_status": "unknown",
-}
 
 
 @dataclass
@@ -85,39 +87,6 @@ class _Call:
 
 
 _call: ContextVar[_Call] = ContextVar("call")
-
-
-@dataclass
-class ClientState:
-    """What the journeys of one client share, beside the schedulers."""
-
-    is_closed: bool = False
-    _due_s: deque[float] = field(default_factory=deque)
-    _busy_s: float = 0.0
-    _acked_s: float = -math.inf
-
-    @property
-    def is_link_full(self) -> bool:
-        return monotonic() - self._acked_s < _BUSY_FOR_S
-
-    @property
-    def quiet_s(self) -> float:
-        """A clock that stands still while uploads fill the link, since silence then says little of a scheduler."""
-        return monotonic() - self._busy_s
-
-    def note_slow_progress(self) -> None:
-        now_s = monotonic()
-        gap_s, self._acked_s = now_s - self._acked_s, now_s
-        if 0 < gap_s < _BUSY_FOR_S:
-            self._busy_s += gap_s
-
-    def work_ahead_s(self, deadline_s: float) -> float:
-        """Streams that break just before their deadlines raise one at a time, so each is given a slot."""
-        with suppress(IndexError):
-            while self._due_s[0] < monotonic():
-                self._due_s.popleft()
-        self._due_s.append(deadline_s)
-        return _WORK_S * len(self._due_s)
 
 
 class Journey:
@@ -147,7 +116,7 @@ class Journey:
         self.silence_s = timeouts.between_bytes_s(None)
         self._request, self._endpoints, self._timeouts = request, endpoints, timeouts
         path = request.url.raw_path
-        roots = [root for root in map(_root_of, endpoints.all) if path.startswith(root + b"/")]
+        roots = [root for root in map(root_of, endpoints.all) if path.startswith(root + b"/")]
         self._path = path.removeprefix(max(roots, key=len, default=b""))
         self._deadline_s = self._call.began_s + self._allowed_s
         self._raise_by_s = self._deadline_s - min(_RAISING_S, _RAISING_SHARE * self._allowed_s)
@@ -253,7 +222,7 @@ class Journey:
     def no_answer(self) -> httpx2.Response:
         if self.begun and not self._call.event_id and self.left_s > 0:
             return httpx2.Response(502, text="it has no event ids, which a proxy may have dropped")
-        return _answer(504, json.dumps({"error": _DEADLINE}).encode())
+        return json_answer(504, json.dumps({"error": DEADLINE_ERROR}).encode())
 
     def may_follow_hint(self, moves: threading.Semaphore) -> bool:
         """A stream that still flows leaves in its turn, which it keeps until `end_move`. Meanwhile it reads on."""
@@ -306,7 +275,7 @@ class Journey:
             # A proxy passes on no `102`, and each new try counts against the rate limit and joins the queue anew.
             if self._may_be_deferred and not (self.begun or endpoint.sends_early_heartbeats):
                 limits["read"] = _DEFERRED_WAIT_S * 2.0 ** min(self._timeouts_seen, 10)
-            headers["Connection"] = _ASK_FOR_HEARTBEATS
+            headers["Connection"] = ASK_FOR_HEARTBEATS
             if limit_s < math.inf:  # Each renews the read timeout.
                 headers["X-Heartbeats-For-Ms"] = str(int(max(limit_s - wait_s, 0.0) * 1000))
         if limit_s < math.inf:
@@ -329,7 +298,7 @@ class Journey:
         return httpx2.Request(
             first.method,
             first.url.copy_with(
-                scheme=url.scheme, netloc=url.netloc, raw_path=_root_of(endpoint) + self._path
+                scheme=url.scheme, netloc=url.netloc, raw_path=root_of(endpoint) + self._path
             ),
             headers=headers,
             content=content,
@@ -398,7 +367,7 @@ class Journey:
         return with_delivered_text(self._request.content, text)
 
     def _delivered_text(self) -> str:
-        self._text, self._delivered = self._text + _text_of(self._delivered), []
+        self._text, self._delivered = self._text + text_of(self._delivered), []
         return self._text
 
     def takes(self, response: httpx2.Response) -> bool:
@@ -457,9 +426,11 @@ class Journey:
 
     def whole_of(self, events: bytes) -> httpx2.Response:
         """The answer to a call that is not streamed. The last event with a status has it."""
-        fields = next((each for each in map(_fields, events.split(b"\n\n")[::-1]) if _ends_whole(each)), None)
-        fields = fields or _fields(_refusal("it ended with no reply"))
-        return _answer(int(fields.get(b"status", 504)), fields[b"data"], self._call.headers)
+        fields = next(
+            (each for each in map(fields_of, events.split(b"\n\n")[::-1]) if ends_whole(each)), None
+        )
+        fields = fields or fields_of(refusal_event("it ended with no reply"))
+        return json_answer(int(fields.get(b"status", 504)), fields[b"data"], self._call.headers)
 
     def leave_reads_untimed(self) -> None:
         """For a transport that keeps to `silence_s` by itself."""
@@ -547,21 +518,21 @@ class Journey:
         *events, self._partial = (self._partial + data).replace(b"\r\n", b"\n").split(b"\n\n")
         confirmed = b""
         for event in events:
-            fields = _fields(event)
+            fields = fields_of(event)
             said, event_id = fields.get(b"data", b""), fields.get(b"id", b"")
-            failed = _is_error(said)
+            failed = is_error(said)
             if failed and b'"scheduler_draining"' in said:
                 break  # The response ends here, and so looks like any other that was cut short.
             if self._resumed_from and said and not failed:
-                if _place_of(event_id) != _place_of(self._resumed_from):
+                if place_of(event_id) != place_of(self._resumed_from):
                     self.over = self._is_spoiled = True
-                    return _refusal(
+                    return refusal_event(
                         "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped"
                     )
                 self._resumed_from = b""
-            if not event_id and self._has_finish_reason and _finishes(said):
+            if not event_id and self._has_finish_reason and finishes(said):
                 continue  # A resume is told again, for a client that keeps nothing but the id.
-            self._has_finish_reason |= _is_last(event_id) and _finishes(said)
+            self._has_finish_reason |= is_last(event_id) and finishes(said)
             self._unconfirmed += event + b"\n\n"
             self.over = self.over or failed or said == b"[DONE]"
             if self.over or event_id or not self._call.event_id:  # With no id, nothing will be sent again.
@@ -574,29 +545,6 @@ class Journey:
         if self.over:
             self.hint = None
         return confirmed
-
-
-def _root_of(endpoint: Endpoint) -> bytes:
-    """The path that a gateway serves it under."""
-    return quote(urlsplit(endpoint.url).path.rstrip("/").removesuffix("/v1"), safe="/%:@!$&'()*+,;=").encode()
-
-
-def probe_request(endpoint: Endpoint) -> httpx2.Request:
-    timeout = httpx2.Timeout(PROBE_TIMEOUT_S).as_dict()
-    url = httpx2.URL(endpoint.url).copy_with(raw_path=_root_of(endpoint) + b"/health")
-    return httpx2.Request(
-        "GET", url, headers={"Connection": _ASK_FOR_HEARTBEATS}, extensions={"timeout": timeout}
-    )
-
-
-def note_probe(endpoint: Endpoint, response: httpx2.Response) -> bool:
-    """A proxy that passes on only `/v1` answers 404, which must not put its schedulers out of reach."""
-    endpoint.sends_early_heartbeats = "x-early-heartbeats" in response.headers
-    hint, region = response.headers.get("x-move-to"), response.headers.get("x-lanternfall-region", "")
-    answered = is_running(response.status_code, hint)
-    return endpoint.note_probe(
-        monotonic(), answered=answered, hint=hint, region=region, can_serve=response.status_code < 500
-    )
 
 
 def _options_of(request: httpx2.Request) -> dict[str, object]:
@@ -616,40 +564,6 @@ def _is_unavailable(response: httpx2.Response) -> bool:
     """A scheduler's own 502 or 504 is about the request. A proxy's is about the schedulers behind it."""
     status = response.status_code
     return status == 503 or (status in (502, 504) and not _is_from_scheduler(response))
-
-
-def _fields(event: bytes) -> dict[bytes, bytes]:
-    lines = [line.partition(b":") for line in event.split(b"\n")]
-    return {name: value.removeprefix(b" ") for name, _, value in lines}
-
-
-def _is_error(data: bytes) -> bool:
-    return data.startswith(b'{"error"')
-
-
-def _ends_whole(fields: dict[bytes, bytes]) -> bool:
-    return b"status" in fields or _is_error(fields.get(b"data", b""))
-
-
-def _place_of(event_id: bytes) -> list[bytes]:
-    """The request that an id belongs to, and how many of its tokens it covers."""
-    parts = event_id.split(b".")
-    return parts[:1] + parts[-4:-3]
-
-
-def _is_last(event_id: bytes) -> bool:
-    return event_id.split(b".")[-2:-1] not in ([], [b"0"])
-
-
-def _finishes(data: bytes) -> bool:
-    choices = json.loads(data).get("choices", ()) if data.startswith(b"{") else ()
-    return any(choice.get("finish_reason") for choice in choices)
-
-
-def _text_of(events: list[bytes]) -> str:
-    lines = [line for line in b"".join(events).split(b"\n") if line.startswith(b"data: {")]
-    choices = [choice for line in lines for choice in json.loads(line[6:]).get("choices", ())]
-    return "".join([each.get("text") or each.get("delta", {}).get("content") or "" for each in choices])
 
 
 def _seconds(milliseconds: str | None) -> float | None:
@@ -674,26 +588,3 @@ def _call_of(request: httpx2.Request) -> _Call:
     else:
         _call.set(call := _Call(monotonic()))
     return call
-
-
-def _answer(status: int, body: bytes, headers: httpx2.Headers | None = None) -> httpx2.Response:
-    """As a scheduler would have given it. A retry by the SDK would be a second request."""
-    headers = httpx2.Headers(headers)
-    headers.update({"Content-Type": "application/json", "X-Should-Retry": "false"})
-    return httpx2.Response(status, headers=headers, content=body)
-
-
-def _refusal(why: str) -> bytes:
-    message = f"The stream could not be resumed: {why}"
-    return _error_event(502, {"message": message, "code": "resume_refused", "request_status": "unknown"})
-
-
-def _error_event(status: int, error: dict[str, str]) -> bytes:
-    return b"status: %d\ndata: %b\n\n" % (status, json.dumps({"error": error}).encode())
-
-
-def error_event(response: httpx2.Response, body: bytes) -> bytes:
-    """Whatever refused a resume, perhaps a proxy, the SDK must raise rather than see a short reply."""
-    if response.status_code == 504:
-        return _error_event(504, _DEADLINE)
-    return _refusal(body.decode(errors="replace")[:500])

@@ -32,6 +32,7 @@ DEFAULT_DEADLINE_S = 600.0
 MIN_DEADLINE_S = 2.0  # From here up, a frozen scheduler cannot keep a client from hearing its ending.
 PROBE_TIMEOUT_S = 1.0
 ANY_OTHER = "*"
+ASK_FOR_HEARTBEATS = "keep-alive, heartbeat"  # As the `Connection` header.
 MAX_REDIRECTS = 2  # Of a new request. Only its first try asks to be redirected rather than kept waiting.
 MAX_RESUMES_IN_FLIGHT = 64  # To each scheduler, from when one is sent until its status line.
 MAX_MOVES_IN_FLIGHT = 16  # Of streams that still flow. If moving them is slow, few are held up by it.

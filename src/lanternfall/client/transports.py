@@ -18,14 +18,7 @@ from typing import TYPE_CHECKING, Any
 
 import httpx2
 
-from lanternfall.client.call import (
-    PIECE_BYTES,
-    ClientState,
-    Journey,
-    error_event,
-    note_probe,
-    probe_request,
-)
+from lanternfall.client.call import PIECE_BYTES, Journey
 from lanternfall.client.endpoints import (
     MAX_MOVES_IN_FLIGHT,
     MAX_RESUMES_IN_FLIGHT,
@@ -38,7 +31,10 @@ from lanternfall.client.endpoints import (
     take_turn,
     turn_wait_s,
 )
+from lanternfall.client.events import error_event
 from lanternfall.client.names import SlowNames, connect_by_the_deadline
+from lanternfall.client.probes import note_probe, probe_request
+from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Wire, tapped, tapped_async, watching
 
 if TYPE_CHECKING:

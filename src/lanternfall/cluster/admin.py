@@ -25,8 +25,9 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
-from lanternfall.api.http.connection import MAX_HEAD_BYTES, drop, limit_buffers
+from lanternfall.api.http.connection import MAX_HEAD_BYTES
 from lanternfall.api.http.orphans import Orphans
+from lanternfall.api.http.sockets import drop, limit_buffers
 from lanternfall.api.tenants.cpu import CpuBudget
 from lanternfall.api.tenants.quotas import PROBES_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE
 from lanternfall.cluster.local.layout import Setup

@@ -19,7 +19,7 @@ import aiohttp
 from aiohttp import web
 
 from lanternfall.api import server
-from lanternfall.api.http import connection
+from lanternfall.api.http import connection, sockets
 from lanternfall.api.http.orphans import Orphans
 from lanternfall.api.intake import Preprocessor
 from lanternfall.api.prompt import tokenizer
@@ -60,8 +60,9 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         (time, "time_ns", lambda: int(1e9 * wall_s())),
         (time, "thread_time", lambda: 0.0),
         (connection, "read_at_s", monotonic_s),
-        (connection, "unacked_bytes", lambda _: 0),
-        (connection, "_unsent_bytes", lambda _: 0),
+        (sockets, "unacked_bytes", lambda _: 0),
+        (connection, "unsent_bytes", lambda _: 0),
+        (sockets, "unsent_bytes", lambda _: 0),
         (Orphans, "adopt", lambda *_: None),
         (server, "listen", _listen_nowhere),
         (aiohttp, "TCPConnector", lambda **_: Connector(limit=0, force_close=True)),

@@ -12,22 +12,28 @@ served nor read beyond a request's headers.
 import asyncio
 import logging
 import random
-import socket
-import struct
-import sys
 import time
 from collections import deque
-from collections.abc import Callable
-from dataclasses import dataclass, field, replace
-from http import HTTPStatus
+from dataclasses import replace
 from math import inf
 from typing import Protocol, cast
 
 import httptools
 
 from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
-from lanternfall.api.http.orphans import Orphans, unacked_bytes, unread_bytes
-from lanternfall.api.tenants.quotas import PoolUsage, Quota, Quotas
+from lanternfall.api.http.listener import Listener
+from lanternfall.api.http.orphans import unread_bytes
+from lanternfall.api.http.request import HttpRequest, LastCall, Routed, no_room_for, refuse_instead
+from lanternfall.api.http.response import STATUS_LINES, ResponseWriter
+from lanternfall.api.http.sockets import (
+    CONGESTED_BYTES,
+    drop,
+    has_hung_up,
+    is_unanswered,
+    limit_buffers,
+    unsent_bytes,
+)
+from lanternfall.api.tenants.quotas import PoolUsage
 from lanternfall.runtime.inlet import read_at_s, unread_s
 
 log = logging.getLogger(__name__)
@@ -36,16 +42,8 @@ MAX_HEAD_BYTES, MAX_HEADERS = 32 * 1024, 128
 MAX_BODY_BYTES = 4 * 1024 * 1024
 MAX_PIPELINED = 16
 _FREE_HEAD_BYTES = 4096
-_HEADER_OVERHEAD_BYTES = 128  # Of the Python objects around a header's name and value.
-CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
-KERNEL_BUFFER_BYTES = 128 * 1024  # Each way. Enough for a burst of events, which would otherwise be merged.
-_TCP_ESTABLISHED = 1
-# Some builds of Python, such as conda-forge's, were made with headers that lack this name.
-_TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else 0x201
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
 MAX_WAIT_FOR_CPU_S = 5.0
-_NEXT_TRY_S = 0.5  # The longest that the shipped client pauses between tries.
-_MIN_LAST_CALL_S = 0.1  # A resume that comes late may still be owed the end of a reply that completed.
 # Each chunk of a body is a call from the parser, and one read of one-byte chunks would hold 40,000 of them.
 _FREE_CHUNKS, _MIN_MEAN_CHUNK_BYTES = 2048, 128
 _CHUNKS_ON_CREDIT = 64  # For a quota that is out of CPU time, since a connection's first read cannot wait.
@@ -53,12 +51,6 @@ _CHUNKS_ON_CREDIT = 64  # For a quota that is out of CPU time, since a connectio
 _CALL_S, _COPY_S_PER_BYTE = 20e-6, 0.5e-9
 _SPOILED_CONNECTION_S = 0.002  # The same for accepting and closing one, with slack for a starved process.
 
-# A comment, torn inside a character. A proxy that can only close passes a break on as a clean end. OpenAI's Python
-# SDK takes it for one, unless it cannot decode the last line. Other clients get none: some decode each read alone.
-_TEAR, _MEND = b":\xc2", b"\xb7\n"
-
-_STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
-_JSON_AT_ONCE = b"Content-Type: application/json\r\nX-Accel-Buffering: no\r\n"
 _MALFORMED = ApiError(400, "malformed_http", "This is not a well-formed HTTP/1.1 request.")
 TOO_SLOW = ApiError(408, "request_timeout", f"The request did not arrive within {REQUEST_S:.0f} s.")
 _BODY_TOO_LARGE = ApiError(413, "body_too_large", f"The body is over {MAX_BODY_BYTES} bytes.")
@@ -66,106 +58,6 @@ _HEAD_TOO_LARGE = ApiError(
     431, "headers_too_large", f"There are over {MAX_HEADERS} headers, or {MAX_HEAD_BYTES} bytes of them."
 )
 _CHUNKS_TOO_SMALL = ApiError(400, "malformed_http", "The body comes in too many small pieces.")
-
-
-@dataclass(slots=True)
-class HttpRequest:
-    arrived_s: float  # At this machine, which may be long before a frozen process reads it.
-    method: bytes = b""
-    target: bytes = b""
-    query: bytes = b""  # Once it is routed, `target` is only the path.
-    headers: dict[bytes, bytes] = field(default_factory=dict)  # Names in lower case, and no trailers.
-    body: bytearray = field(default_factory=bytearray)
-    keep_alive: bool = False
-    chunked: bool = True  # Whether the client can read a chunked response.
-    head_bytes: int = 0
-
-    @property
-    def head_held_bytes(self) -> int:
-        return self.head_bytes + len(self.headers) * _HEADER_OVERHEAD_BYTES
-
-
-@dataclass(slots=True)
-class LastCall:
-    """When a resume that has not yet become a stream must be given an ending, whatever it is waiting for."""
-
-    at_s: float
-    error: ApiError
-
-    @property
-    def left_s(self) -> float:
-        return max(self.at_s - time.monotonic(), _MIN_LAST_CALL_S)
-
-
-@dataclass(slots=True)
-class Routed:
-    """What is to be done with a request, decided from its headers alone."""
-
-    quota: Quota
-    serve: Callable[["HttpConnection", HttpRequest], None] | ApiError
-    keeps_body: bool = False
-    # A health check costs less than a connection does, so it never waits for CPU time. If it is served ahead of
-    # its quota, a connection that has been used before is then closed.
-    is_urgent: bool = False
-    # Told if the request is refused before it has a responder, and whether it had been served by then.
-    on_refused: Callable[[ApiError, bool], None] | None = None
-    last_call: LastCall | None = None
-
-
-def _mend_for(request: HttpRequest) -> bytes:
-    """What completes a torn comment, or nothing if this request's stream is not to be torn.
-
-    A blank line keeps the comment apart from the next event, for a gateway that skips whatever begins as one.
-    After an event id, though, the SDK would take that for an empty event.
-    """
-    headers = request.headers
-    if request.chunked or b"OpenAI/Python" not in headers.get(b"user-agent", b""):
-        return b""
-    if b"x-resumable" in headers or b"x-resumable-whole" in headers:
-        return b""
-    return _MEND if b"last-event-id" in headers else _MEND + b"\n"
-
-
-def _no_room_for(routed: Routed) -> ApiError:
-    """A resume is not new work, so it never gets 429. Its client tries other schedulers while it has time."""
-    if not (last_call := routed.last_call):
-        return replace(OVER_QUOTA)
-    return replace(CROWDED if last_call.left_s > _NEXT_TRY_S else last_call.error)
-
-
-def _unsent_bytes(transport: asyncio.Transport) -> int:
-    """The kernel's part counts too: it soon gives up on a slow reader once we have closed the socket."""
-    if (size_bytes := transport.get_write_buffer_size()) or transport.is_closing():
-        return size_bytes
-    return unacked_bytes(transport.get_extra_info("socket").fileno())
-
-
-def limit_buffers(transport: asyncio.Transport) -> None:
-    """The kernel would let each grow to megabytes, which count against a container's memory."""
-    transport.set_write_buffer_limits(CONGESTED_BYTES)
-    if not transport.is_closing():
-        set_option = transport.get_extra_info("socket").setsockopt
-        set_option(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, KERNEL_BUFFER_BYTES)
-        for option in socket.SO_SNDBUF, socket.SO_RCVBUF:  # Linux doubles what it is told.
-            set_option(socket.SOL_SOCKET, option, KERNEL_BUFFER_BYTES // 2)
-
-
-def drop(transport: asyncio.Transport) -> None:
-    """After a mere close the kernel would go on holding what is unread, for a connection that nobody counts."""
-    if _unsent_bytes(transport):
-        reset_on_close(transport)
-    transport.abort()
-
-
-def reset_on_close(transport: asyncio.BaseTransport, resets: bool = True) -> None:
-    """Has the kernel reset the connection, not close it, if this process dies or drops it.
-
-    HTTP/1.0, which nginx speaks to its upstreams by default, ends a stream by closing the connection. So does
-    the kernel for a process that is killed, and the proxy would pass half a reply on as a whole one.
-    """
-    if not transport.is_closing():
-        linger = struct.pack("ii", resets, 0)
-        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
 
 class Responder(Protocol):
@@ -177,55 +69,15 @@ class Responder(Protocol):
     def on_disconnect(self) -> None: ...
 
 
-@dataclass
-class Listener:
-    """What the connections of one server share."""
-
-    route: Callable[[HttpRequest], Routed]
-    count_response: Callable[[int], None]
-    quotas: Quotas
-    connections: set["HttpConnection"] = field(default_factory=set)
-    # The one that has been silent longest comes first.
-    unauthenticated: dict["HttpConnection", None] = field(default_factory=dict)
-    # Those that have finished a response, oldest first. Any may be busy again.
-    served: dict[Quota, dict["HttpConnection", None]] = field(default_factory=dict)
-    orphans: Orphans = field(default_factory=Orphans)
-    draining: bool = False
-    # Called when a request must wait for CPU time.
-    on_queued: Callable[["HttpConnection", HttpRequest], None] = lambda *_: None
-
-    def sweep(self, now_s: float) -> None:
-        for connection in [c for c in self.connections if c.expires_s < now_s and not c.busy]:
-            connection.expire()
-
-    def close_one_idle(self, quota: Quota) -> bool:
-        served = self.served.get(quota, {})
-        while served:
-            del served[connection := next(iter(served))]
-            if connection.is_idle:
-                connection.transport.close()
-                return True
-        return False
-
-    def add_unauthenticated(self, connection: "HttpConnection") -> None:
-        """At the limit the oldest is dropped, since a new connection may be about to send a key."""
-        if len(self.unauthenticated) >= self.quotas.max_unauthenticated_connections:
-            oldest = next(iter(self.unauthenticated))
-            del self.unauthenticated[oldest]
-            drop(oldest.transport)
-        self.unauthenticated[connection] = None
-
-
-class HttpConnection(asyncio.Protocol):
+class HttpConnection(ResponseWriter, asyncio.Protocol):
     """One client's connection. It parses requests, queues them for their quota, and answers them in order."""
 
-    transport: asyncio.Transport
     _incoming: HttpRequest
 
     def __init__(self, listener: Listener) -> None:
+        super().__init__()
         self.responder: Responder | None = None
         self.busy = self.congested = self.closing = self.is_unheard = self._is_full = False
-        self.chunked = True
         self.responses = 0  # How many responses have been started.
         self.expires_s = time.monotonic() + IDLE_S
         self.head_held_bytes = 0  # Of the request that is being served.
@@ -240,8 +92,6 @@ class HttpConnection(asyncio.Protocol):
         self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
         self._is_new = True
         self._was_paused = False  # Whether we have stopped reading during the incoming request.
-        self._is_torn = self._is_padded = False
-        self._mend = b""
         self._came_s = inf  # When the kernel got the bytes that are being read, if they begin a request.
         self._unparsed_bytes = self._gathered_bytes = self._headers = self._body_bytes = self._chunks = 0
         self._unread: tuple[PoolUsage, int] | None = None  # A whole answer that the kernel had no room for.
@@ -249,29 +99,22 @@ class HttpConnection(asyncio.Protocol):
 
     def has_hung_up(self) -> bool:
         """Asks the kernel, since a process that was frozen or busy has not yet seen the close."""
-        if self.transport.is_closing():
-            return True
-        if sys.platform != "linux":
-            return False
-        info = self.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
-        return bool(info[0] != _TCP_ESTABLISHED)
+        return has_hung_up(self.transport)
 
     def check_path(self) -> bool:
         """Counts it as congested while the client's machine acknowledges nothing. True if that has changed.
 
         A slow reader's machine still answers the kernel's probes. And a path may come back, so nothing is closed.
         """
-        if sys.platform != "linux" or self.transport.is_closing():
+        if self.transport.is_closing():
             return False
-        info = self.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
-        _, _, retransmits, unanswered_probes = info
-        was_unheard, self.is_unheard = self.is_unheard, retransmits > 0 or unanswered_probes > 1
+        was_unheard, self.is_unheard = self.is_unheard, is_unanswered(self.transport)
         self.congested = self._is_full or self.is_unheard
         return self.is_unheard is not was_unheard
 
     @property
     def is_all_acknowledged(self) -> bool:
-        return not _unsent_bytes(self.transport)
+        return not unsent_bytes(self.transport)
 
     @property
     def is_idle(self) -> bool:
@@ -285,7 +128,7 @@ class HttpConnection(asyncio.Protocol):
     @property
     def is_owed(self) -> bool:
         """Whether part of a reply has still to reach a client that has time left to read it."""
-        return time.monotonic() < self.owed_until_s and _unsent_bytes(self.transport) > 0
+        return time.monotonic() < self.owed_until_s and unsent_bytes(self.transport) > 0
 
     def reserve_unread(self, size_bytes: int) -> bool:
         """Nobody knows whether an answer will be read, so it is charged before it is written."""
@@ -318,22 +161,6 @@ class HttpConnection(asyncio.Protocol):
         self._write(self._head(status, request_id, headers) + (b"" if self._head_only else body))
         self._finish()
 
-    def pad(self, request_id: str, headers: bytes) -> None:
-        """Keeps a proxy that speaks HTTP/1.0 waiting for a JSON reply, with a `200` and then spaces."""
-        head = b"" if self._is_padded else self._head(200, request_id, headers + _JSON_AT_ONCE)
-        if head:
-            reset_on_close(self.transport)
-        self._is_padded = True
-        self._write(head + b" ")
-
-    def _end_padded(self, status: int, body: bytes) -> None:
-        """It is too late for another status, so an error is a broken reply, which is not JSON either."""
-        if status == 200:
-            self.end_events(body)
-        else:
-            self._write(b"HTTP %d %b" % (status, body))
-            self.transport.abort()
-
     def refuse(self, error: ApiError, request_id: str = "") -> None:
         if (routed := self._serving) and routed.on_refused and not self.responder:
             routed.on_refused(error, not isinstance(routed.serve, ApiError))
@@ -343,31 +170,6 @@ class HttpConnection(asyncio.Protocol):
         else:
             self.respond(error.status, error.body, request_id, error.headers)
 
-    def begin_events(self, request_id: str, headers: bytes, data: bytes) -> None:
-        headers += b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
-        head = self._head(200, request_id, headers + b"Transfer-Encoding: chunked\r\n" * self.chunked)
-        if not self.chunked:
-            reset_on_close(self.transport)
-        if data or self._mend:
-            self.send(data, head)
-        else:
-            self._write(head)
-
-    def send(self, data: bytes, head: bytes = b"") -> None:
-        if self._mend:
-            data, self._is_torn = self._mend * self._is_torn + data + _TEAR, True
-        self._write(b"%b%x\r\n%b\r\n" % (head, len(data), data) if self.chunked else head + data)
-
-    def end_events(self, data: bytes) -> None:
-        self._write(
-            b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data)
-            if self.chunked
-            else self._mend * self._is_torn + data
-        )
-        if not (self.chunked or self.transport.get_write_buffer_size()):
-            reset_on_close(self.transport, False)  # The kernel has the ending, which a reset would discard.
-        self._finish()
-
     def expire(self) -> None:
         if self.is_owed:
             self.expires_s = min(time.monotonic() + CLOSING_S, self.owed_until_s)
@@ -375,7 +177,7 @@ class HttpConnection(asyncio.Protocol):
             drop(self.transport)
         elif self._waiting:  # It has waited too long for CPU time.
             request, routed = self._waiting[0]
-            _refuse_instead(request, routed, _no_room_for(routed))
+            refuse_instead(request, routed, no_room_for(routed))
             self._serve_next(in_turn=True)
         elif self._receiving:
             self._give_up(self._why_unfinished())
@@ -386,12 +188,12 @@ class HttpConnection(asyncio.Protocol):
         """The error for a request whose time is up. Its client is blamed only if we read all that it sent."""
         if not (self._was_paused or unread_bytes(self.transport.get_extra_info("socket").fileno())):
             return TOO_SLOW
-        return _no_room_for(self._routed) if self._routed else replace(CROWDED)
+        return no_room_for(self._routed) if self._routed else replace(CROWDED)
 
     def _make_last_call(self, error: ApiError) -> None:
         """The resume is still being read, or waits for CPU time."""
         if self._waiting:
-            _refuse_instead(*self._waiting[0], error)
+            refuse_instead(*self._waiting[0], error)
         elif self._routed:
             chunked = self._incoming.chunked
             self._waiting.append((HttpRequest(0.0, chunked=chunked), Routed(self.quota, error)))
@@ -409,7 +211,7 @@ class HttpConnection(asyncio.Protocol):
         self._keep_alive &= not self._listener.draining
         name = request_id.encode() or b"%032x" % random.getrandbits(128)
         close = b"" if self._keep_alive else b"Connection: close\r\n"
-        return b"%bX-Request-Id: %b\r\n%b%b\r\n" % (_STATUS_LINES[status], name, headers, close)
+        return b"%bX-Request-Id: %b\r\n%b%b\r\n" % (STATUS_LINES[status], name, headers, close)
 
     def _write(self, data: bytes) -> None:
         if not self.closing:
@@ -460,8 +262,8 @@ class HttpConnection(asyncio.Protocol):
         if self._heads:
             self._charge_heads()
         self.busy, self._is_new, cpu_s = True, False, time.thread_time()
-        self._keep_alive, self.chunked = request.keep_alive, request.chunked
-        self._mend = _mend_for(request)
+        self._keep_alive = request.keep_alive
+        self._frame_for(request)
         self._head_only = request.method == b"HEAD"
         self._serving, self.head_held_bytes = routed, request.head_held_bytes
         try:
@@ -499,7 +301,7 @@ class HttpConnection(asyncio.Protocol):
         self._resume_reading()
         is_full = (held := routed.quota.connections) and not held.has_room()
         if is_full and not (routed.last_call and self._listener.close_one_idle(routed.quota)):
-            _refuse_instead(request, routed, _no_room_for(routed))
+            refuse_instead(request, routed, no_room_for(routed))
             request.keep_alive, routed.quota = False, self._listener.quotas.unauthenticated
         self.quota = routed.quota
         if held := self.quota.connections:
@@ -708,7 +510,7 @@ class HttpConnection(asyncio.Protocol):
         if (tiny_chunks := self._chunks - self._body_bytes // _MIN_MEAN_CHUNK_BYTES) > _FREE_CHUNKS:
             raise replace(_CHUNKS_TOO_SMALL)
         if tiny_chunks > _CHUNKS_ON_CREDIT and not routed.quota.cpu.is_free(time.monotonic()):
-            error = _no_room_for(routed)
+            error = no_room_for(routed)
             if routed.on_refused:
                 routed.on_refused(error, False)
             raise replace(error)
@@ -718,17 +520,9 @@ class HttpConnection(asyncio.Protocol):
             routed.quota.buffered_bytes.add(len(part))
             request.body += part
         else:
-            _refuse_instead(request, routed, _no_room_for(routed))
+            refuse_instead(request, routed, no_room_for(routed))
 
     def on_message_complete(self) -> None:
         self._waiting.append((self._incoming, cast(Routed, self._routed)))
         self._receiving, self._routed = False, None
         del self._incoming  # An open stream must not keep its body.
-
-
-def _refuse_instead(request: HttpRequest, routed: Routed, error: ApiError) -> None:
-    """Frees the body. A request that was to be refused anyway keeps its own reason."""
-    routed.quota.buffered_bytes.add(-len(request.body))
-    request.body, routed.keeps_body = bytearray(), False
-    if not isinstance(routed.serve, ApiError):
-        routed.serve = error

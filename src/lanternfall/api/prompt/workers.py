@@ -20,7 +20,8 @@ from typing import TYPE_CHECKING, TypeVar
 from lanternfall.api import errors
 from lanternfall.api.dialects.base import Dialect
 from lanternfall.api.errors import BUG, CROWDED, ApiError
-from lanternfall.api.http.connection import MAX_WAIT_FOR_CPU_S, HttpConnection, HttpRequest
+from lanternfall.api.http.connection import MAX_WAIT_FOR_CPU_S, HttpConnection
+from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.tenants.quotas import UNAUTHENTICATED, Account, PoolUsage, Quota
 from lanternfall.protocol.request import RenderedPrompt

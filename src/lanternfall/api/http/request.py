@@ -1,0 +1,75 @@
+"""A parsed HTTP request, and what is decided about it from its headers."""
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+from typing import TYPE_CHECKING
+
+from lanternfall.api.errors import CROWDED, OVER_QUOTA, ApiError
+from lanternfall.api.tenants.quotas import Quota
+
+if TYPE_CHECKING:
+    from lanternfall.api.http.connection import HttpConnection
+
+_HEADER_OVERHEAD_BYTES = 128  # Of the Python objects around a header's name and value.
+_NEXT_TRY_S = 0.5  # The longest that the shipped client pauses between tries.
+_MIN_LAST_CALL_S = 0.1  # A resume that comes late may still be owed the end of a reply that completed.
+
+
+@dataclass(slots=True)
+class HttpRequest:
+    arrived_s: float  # At this machine, which may be long before a frozen process reads it.
+    method: bytes = b""
+    target: bytes = b""
+    query: bytes = b""  # Once it is routed, `target` is only the path.
+    headers: dict[bytes, bytes] = field(default_factory=dict)  # Names in lower case, and no trailers.
+    body: bytearray = field(default_factory=bytearray)
+    keep_alive: bool = False
+    chunked: bool = True  # Whether the client can read a chunked response.
+    head_bytes: int = 0
+
+    @property
+    def head_held_bytes(self) -> int:
+        return self.head_bytes + len(self.headers) * _HEADER_OVERHEAD_BYTES
+
+
+@dataclass(slots=True)
+class LastCall:
+    """When a resume that has not yet become a stream must be given an ending, whatever it is waiting for."""
+
+    at_s: float
+    error: ApiError
+
+    @property
+    def left_s(self) -> float:
+        return max(self.at_s - time.monotonic(), _MIN_LAST_CALL_S)
+
+
+@dataclass(slots=True)
+class Routed:
+    """What is to be done with a request, decided from its headers alone."""
+
+    quota: Quota
+    serve: Callable[["HttpConnection", HttpRequest], None] | ApiError
+    keeps_body: bool = False
+    # A health check costs less than a connection does, so it never waits for CPU time. If it is served ahead of
+    # its quota, a connection that has been used before is then closed.
+    is_urgent: bool = False
+    # Told if the request is refused before it has a responder, and whether it had been served by then.
+    on_refused: Callable[[ApiError, bool], None] | None = None
+    last_call: LastCall | None = None
+
+
+def no_room_for(routed: Routed) -> ApiError:
+    """A resume is not new work, so it never gets 429. Its client tries other schedulers while it has time."""
+    if not (last_call := routed.last_call):
+        return replace(OVER_QUOTA)
+    return replace(CROWDED if last_call.left_s > _NEXT_TRY_S else last_call.error)
+
+
+def refuse_instead(request: HttpRequest, routed: Routed, error: ApiError) -> None:
+    """Frees the body. A request that was to be refused anyway keeps its own reason."""
+    routed.quota.buffered_bytes.add(-len(request.body))
+    request.body, routed.keeps_body = bytearray(), False
+    if not isinstance(routed.serve, ApiError):
+        routed.serve = error

@@ -1,0 +1,43 @@
+"""What all the calls of one client share."""
+
+import math
+from collections import deque
+from contextlib import suppress
+from dataclasses import dataclass, field
+from time import monotonic
+
+_BUSY_FOR_S = 1.0  # How long the link counts as full after such progress.
+_WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
+
+
+@dataclass
+class ClientState:
+    """What the journeys of one client share, beside the schedulers."""
+
+    is_closed: bool = False
+    _due_s: deque[float] = field(default_factory=deque)
+    _busy_s: float = 0.0
+    _acked_s: float = -math.inf
+
+    @property
+    def is_link_full(self) -> bool:
+        return monotonic() - self._acked_s < _BUSY_FOR_S
+
+    @property
+    def quiet_s(self) -> float:
+        """A clock that stands still while uploads fill the link, since silence then says little of a scheduler."""
+        return monotonic() - self._busy_s
+
+    def note_slow_progress(self) -> None:
+        now_s = monotonic()
+        gap_s, self._acked_s = now_s - self._acked_s, now_s
+        if 0 < gap_s < _BUSY_FOR_S:
+            self._busy_s += gap_s
+
+    def work_ahead_s(self, deadline_s: float) -> float:
+        """Streams that break just before their deadlines raise one at a time, so each is given a slot."""
+        with suppress(IndexError):
+            while self._due_s[0] < monotonic():
+                self._due_s.popleft()
+        self._due_s.append(deadline_s)
+        return _WORK_S * len(self._due_s)
