@@ -44,6 +44,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [noisy-engines](noisy-engines.md): early frames for streams that are short of slack, and telling noise from a slowdown.
 - [room-for-jitter](room-for-jitter.md): why live servers missed what the simulator held: margins of milliseconds, and too few schedulers.
 - [large-regions](large-regions.md): why long prompts failed among 288 servers, and what 1,440 cost a scheduler and the store.
+- [one encoder for all tenants](one-encoder-for-all-tenants.md): tokenising with no word cache, and what timing still shows.
 - [cells](cells.md): cells and aggregators against one pool a region, simulated, and the design that follows.
 - [splitting-the-scheduler](splitting-the-scheduler.md): which file has which job, and how the split was checked.
 - [travelling-offers](travelling-offers.md): how up to three pods and a gate agree to one plan.

@@ -36,7 +36,7 @@ now asks for its first limit of 95% on each of 64 seeds, and for 99% on average;
 `tests/deploy/test_exposure.py`; `tests/api/test_kernel_buffers.py`.
 `tests/engine/vllm/test_what_engines_are_sent.py::test_an_engines_tokenizer_remembers_no_word_of_any_tenant_even_after_a_restart`, and on vLLM
 `tests/real/test_vllm_requests.py::test_an_engine_that_has_served_text_is_no_quicker_on_words_that_it_has_seen`.
-`tests/api/test_cache_domains.py::test_two_salts_share_no_engine` is expected to fail, as is
+Salts were fixed later, by [an encoder with no cache](../one-encoder-for-all-tenants.md). One test is expected to fail:
 `tests/engine/vllm/test_what_engines_are_sent.py::test_no_real_engine_tokenises_the_texts_of_two_cache_domains`.
 The review has no script. On 64 seeds that the flood's test does not use, the small tenant had 100% and the flood
 10.5%, against a floor of 10% and room for 11%. The flood had had 10.05%, since the planner kept best-effort work from a pod for a wait that had passed since its report.
@@ -45,4 +45,4 @@ The review has no script. On 64 seeds that the flood's test does not use, the sm
 stalled connections' buffers, and a gate's or controller's is 1.25 GiB. A scheduler takes 22,000 connections, since 50,000 would need 27 GiB. The most
 streams that one has been seen to hold is 10,600. Smaller buffers would slow honest uploads instead. One connection carries about 100 KB for each round trip.
 
-**Known issue.** Timing can tell which words another `cache_salt` of one cache domain has sent (with real engines, only in resumes and very long texts), and which words any tenant has sent to a real engine that has several API servers or renderer workers, or another tokenizer than a byte-level one of Hugging Face's, so give users who must not learn that a domain each, and with such engines have them send token ids.
+**Known issue.** Timing can tell which words any tenant has sent to a real engine that has several API servers or renderer workers, or another tokenizer than a byte-level one of Hugging Face's, so with such engines have users who must not learn that send token ids.

@@ -9,6 +9,7 @@ import pytest
 
 from lanternfall.api.dialects.openai import read_options
 from lanternfall.api.errors import ApiError
+from lanternfall.api.prompt.encoder import ByteLevelEncoder, PacedEncoder
 from lanternfall.api.server import LoopSaturation
 from lanternfall.api.tenants.cpu import CpuBudget
 from lanternfall.runtime.process import return_free_memory
@@ -32,8 +33,9 @@ def test_numbers_that_take_long_to_read_are_refused(number, count):
     assert read_options(body(count // 20)).prompt == "a"
 
 
-def test_a_long_word_leaves_its_tokenizer_no_larger():
-    (encoder,), word = TOKENIZER.new_encoders(1), " " * 2_000_000
+@pytest.mark.parametrize("kind", [ByteLevelEncoder, PacedEncoder])
+def test_a_long_word_leaves_its_tokenizer_no_larger(kind):
+    encoder, word = kind(TOKENIZER._read()), " " * 2_000_000
 
     def size_mb():
         return_free_memory()

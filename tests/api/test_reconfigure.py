@@ -1,10 +1,8 @@
 """A scheduler takes up other tenants while it serves."""
 
 import asyncio
-import gc
 import json
 import threading
-import weakref
 
 import pytest
 from msgspec.structs import replace
@@ -28,18 +26,7 @@ async def test_a_removed_tenants_stream_ends_well_but_it_can_start_no_other(rig)
     assert not site.api_server.quotas.prompt_bytes.used
 
 
-async def test_a_key_is_revoked_without_waiting_for_the_new_tenants_tokenizers(rig, monkeypatch):
-    site, is_built = await rig.start(), asyncio.Event()
-    monkeypatch.setattr(site.api_server._preprocessor, "add_cache_domains", lambda _: is_built.wait())
-    change = asyncio.create_task(site.api_server.reconfigure(with_tenants(without=["bob"])))
-    await asyncio.sleep(0)
-    statuses = [(await site.open(completion(5), key)).response.status_code for key in ("ada", "bob")]
-    is_built.set()
-    await change
-    assert statuses == [200, 401]
-
-
-async def test_a_new_tenant_gets_a_cache_domain_and_a_tokenizer_of_its_own(rig):
+async def test_a_new_tenant_gets_a_cache_domain_of_its_own(rig):
     site = await rig.start()
     await site.api_server.reconfigure(with_tenants(tenant("new")))
     roots = set()
@@ -47,8 +34,7 @@ async def test_a_new_tenant_gets_a_cache_domain_and_a_tokenizer_of_its_own(rig):
         heard = await site.run({"messages": [{"role": "user", "content": "Hello"}], "stream": True}, key)
         assert heard.ending in ("stop", "length")
         roots.add(site.core.last.root)
-    encoders = site.api_server._preprocessor._encoders
-    assert len(roots) == 2 and len({id(each.engine) for each in encoders.values()}) == len(encoders)
+    assert len(roots) == 2
 
 
 async def test_limits_count_the_streams_that_were_open_and_a_lifted_one_lets_waiting_resumes_go(rig):
@@ -102,12 +88,3 @@ async def test_a_request_that_waits_at_admission_is_refused_if_its_own_key_is_re
     for request in [request for request in waiting if request.client]:
         submit(request)
     assert ((await revoked).response.status_code, (await kept).response.status_code) == (401, 200)
-
-
-async def test_a_removed_tenants_tokenizer_is_freed_without_the_collector(site):
-    await site.api_server.reconfigure(with_tenants(tenant("new")))
-    await site.run({"messages": [{"role": "user", "content": "Hello"}], "stream": True}, "new")
-    encoder = weakref.ref(site.api_server._preprocessor._encoders["tenant new"])
-    gc.disable()
-    await site.api_server.reconfigure(with_tenants())
-    assert encoder() is None

@@ -272,7 +272,7 @@ async def test_a_stop_string_across_tokens_is_never_shown_and_frees_the_pod(rig)
 
 
 async def test_a_long_prompt_is_tokenised_aside_while_other_requests_go_on(site, monkeypatch):
-    encoder = site.api_server._preprocessor._encoders["tenant ada"]
+    encoder = TOKENIZER.encoder
     prompt, encode, may_finish = expected([7], 60_000), encoder.encode, threading.Event()
     monkeypatch.setattr(encoder, "encode", lambda text, **_: may_finish.wait(30) and encode(text))
     long = asyncio.create_task(site.run(completion(prompt=TOKENIZER.decode(prompt))))

@@ -1,7 +1,6 @@
 import json
 import re
 
-import fastokens
 import numpy as np
 import pytest
 import tokenizers
@@ -60,7 +59,7 @@ def test_no_message_can_spell_a_control_token():
     assert [token for token in prompt if token in controls] == [0, 128803, 128804]
 
 
-def test_a_file_that_fastokens_rejects_goes_to_hugging_face(tmp_path):
+def test_a_tokenizer_that_is_not_byte_level_goes_to_hugging_face(tmp_path):
     vocabulary = {"?": 0, "▁one": 1, "▁two": 2, "▁no": 3}
     flags = dict.fromkeys(("single_word", "lstrip", "rstrip", "normalized", "special"), False)
     spec = {
@@ -70,8 +69,6 @@ def test_a_file_that_fastokens_rejects_goes_to_hugging_face(tmp_path):
         "model": {"type": "WordLevel", "vocab": vocabulary, "unk_token": "?"},
     }
     (path := tmp_path / "tokenizer.json").write_text(json.dumps(spec))
-    with pytest.raises(ValueError):
-        fastokens.Tokenizer.from_file(str(path))
     small = Tokenizer(path)
     assert (small.alphabet.tolist(), small.decode([1, 3])) == ([1, 2], " one no")
     assert ids(small.encoder.encode("<s> two one")) == [4, 2, 1]

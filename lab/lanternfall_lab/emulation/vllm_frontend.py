@@ -22,7 +22,7 @@ from lanternfall.api.http.sockets import reset_on_close
 from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.resume.ids import IdSigner
-from lanternfall.api.tenants.quotas import UNAUTHENTICATED, Keyring, Quota, Quotas
+from lanternfall.api.tenants.quotas import Keyring, Quota, Quotas
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
 from lanternfall.engine.simulated import kv_chunks
@@ -258,10 +258,7 @@ class VllmFrontend:
         self._open = 0
 
     async def reconfigure(self, fleet: Fleet) -> None:
-        self.keyring.revoke_all_but(fleet.tenants)
-        await self._preprocessor.add_cache_domains(fleet)
         self.keyring.set_tenants(fleet.tenants)
-        await self._preprocessor.drop_other_cache_domains(fleet)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -289,10 +286,7 @@ class VllmFrontend:
     async def _tokenize(self, http: web.Request) -> web.Response:
         account = self.keyring.find(_authorization(http))
         quota = account.quota if account else self._quotas.unauthenticated
-        preview = partial(
-            self._preprocessor.preview, cache_domain=account.cache_domain if account else UNAUTHENTICATED
-        )
-        return _json(await _work_on_body(http, quota, preview))
+        return _json(await _work_on_body(http, quota, self._preprocessor.preview))
 
     async def _complete(self, http: web.Request, chat: bool) -> web.StreamResponse:
         account = self.keyring.account_for(_authorization(http))

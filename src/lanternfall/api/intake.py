@@ -1,6 +1,5 @@
 """From an HTTP request to a `Request` for the core, or to an error that names what is wrong."""
 
-import asyncio
 import time
 import zlib
 from array import array
@@ -30,15 +29,13 @@ from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.prompt.template import Moment, template_for, template_inputs
 from lanternfall.api.prompt.tokenizer import Tokenizer
 from lanternfall.api.resume.ids import IdSigner, ResumeToken
-from lanternfall.api.tenants.quotas import BAD_KEY, Account, cache_domains
+from lanternfall.api.tenants.quotas import Account
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, MAX_TOKENIZED_TOKENS
-from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import RenderedPrompt, Request, Resume, deadline_margin_s
 from lanternfall.protocol.tokens import TOKEN_BYTES, PrefixHasher
 from lanternfall.records.facts import RequestRef
 from lanternfall.records.log import Pages
-from lanternfall.runtime.process import return_free_memory
 
 T = TypeVar("T")
 
@@ -106,30 +103,13 @@ class Preprocessor:
         self._adapters, self._parses_reasoning = config.fleet.adapters, config.fleet.engines_parse_reasoning
         self._model, self._tokenizer, self._id_signer = config.fleet.model, tokenizer, id_signer
         self._recovery = config.fleet.model_named[self._model].recovery
-        self._encoders = tokenizer.encoders_for(config.fleet)
-        self._templates = {
-            domain: template_for(config.fleet, encoder) for domain, encoder in self._encoders.items()
-        }
+        self._encoder = tokenizer.encoder
+        self._template = template_for(config.fleet, tokenizer.encoder)
         self._hasher = PrefixHasher(config.secret)
         self._pages = Pages()
         self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
 
-    async def add_cache_domains(self, fleet: Fleet) -> None:
-        """Must be done before any key of a new domain is honoured. Streams flow meanwhile."""
-        if new := [domain for domain in cache_domains(fleet) if domain not in self._encoders]:
-            built = await asyncio.to_thread(self._tokenizer.new_encoders, len(new))
-            encoders = dict(zip(new, built, strict=True))
-            self._templates |= {domain: template_for(fleet, encoder) for domain, encoder in encoders.items()}
-            self._encoders |= encoders
-
-    async def drop_other_cache_domains(self, fleet: Fleet) -> None:
-        """Must be done only once their keys are refused."""
-        if unused := self._encoders.keys() - cache_domains(fleet):
-            for domain in unused:
-                del self._encoders[domain], self._templates[domain]
-            await asyncio.to_thread(return_free_memory)
-
-    def to_render(self, http: HttpRequest, chat: bool | None, cache_domain: str) -> bytes | None:
+    def to_render(self, http: HttpRequest, chat: bool | None) -> bytes | None:
         """What a real engine must render, if the prompt is text. Refuses what an engine should never be sent.
 
         `chat` is `None` for `/tokenize`, which takes both kinds.
@@ -145,7 +125,7 @@ class Preprocessor:
         body = body_to_render(options)
         # An engine would spend seconds on finding that out, on the one thread that renders everybody's prompts.
         if len(body) > MAX_TOKENIZED_TOKENS:
-            tokens = _of_domain(self._encoders, cache_domain).encode(body.decode())
+            tokens = self._encoder.encode(body.decode())
             if len(tokens) > MAX_TOKENIZED_TOKENS * TOKEN_BYTES:
                 field = "prompt" if options.messages is None else "messages"
                 raise invalid(field, "is far too long", "context_length_exceeded")
@@ -163,7 +143,7 @@ class Preprocessor:
         """A resume may have to be tried in other time zones."""
         if not (resumed := self.resumed_id(http, account)):
             return 1
-        template = _of_domain(self._templates, account.cache_domain)
+        template = self._template
         return 1 + len(template.clocks_elsewhere(resumed.arrived_ms / 1000))
 
     def parse(
@@ -185,11 +165,7 @@ class Preprocessor:
         # A template may print the date, and a resume after midnight must still get the same prompt.
         resumed = self.resumed_id(http, account)
         first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
-        tokens = (
-            rendered.tokens
-            if rendered
-            else self._tokenize(options, chat, account.cache_domain, first_arrived_s)
-        )
+        tokens = rendered.tokens if rendered else self._tokenize(options, chat, first_arrived_s)
         _refuse_other_routes_fields(options, chat)
         max_tokens = self._token_limit(
             options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
@@ -331,11 +307,11 @@ class Preprocessor:
         said = [rendered or RenderedPrompt(b"")]
         if self._has_real_engines and not rendered:
             said.append(RenderedPrompt(b"", parses_reasoning=True))
-        template = _of_domain(self._templates, account.cache_domain)
+        template = self._template
         clocks: list[Moment] = [arrived_s, *template.clocks_elsewhere(arrived_s)]
         for clock in clocks:
             is_tried = clock == arrived_s and not rendered
-            tokens = tried if is_tried else self._conversation(options, account.cache_domain, clock)
+            tokens = tried if is_tried else self._conversation(options, clock)
             for each in said[is_tried:]:
                 yield msgspec.structs.replace(each, tokens=tokens)
 
@@ -345,16 +321,15 @@ class Preprocessor:
             return b""
         try:
             packed = zlib.decompressobj().decompress(b64decode(header), _MAX_DELIVERED_TEXT_BYTES)
-            encoder = _of_domain(self._encoders, account.cache_domain)
-            return encoder.encode(options.delivered_text or packed.decode())
+            return self._encoder.encode(options.delivered_text or packed.decode())
         except (ValueError, zlib.error):
             return b""
 
-    def preview(self, http: HttpRequest, cache_domain: str, rendered: RenderedPrompt | None = None) -> bytes:
+    def preview(self, http: HttpRequest, rendered: RenderedPrompt | None = None) -> bytes:
         """The answer to `/tokenize`."""
         options = read_options(http.body, has_real_engines=self._has_real_engines)
         chat = options.messages is not None
-        packed = rendered.tokens if rendered else self._tokenize(options, chat, cache_domain, self._wall_s())
+        packed = rendered.tokens if rendered else self._tokenize(options, chat, self._wall_s())
         tokens = memoryview(packed).cast("I")
         if chat and options.prompt is not None:
             raise invalid("prompt", "cannot be given with `messages`", "unsupported_parameter")
@@ -394,15 +369,15 @@ class Preprocessor:
                 404, "model_not_found", f"`model` must be {names}. A fleet serves one base model.", "model"
             )
 
-    def _tokenize(self, options: RequestOptions, chat: bool, cache_domain: str, now: Moment) -> bytes:
+    def _tokenize(self, options: RequestOptions, chat: bool, now: Moment) -> bytes:
         self._check_model(options)
         if chat:
-            return self._conversation(options, cache_domain, now)
-        return self._prompt(options.prompt, cache_domain, options.add_special_tokens is not False)
+            return self._conversation(options, now)
+        return self._prompt(options.prompt, options.add_special_tokens is not False)
 
-    def _conversation(self, options: RequestOptions, cache_domain: str, now: Moment) -> bytes:
+    def _conversation(self, options: RequestOptions, now: Moment) -> bytes:
         try:
-            return _of_domain(self._templates, cache_domain).encode_chat(
+            return self._template.encode_chat(
                 _messages(options),
                 options.add_generation_prompt,
                 bool(options.add_special_tokens),
@@ -412,12 +387,10 @@ class Preprocessor:
         except TemplateError as error:
             raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None
 
-    def _prompt(self, prompt: Any, cache_domain: str, add_special_tokens: bool) -> bytes:
+    def _prompt(self, prompt: Any, add_special_tokens: bool) -> bytes:
         prompt = _one_prompt(prompt)
         if isinstance(prompt, str):
-            return _of_domain(self._encoders, cache_domain).encode(
-                prompt, add_special_tokens=add_special_tokens
-            )
+            return self._encoder.encode(prompt, add_special_tokens=add_special_tokens)
         return array("I", convert(prompt, self._token_ids, "prompt")).tobytes()
 
 
@@ -460,13 +433,6 @@ def _call_key(tenant: str, http: HttpRequest, fingerprint: bytes) -> bytes:
 def _tries_before(http: HttpRequest) -> int:
     count = http.headers.get(b"x-sent-before", b"0").strip()
     return int(count) if count.isdigit() and len(count) < 10 else 1
-
-
-def _of_domain(parts: dict[str, T], cache_domain: str) -> T:
-    """A tenant may be removed while its large body waits for a thread."""
-    if (part := parts.get(cache_domain)) is None:
-        raise replace(BAD_KEY)
-    return part
 
 
 def _allowed_ms(header: bytes | None) -> int:

@@ -39,7 +39,7 @@ from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
 from lanternfall.api.reply.stream import ReplyServices
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.resume.kept import CompletedReplies
-from lanternfall.api.tenants.quotas import BAD_KEY, UNAUTHENTICATED, Account, Keyring, Quotas
+from lanternfall.api.tenants.quotas import BAD_KEY, Account, Keyring, Quotas
 from lanternfall.api.usage import read_query, usage_body
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
@@ -175,13 +175,9 @@ class ApiServer:
 
     async def reconfigure(self, fleet: Fleet) -> None:
         """Applies a new list of tenants. Keys are checked for each request, so a revoked one fails at its next."""
-        self._keyring.revoke_all_but(fleet.tenants)  # At once, since each new domain takes a second or two.
-        self._refuse_revoked_waiters()
-        await self._preprocessor.add_cache_domains(fleet)
         self._keyring.set_tenants(fleet.tenants)
         self._refuse_revoked_waiters()
         self.streams.limits.review()
-        await self._preprocessor.drop_other_cache_domains(fleet)
 
     def _refuse_revoked_waiters(self) -> None:
         for stream in [stream for stream in self.streams.open.values() if not stream.accepted]:
@@ -391,9 +387,7 @@ class ApiServer:
             ask = partial(self._rendering.preview, connection, http, account)
             self._task_pool.finish(connection, len(http.body), ask, respond)
         else:
-            preview = partial(
-                self._preprocessor.preview, http, account.cache_domain if account else UNAUTHENTICATED
-            )
+            preview = partial(self._preprocessor.preview, http)
             self._task_pool.read(connection, len(http.body), preview, respond)
 
     def _health(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:

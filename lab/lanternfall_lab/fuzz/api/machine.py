@@ -22,7 +22,6 @@ from lanternfall.api import server
 from lanternfall.api.http import connection, sockets
 from lanternfall.api.http.orphans import Orphans
 from lanternfall.api.intake import Preprocessor
-from lanternfall.api.prompt import tokenizer
 from lanternfall.api.reply import delivery
 from lanternfall.engine.remote import leases
 from lanternfall.engine.remote.lease_meter import LeaseMeter
@@ -71,7 +70,6 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         # These only save time, but for the last: a client sends back packed tokens in place of their text.
         (LeaseMeter, "_time_an_export", _see_the_whole_lease),
         (delivery, "escape_vocabulary", _escape_vocabulary),
-        (tokenizer.Tokenizer, "encoders_for", _one_encoder),
         (Preprocessor, "_delivered", lambda _, header, *__: b64decode(header)),
     ]
     state = random.getstate()
@@ -91,7 +89,3 @@ async def _listen_nowhere(*_: Any) -> tuple[Any, int]:
 
 async def _see_the_whole_lease(meter: LeaseMeter) -> None:
     meter.seen_s = leases.LEASE_S
-
-
-def _one_encoder(each: tokenizer.Tokenizer, fleet: Any) -> dict[str, Any]:
-    return dict.fromkeys(vars(tokenizer)["cache_domains"](fleet), each.encoder)

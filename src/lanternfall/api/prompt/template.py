@@ -7,10 +7,8 @@ render their own prompts: see `EngineRendering`.
 
 import json
 import re
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
-from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any, ClassVar, NoReturn, Protocol
 
@@ -30,13 +28,12 @@ from lanternfall.api.dialects.openai import (
     convert,
 )
 from lanternfall.api.errors import invalid
-from lanternfall.api.prompt.tokenizer import Encoder, ModelFiles, load_tokenizer, read_template
+from lanternfall.api.prompt.encoder import Encoder
+from lanternfall.api.prompt.tokenizer import ModelFiles, load_tokenizer, read_template
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 
 DEFAULT_TEMPLATE = Path(__file__).with_name("chat_template.jinja")
-_MARKER = re.compile("\0([0-9]+)\0")
-_REMEMBERED_LAYOUTS = 256
 _CLOCK_CALL = re.compile(r"""strftime_now\s*\((?:\s*(['"])([^'"\\]*)\1\s*\))?""")
 _ZONES_H = (*range(-12, 15), -9.5, -3.5, -2.5, 3.5, 4.5, 5.5, 5.75, 6.5, 8.75, 9.5, 10.5, 12.75, 13.75)
 _ENGINE_LAGS_S = (*range(11), -1, -2)
@@ -292,7 +289,6 @@ class _GenerationTag(Extension):
         return nodes.Scope(parser.parse_statements(("name:endgeneration",), drop_needle=True))
 
 
-@lru_cache(maxsize=4)  # Each cache domain has a `ModelTemplate`, and they can share this.
 def _compile(source: str) -> Template:
     jinja = ImmutableSandboxedEnvironment(
         trim_blocks=True, lstrip_blocks=True, extensions=[_GenerationTag, loopcontrols]
@@ -313,19 +309,21 @@ def _raise_exception(message: str) -> NoReturn:
 class ChatTemplate:
     """The built-in template, applied by a fast path.
 
-    It never looks at a message's text, and puts a control token on each side of it. So it is rendered with a
-    marker in place of each message, and the messages are tokenised apart from it and from each other. No text can
-    then pose as a control token, and the rendering depends only on the roles, which makes it worth caching. That
-    cache can be timed, like the encoder's, so each cache domain has a template of its own. Tool definitions are a
-    first system message, and calls follow their message's text, both as JSON.
+    It never looks at a message's text, and puts control tokens around it that depend only on its role. So those are
+    tokenised once, and each message apart from them and from the others. No text can then pose as a control token.
+    Tool definitions are a first system message, and calls follow their message's text, both as JSON.
     """
 
     def __init__(self, encoder: Encoder) -> None:
         self._encoder = encoder
-        template = Template(read_template(DEFAULT_TEMPLATE), trim_blocks=True, lstrip_blocks=True)
-        remembered = lru_cache(_REMEMBERED_LAYOUTS)
-        # Not a method, whose cache would be a reference cycle, and keep the encoder after its tenant has gone.
-        self._layout = remembered(partial(_lay_out, template, remembered(encoder.encode)))
+        render = Template(read_template(DEFAULT_TEMPLATE), trim_blocks=True, lstrip_blocks=True).render
+        start = render()
+        self._start = encoder.encode(start)
+        self._generation_prompt = encoder.encode(render(add_generation_prompt=True).removeprefix(start))
+        self._around: dict[str, list[bytes]] = {}
+        for role in ("system", "user", "assistant", "tool"):
+            text = render(messages=[{"role": role, "content": "\0"}]).removeprefix(start)
+            self._around[role] = [encoder.encode(side) for side in text.split("\0")]
 
     def clocks_elsewhere(self, now_s: float) -> list[datetime]:
         return []
@@ -354,18 +352,11 @@ class ChatTemplate:
         self, roles: tuple[str, ...], contents: list[str], add_generation_prompt: bool = True
     ) -> bytes:
         """Packed ids."""
-        said = self._encoder.encode_untrusted(contents)
-        layout = self._layout(roles, add_generation_prompt)
-        return b"".join([said[part] if isinstance(part, int) else part for part in layout])
-
-
-def _lay_out(
-    template: Template, encode: Callable[[str], bytes], roles: tuple[str, ...], add_generation_prompt: bool
-) -> list[bytes | int]:
-    """The template's own ids, and between them the number of the message that goes there."""
-    messages = [{"role": role, "content": f"\0{number}\0"} for number, role in enumerate(roles)]
-    text = template.render(messages=messages, add_generation_prompt=add_generation_prompt)
-    return [int(p) if n % 2 else encode(p) for n, p in enumerate(_MARKER.split(text))]
+        parts = [self._start]
+        for role, said in zip(roles, self._encoder.encode_untrusted(contents), strict=True):
+            before, after = self._around.get(role) or self._around["user"]
+            parts += before, said, after
+        return b"".join([*parts, self._generation_prompt] if add_generation_prompt else parts)
 
 
 def _with_calls(message: ChatMessage) -> str:

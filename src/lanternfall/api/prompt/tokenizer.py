@@ -1,169 +1,29 @@
 """Text to token ids and back, for any `tokenizer.json`.
 
-An encoder is faster on words that it has seen, which would let one tenant time another's prompts, so each cache
-domain has its own. Detokenising is incremental, and gives the same text however a reply's tokens are batched, so
+Detokenising is incremental, and gives the same text however a reply's tokens are batched, so
 a stream can be resumed at any event. That is exact only for a byte-level decoder. With any other, vLLM's text for a
 token depends on those before it, which a resume does not have, so a real engine makes the text itself.
 """
 
 import codecs
-import os
 import re
 import unicodedata
-from abc import ABC, abstractmethod
-from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from functools import cache, cached_property, partial
+from collections.abc import Mapping, Sequence
+from functools import cache, cached_property
 from hashlib import blake2s
 from importlib.util import find_spec
-from itertools import islice, pairwise
+from itertools import islice
 from pathlib import Path
-from threading import Lock, Semaphore, current_thread, main_thread
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from lanternfall.api.tenants.quotas import cache_domains
+from lanternfall.api.prompt.encoder import Encoder, build_encoder, from_byte_level, steps_of
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.reference import Tokens
-from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.runtime.process import return_free_memory
-
-# A scheduler is one core's worth of work. Thread pools only add spinning.
-_ONE_THREAD = {"RAYON_NUM_THREADS": "1", "FASTOKENS_BPE_THREADS": "1"}
-_BUILDERS = 4
-
-# An instance keeps the working memory of its longest word for good: 40 bytes for each byte. So a long text that may
-# hold a long word goes to an instance that is then thrown away, which takes half a second.
-_LONG_TEXT_BYTES, _HUGE_TEXT_BYTES, _LONG_WORD_CHARACTERS = 256 * 1024, 1024 * 1024, 32 * 1024
-_END_OF_WORD = re.compile(r"\S ")
-_THROWAWAYS = Semaphore(2)  # Each may take 200 MB.
-
-
-def _is_outsize(text: str) -> bool:
-    if len(text) <= _LONG_TEXT_BYTES // 4 or (size_bytes := len(text.encode())) <= _LONG_TEXT_BYTES:
-        return False
-    starts = range(0, len(text) - _LONG_WORD_CHARACTERS, _LONG_WORD_CHARACTERS)
-    has_short_words = all(_END_OF_WORD.search(text, at, at + _LONG_WORD_CHARACTERS) for at in starts)
-    return size_bytes > _HUGE_TEXT_BYTES or not has_short_words
-
-
-class Encoder(ABC):
-    """Text to token ids, by a library's tokenizer that shares no cache with any other.
-
-    Both libraries cache the words that they have seen, encode those several times faster, and cannot be told not
-    to. Whoever shares an instance can therefore time what the others have sent, so each cache domain has its own.
-
-    fastokens is the faster, but each of its instances takes 100 MB, and a thread that alternates between five of
-    them spends 3 ms on every switch. So only the first encoder is of that kind, and the rest are Hugging Face's.
-    It also keeps a cache of 18 to 150 MB for each thread that calls it. An API server has a thread for each
-    tenant's large bodies, so it gives those to a second encoder of the same domain.
-
-    Ids stay packed as little-endian uint32 from here to the pod: a list of 6,000 Python ints costs as much as
-    the tokenising does.
-    """
-
-    engine: Any
-    build_another: Callable[[], "Encoder"]
-    for_other_threads: "Encoder | None" = None
-
-    def encode(self, text: str, *, add_special_tokens: bool = False) -> bytes:
-        """Packed ids. Control tokens spelled out in the text become control tokens.
-
-        `add_special_tokens` adds those that the tokenizer's file puts around any text, such as BOS.
-        """
-        return self._encode_with_suitable([text], False, add_special_tokens)[0]
-
-    def encode_untrusted(self, texts: list[str]) -> list[bytes]:
-        """Packed ids for each text alone. Nothing in them can become a control token."""
-        return self._encode_with_suitable(texts, True, False)
-
-    def _encode_with_suitable(
-        self, texts: list[str], untrusted: bool, add_special_tokens: bool
-    ) -> list[bytes]:
-        if current_thread() is main_thread():
-            return self._encode(texts, untrusted, add_special_tokens)
-        if not any(map(_is_outsize, texts)):
-            return (self.for_other_threads or self)._encode(texts, untrusted, add_special_tokens)
-        with _THROWAWAYS:
-            encoded = self.build_another()._encode(texts, untrusted, add_special_tokens)
-            return_free_memory()
-        return encoded
-
-    @abstractmethod
-    def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]: ...
-
-
-class Fastokens(Encoder):
-    def __init__(self, source: str) -> None:
-        import fastokens
-
-        self.engine = fastokens.Tokenizer.from_json_str(source)
-
-    def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]:
-        ids, offsets = self.engine.encode_batch_flat(texts, add_special_tokens, untrusted)
-        return [ids[a * TOKEN_BYTES : b * TOKEN_BYTES] for a, b in pairwise(memoryview(offsets).cast("Q"))]
-
-
-class HuggingFace(Encoder):
-    def __init__(self, parsed: Any) -> None:
-        # Instances from one parse share 45 MB of vocabulary, and add 10 MB each.
-        self.engine = parsed.compile()
-
-    def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]:
-        encode = self.engine.encode
-        coded = (
-            encode(text, add_special_tokens=add_special_tokens, encode_special_tokens=untrusted)
-            for text in texts
-        )
-        return [np.from_dlpack(encoding.ids_dlpack).astype(np.uint32).tobytes() for encoding in coded]
-
-
-def build_encoders(source: str, numbers: range) -> list[Encoder]:
-    """From the text of a `tokenizer.json`. Raises `ValueError` if neither library takes it."""
-    for name, value in _ONE_THREAD.items():
-        os.environ.setdefault(name, value)
-    fast = partial(Fastokens, source)
-    # Hugging Face builds without the GIL. The pool's threads are gone before anything is forked.
-    with ThreadPoolExecutor(_BUILDERS) as builders:
-        small = _hugging_face_builder(source)
-        later = [builders.submit(_either, small, fast) for number in numbers if number]
-        encoders = [_either(fast, small)] if 0 in numbers else []
-        encoders += [built.result() for built in later]
-    for encoder in encoders:
-        encoder.build_another = partial(_either, small, fast)
-        encoder.encode("A first few words.")  # fastokens spends 0.1 s on its first call.
-    return_free_memory()  # Each thread used 60 MB for building.
-    return encoders
-
-
-def _hugging_face_builder(source: str) -> Callable[[], Encoder]:
-    """Parses the file once, and only if asked to build."""
-    parse, lock = cache(_parse), Lock()
-
-    def build() -> Encoder:
-        with lock:
-            parsed = parse(source)
-        return HuggingFace(parsed)
-
-    return build
-
-
-def _parse(source: str) -> Any:
-    import tokenizers
-
-    tokenizers.set_max_threads(1)
-    return tokenizers.Tokenizer.from_str(source)
-
-
-def _either(preferred: Callable[[], Encoder], other: Callable[[], Encoder]) -> Encoder:
-    try:
-        return preferred()
-    except ValueError:
-        return other()
-
 
 _decoder = codecs.getincrementaldecoder("utf-8")
 _MAX_CHARACTER_BYTES = 4
@@ -334,14 +194,13 @@ _LONE_BYTE = re.compile("<0x([0-9A-F]{2})>")
 
 
 class Tokenizer:
-    """The vocabulary of any `tokenizer.json`: how ids are spelled, and the encoders that turn text into them.
+    """The vocabulary of any `tokenizer.json`: how ids are spelled, and the encoder that turns text into them.
 
     Each part is built when first used, since most processes want only the alphabet.
     """
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        self._encoders: list[Encoder] = []
 
     @cached_property
     def alphabet(self) -> Tokens:
@@ -376,10 +235,10 @@ class Tokenizer:
     def decodes_exactly(self) -> bool:
         """Whether `detokenizer` gives what vLLM does for any reply, if its prompt ends between characters."""
         spec = self._read()
-        normalizers = set(_steps(spec.get("normalizer"), "normalizers"))
+        normalizers = {each.get("type") for each in steps_of(spec.get("normalizer"), "normalizers")}
         normalized = [each["content"] for each in spec.get("added_tokens") or () if each.get("normalized")]
         return (
-            _steps(spec.get("decoder"), "decoders") == ["ByteLevel"]
+            [each.get("type") for each in steps_of(spec.get("decoder"), "decoders")] == ["ByteLevel"]
             and not (normalized and normalizers - {"NFC"})
             and not (normalizers and any(unicodedata.normalize("NFC", text) != text for text in normalized))
             and ModelFiles(self.path).agree_with(spec)
@@ -396,28 +255,20 @@ class Tokenizer:
     def vocabulary_size(self) -> int:
         return len(self.texts)
 
-    @property
+    @cached_property
     def encoder(self) -> Encoder:
-        """For a process that encodes only its own text. An API server encodes tenants', with `encoders_for`."""
-        return self._first_encoders(1)[0]
-
-    def encoders_for(self, fleet: Fleet) -> dict[str, Encoder]:
-        """One for each cache domain. The fastest goes to the domain whose tenants have the most weight."""
-        domains = cache_domains(fleet)
-        fastest, second, *others = self._first_encoders(len(domains) + 1)
-        fastest.for_other_threads = second
-        return dict(zip(domains, [fastest, *others], strict=True))
-
-    def new_encoders(self, count: int) -> list[Encoder]:
-        """For cache domains that are added later. Their word caches are empty."""
-        return self._build(range(1, 1 + count))
+        try:
+            encoder = build_encoder(self._read())
+        except (ValueError, TypeError) as error:
+            raise InputError(f"tokenizer {self.path}: {error}") from None
+        return_free_memory()
+        return encoder
 
     def warm(self, fleet: Fleet) -> None:
         """Builds all that an API server needs, so that servers forked later share it."""
-        _ = self.stop_tokens  # With the text of every id.
+        _ = self.encoder, self.stop_tokens  # With the text of every id.
         if fleet.has_real_engines:
             self.leaves_text_to_engine(b"")
-        self.encoders_for(fleet)
 
     def decode(self, tokens: Tokens | list[int]) -> str:
         return "".join(map(self.texts.__getitem__, tokens))
@@ -426,7 +277,7 @@ class Tokenizer:
     def _spelling(self) -> tuple[list[str], dict[int, bytes], set[int]]:
         spec = self._read()
         byte_level = b'"ByteLevel"' in msgspec.json.encode([spec.get("decoder"), spec.get("pre_tokenizer")])
-        spell, added = _from_byte_level if byte_level else _from_metaspace, spec.get("added_tokens") or ()
+        spell, added = from_byte_level if byte_level else _from_metaspace, spec.get("added_tokens") or ()
         known = {token: spell(piece) for token, piece in _pieces(spec).items()}
         known |= {
             each["id"]: (str.encode if each.get("special") else spell)(each["content"]) for each in added
@@ -434,20 +285,6 @@ class Tokenizer:
         texts = [known.get(token, b"").decode(errors="replace") for token in range(max(known) + 1)]
         fragments = {token: known[token] for token, text in enumerate(texts) if "\ufffd" in text}
         return texts, fragments, {each["id"] for each in added if each.get("special")}
-
-    def _first_encoders(self, count: int) -> list[Encoder]:
-        if missing := range(len(self._encoders), count):
-            self._encoders += self._build(missing)
-        return self._encoders[:count]
-
-    def _build(self, numbers: range) -> list[Encoder]:
-        spec = self._read() | {"truncation": None, "padding": None}
-        for added in spec.get("added_tokens") or ():
-            added["special"] = True  # Vocabularies often leave even their role markers unflagged.
-        try:
-            return build_encoders(msgspec.json.encode(spec).decode(), numbers)
-        except ValueError as error:
-            raise InputError(f"tokenizer {self.path}: {error}") from None
 
     def _read(self) -> dict[str, Any]:
         """The parsed file is not kept: it is far larger than the tables made from it."""
@@ -482,30 +319,11 @@ def text_digest(fleet: Fleet) -> str:
         raise InputError(f"tokenizer {path}: {error}") from None
 
 
-def _steps(part: dict[str, Any] | None, key: str) -> list[str]:
-    """The kinds of a decoder or a normalizer, which may be a sequence of others."""
-    if part and key in part:
-        return [step for each in part[key] for step in _steps(each, key)]
-    return [part.get("type", "")] if part else []
-
-
 def _pieces(spec: dict[str, Any]) -> dict[int, str]:
     vocabulary = spec["model"]["vocab"]
     if isinstance(vocabulary, list):  # Unigram models list pieces with their scores.
         return {token: piece for token, (piece, _) in enumerate(vocabulary)}
     return {token: piece for piece, token in vocabulary.items()}
-
-
-# Byte-level vocabularies move the unprintable bytes, in order, to the characters from U+0100 up.
-_UNPRINTABLE_BYTES = dict(enumerate([*range(33), *range(127, 161), 173], start=256))
-_BYTE_LEVEL_PIECE = re.compile("[!-~\xa1-\xac\xae-\u0143]*")
-
-
-def _from_byte_level(piece: str) -> bytes:
-    """As in Hugging Face's decoder, a piece with any other character stands for itself."""
-    if not _BYTE_LEVEL_PIECE.fullmatch(piece):
-        return piece.encode()
-    return piece.translate(_UNPRINTABLE_BYTES).encode("latin-1")
 
 
 def _from_metaspace(piece: str) -> bytes:

@@ -23,7 +23,7 @@ from lanternfall.api.errors import BUG, CROWDED, ApiError
 from lanternfall.api.http.connection import MAX_WAIT_FOR_CPU_S, HttpConnection
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.intake import ParsedRequest, Preprocessor
-from lanternfall.api.tenants.quotas import UNAUTHENTICATED, Account, PoolUsage, Quota
+from lanternfall.api.tenants.quotas import Account, PoolUsage, Quota
 from lanternfall.protocol.request import RenderedPrompt
 from lanternfall.protocol.serving import Render, Rendered
 
@@ -221,7 +221,7 @@ class EngineRendering:
         chat = dialect.is_chat
         work = self._worker(connection, http, self._preprocessor.most_renderings(http, account))
         parsed = partial(self._preprocessor.parse, http, account, dialect)
-        body = await work(partial(self._preprocessor.to_render, http, chat, account.cache_domain))
+        body = await work(partial(self._preprocessor.to_render, http, chat))
         if body is None:
             return await work(parsed)
         if resumed := self._preprocessor.resumed_id(http, account):
@@ -239,16 +239,15 @@ class EngineRendering:
 
     async def preview(self, connection: HttpConnection, http: HttpRequest, account: Account | None) -> bytes:
         work, rendered = self._worker(connection, http), None
-        cache_domain = account.cache_domain if account else UNAUTHENTICATED
         if not account and len(http.body) > MAX_UNAUTHENTICATED_RENDER_BYTES:
             raise replace(_NEEDS_KEY)
-        if body := await work(partial(self._preprocessor.to_render, http, None, cache_domain)):
+        if body := await work(partial(self._preprocessor.to_render, http, None)):
             render = partial(self._render, connection, account.name if account else "", body, _MAX_WAIT_S)
             # A caller with no key may keep only a small share of one engine's renderer busy.
             rendered = await (
                 render() if account else self._task_pool.in_turn(connection, render, time.monotonic)
             )
-        return await work(partial(self._preprocessor.preview, http, cache_domain, rendered))
+        return await work(partial(self._preprocessor.preview, http, rendered))
 
     def _worker(
         self, connection: HttpConnection, http: HttpRequest, renderings: int = 1

@@ -5,7 +5,6 @@ the request makes the scheduler hold or do is charged to that tenant's `Quota`.
 """
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from hashlib import sha256
@@ -132,7 +131,6 @@ def _unshared_quota(
     )
 
 
-UNAUTHENTICATED = "unauthenticated"  # The cache domain of all who call `/tokenize` without a key.
 BAD_KEY = ApiError(401, "invalid_api_key", "Send a valid key as `Authorization: Bearer KEY`.")
 
 
@@ -208,10 +206,6 @@ class Keyring:
             self.accounts.setdefault(tenant.name, account).set_tenant(tenant)
         self._by_key = {key: self.accounts[tenant.name] for tenant in tenants for key in tenant.key_sha256}
 
-    def revoke_all_but(self, tenants: Sequence[Tenant]) -> None:
-        kept = {key for tenant in tenants for key in tenant.key_sha256}
-        self._by_key = {key: account for key, account in self._by_key.items() if key in kept}
-
     def account_for(self, authorization: bytes) -> Account:
         if account := self.find(authorization):
             return account
@@ -221,14 +215,6 @@ class Keyring:
         scheme, _, key = authorization.partition(b" ")
         account = self._by_key.get(sha256(key.strip()).hexdigest())
         return account if scheme.lower() == b"bearer" else None
-
-
-def cache_domains(fleet: Fleet) -> list[str]:
-    """In order of their tenants' weight, which predicts their traffic. The unauthenticated domain comes last."""
-    weights = defaultdict[str, float](float)
-    for tenant in fleet.tenants:
-        weights[_cache_domain(tenant)] += tenant.weight
-    return [*sorted(weights, key=lambda domain: -weights[domain]), UNAUTHENTICATED]
 
 
 def _cache_domain(tenant: Tenant) -> str:
