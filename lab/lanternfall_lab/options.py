@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.loader import DERIVED, load_fleet, with_shed
+from lanternfall.config.loader import DERIVED, load_fleet, with_models, with_shed
 from lanternfall.config.tenants import Tenant
 from lanternfall_lab.emulation.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 from lanternfall_lab.workloads import WORKLOADS
@@ -45,6 +45,7 @@ class Options(Struct, frozen=True, kw_only=True):
     sizer: str = "fixed"
     seed: int = 0
     shed: float | None = None  # By default, as the fleet file says.
+    models: int | None = None
 
     @property
     def measure_from_s(self) -> float:
@@ -59,7 +60,7 @@ def prepare(options: Options, fleet: Fleet | None = None) -> Scenario:
     `fleet` stands in for the one that the options name.
     """
     _validate(options)
-    fleet = fleet or load_fleet(options.fleet, options.scale)
+    fleet = fleet or with_models(load_fleet(options.fleet, options.scale), options.models)
     scenario = _replay(options, options.trace, fleet) if options.trace else _built_in(options, fleet)
     events = list(scenario.events)
     if options.events:

@@ -97,7 +97,7 @@ async def test_the_token_that_a_real_engine_stops_on_has_no_text(rig, monkeypatc
         parsed.request.sampling = Sampling(seed=1)
         begin(connection, parsed)
 
-    site.api_server.streams.begin, site.core.engines_repeat_themselves = begin_sampled, lambda: True
+    site.api_server.streams.begin, site.core.engines_repeat_themselves = begin_sampled, lambda model: True
     heard = await site.open(completion(100, stop=stop))
     job = site.core.jobs[site.core.last]
     job.left, job.ending = [TOKENIZER.texts.index("a"), WONDERFUL], Ending.STOP

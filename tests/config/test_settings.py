@@ -59,7 +59,7 @@ def test_a_tighter_tpot_slo_makes_running_streams_need_more_of_their_pod():
     for seed in range(20):
         rig.ask(text(500, seed), 600)
     rig.run_for(3)
-    (seen,) = rig.cluster.hosts["r0-scheduler-0"].node.cluster_state.pods.values()
+    (seen,) = rig.cluster.hosts["r0-scheduler-0"].node.pool.cluster_state.pods.values()
     before = seen.load.decode_fill
     for host in rig.cluster.hosts.values():
         host.node.reconfigure(replace(host.node.config.fleet, objectives=OBJECTIVES))

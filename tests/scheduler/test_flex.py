@@ -89,7 +89,7 @@ def test_flex_work_with_the_default_deadline_is_not_kept_waiting():
 
 def test_it_leaves_a_busy_regions_last_lanes_to_urgent_work_although_they_are_cheaper():
     rig = Rig(decode=1, regions=2, lanes=40, prefill_b_ms=2.0)
-    rig.schedulers()[0].cluster_state.set_prices(Prices(0, {"r0": 0.05, "r1": 20}))
+    rig.schedulers()[0].pool.cluster_state.set_prices(Prices(0, {"r0": 0.05, "r1": 20}))
     for _ in range(37):
         rig.ask(10_000, 1, flex=True)
     rig.run_for(10)

@@ -168,7 +168,7 @@ def blind(rig, schedulers, pods):
 
 
 def pods_known_to(scheduler, region):
-    return [pod.name for pod in scheduler.cluster_state.regions[region].pods]
+    return [pod.name for pod in scheduler.pool.cluster_state.regions[region].pods]
 
 
 @pytest.mark.parametrize("hidden", [["r1-pod-0", "r1-pod-1"], ["r1-pod-1"]], ids=["all", "one"])

@@ -18,7 +18,7 @@ def stutter(rig, names, seconds, stopped_s=0.7, period_s=0.8):
 
 
 def ejected(rig):
-    return {name for name, pod in rig.schedulers()[0].cluster_state.pods.items() if pod.load.ejected}
+    return {name for name, pod in rig.schedulers()[0].pool.cluster_state.pods.items() if pod.load.ejected}
 
 
 def test_a_vanished_pod_costs_a_short_stream_well_under_a_second():

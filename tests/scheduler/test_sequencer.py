@@ -12,7 +12,7 @@ from lanternfall.scheduler.streams.sequencer import TokenSequencer
 from lanternfall.scheduler.streams.stream import Running, Stream
 
 ATTEMPT = 7 << 32
-POOL = SimpleNamespace(rules=RecoveryRules())
+POOL = SimpleNamespace(late=0, rules=RecoveryRules())
 
 
 def packed(tokens):

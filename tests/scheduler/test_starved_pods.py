@@ -54,7 +54,7 @@ def test_what_was_lost_between_two_stalls_is_not_waited_for_once_the_pods_keep_r
     stutter(rig, ["r0-pod-0"], 19, stopped_s=9, period_s=9.5)
     (scheduler,) = rig.schedulers()
     (stream,) = scheduler.sequencer.by_request.values()
-    assert scheduler.cluster_state.local.stall_s > 8
+    assert scheduler.pool.cluster_state.local.stall_s > 8
     rig.run_for(0.5)
     rig.lose_next(lost)
     if lost is Offer:

@@ -46,7 +46,7 @@ def test_a_cut_costs_an_idle_region_next_to_nothing(is_cut):
 def test_a_pod_that_cannot_be_reached_is_shown_as_such_until_it_can():
     rig = Rig(decode=6, **SERVER)
     _, decode = busiest_pair(rig)
-    pod = rig.schedulers()[0].cluster_state.pods[decode]
+    pod = rig.schedulers()[0].pool.cluster_state.pods[decode]
     rig.tamper = lambda sender, to, message: None if to == decode else message
     light_load(rig, 4)
     assert "cannot be reached" in pod.load.fault and not pod.usable

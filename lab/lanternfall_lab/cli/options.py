@@ -9,6 +9,7 @@ from typing import Annotated, Any
 import typer
 
 from lanternfall.cli.options import Fleet as Fleet
+from lanternfall.cli.options import Models
 from lanternfall.cli.options import Shed as Shed
 
 
@@ -65,6 +66,7 @@ class _OfEveryRun:
     sizer: Sizer = "fixed"
     seed: Seed = 0
     shed: Shed = None
+    models: Models = None
 
 
 def takes_run_options(command: Callable[..., None]) -> Callable[..., None]:

@@ -138,6 +138,7 @@ class LocalScheduler:
             timeout_s=_TIMEOUT_S,
             reply=reply if request.max_tokens > 1 else None,
             have_blocks=blocks_for(length) - 1,  # The last block says that a prefill is done, and its token.
+            model=request.model,
         )
 
     async def _attempt(self, offer: Offer) -> AsyncGenerator[LocalProgress, None]:

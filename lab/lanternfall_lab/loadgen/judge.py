@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.protocol.reference import state_of
+from lanternfall.protocol.reference import MASK, state_of
 from lanternfall_lab.limits import TPOT_LIMIT_S, ttft_limit_s
 from lanternfall_lab.loadgen.clients import Client
 from lanternfall_lab.loadgen.history import GIVING_UP, Exchange, line_of
@@ -101,9 +101,11 @@ class Judge:
         self.effort.tokens += len(tokens)
         self.effort.writes += len(deliveries)
         if self._history:
+            composer = self._speech.composer
+            state = state_of(np.frombuffer(composer.prompt(call), np.uint32))
             exchange = Exchange(
                 prompt_tokens=call.prompt_tokens,
-                prompt_state=state_of(np.frombuffer(self._speech.composer.prompt(call), np.uint32)),
+                prompt_state=composer.salt_of(arrival) + state & MASK,
                 max_tokens=call.max_tokens,
                 sim_output_tokens=len(call.reply),
                 deadline_s=client.deadline_s,

@@ -50,10 +50,10 @@ class Speech:
         self._texts = np.zeros(int(alphabet[-1]) + 2, texts.dtype)  # By id, padded with zero bytes.
         self._texts[alphabet] = texts
         words = alphabet[np.strings.str_len(texts) == _WORD_BYTES]
-        self.composer = Composer(Dialect(alphabet, words, *frames), exact=exact)
+        self.composer = Composer(Dialect(alphabet, words, *frames), fleet, exact=exact)
         spelling = self._texts.astype(f"S{_WORD_BYTES}").view(np.uint32)
         self._corpus = spelling[self.composer.corpus].data
-        self._default_model = fleet.model
+        self._default_model = fleet.default_model.name
 
     def model_of(self, call: Call) -> str:
         return call.arrival.model or self._default_model

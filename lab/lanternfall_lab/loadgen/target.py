@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.loader import load_fleet, with_shed
+from lanternfall.config.loader import load_fleet, with_models, with_shed
 from lanternfall_lab.emulation.live_cluster import Cluster, ClusterError
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.workloads.scenario import Scenario
@@ -28,7 +28,7 @@ class Target:
 
 @contextmanager
 def own_cluster(options: Options, state: Path | None = None) -> Iterator[Target]:
-    fleet = load_fleet(options.fleet, options.scale)
+    fleet = with_models(load_fleet(options.fleet, options.scale), options.models)
     scenario = prepare(options, fleet)
     keys = {tenant: secrets.token_hex(16) for tenant in scenario.tenants}
     tenants = tuple(
@@ -47,7 +47,7 @@ def own_cluster(options: Options, state: Path | None = None) -> Iterator[Target]
 @contextmanager
 def running_cluster(options: Options, path: Path) -> Iterator[Target]:
     """Its own fleet, policy and sizer hold, and all requests come from the tenant of its one key."""
-    for name in ("fleet", "scale", "policy", "sizer"):
+    for name in ("fleet", "scale", "policy", "sizer", "models"):
         if getattr(options, name) != getattr(Options(), name):
             raise InputError(
                 f"--{name} cannot be used with --cluster, which runs as it was started: give it to `up`"

@@ -48,8 +48,8 @@ def with_lag(cores: Cores) -> Cores:
 
     def build(io: NodeIO, config: ClusterConfig) -> Scheduler:
         scheduler = cores.scheduler(io, config)
-        if not isinstance(scheduler.cluster_state.prefix_index, _Fresh):
-            scheduler.cluster_state.prefix_index = _Late(scheduler.cluster_state.prefix_index, io)
+        if not isinstance(scheduler.pool.cluster_state.prefix_index, _Fresh):
+            scheduler.pool.cluster_state.prefix_index = _Late(scheduler.pool.cluster_state.prefix_index, io)
         return scheduler
 
     return dataclasses.replace(cores, scheduler=build)

@@ -55,10 +55,13 @@ class VirtualClients:
         # For a scenario that follows single requests.
         self.on_judged: Callable[[VirtualClient], None] | None = None
         self._fleet, self._rng = cluster.config.fleet, rng
-        self._composer = Composer(STAND_IN, exact=scenario.exact)
+        self._composer = Composer(STAND_IN, self._fleet, exact=scenario.exact)
         self._calls: Iterator[Call] = filter(None, self._composer.calls(scenario.arrivals(Shard())))
         self._hasher = PrefixHasher(cluster.config.secret)
-        self._root = self._hasher.root(CACHE_DOMAIN)
+        self._roots = {
+            name: self._hasher.root(CACHE_DOMAIN, model_salt=model.salt)
+            for name, model in self._fleet.model_named.items()
+        }
         self._opening_hashes = lru_cache(CONTEXTS_KEPT)(self._hash_opening)
         self.timeouts = ClientTimeouts()  # It may be replaced before the run starts.
         self._api_servers: list[VirtualApiServer] = []
@@ -162,13 +165,16 @@ class VirtualClients:
     def _send(self, call: Call) -> None:
         pieces = self._composer.pieces(call)
         tokens, thread, now_s = b"".join(pieces), call.arrival.thread, self.clock.now_s
-        known = (thread and thread.hashes) or self._opening_hashes(call.arrival.context)
-        hashes = self._hasher.extend(self._root, known, tokens)
+        root = self._roots[self._model_of(call)]
+        known = (thread and thread.hashes) or self._opening_hashes(root, call.arrival.context)
+        hashes = self._hasher.extend(root, known, tokens)
         if thread:
             thread.hashes = hashes
         call.history.clear()  # These are views, which would keep a whole batch's replies in memory.
         call.reply = call.reply.copy()
-        due_s = now_s + ttft_limit_s(self._fleet.default_profile, call.prompt_tokens)
+        due_s = now_s + ttft_limit_s(
+            self._fleet.model_named[self._model_of(call)].profile, call.prompt_tokens
+        )
         self._sent += 1
         self.open += 1
         recipe = Recipe(self._composer, call)
@@ -181,10 +187,10 @@ class VirtualClients:
         self._await_next()
 
     def _model_of(self, call: Call) -> str:
-        return call.arrival.model or self._fleet.model
+        return call.arrival.model or self._fleet.default_model.name
 
-    def _hash_opening(self, context: Text) -> bytes:
-        return self._hasher.chain(self._root, self._composer.opening(context))
+    def _hash_opening(self, root: bytes, context: Text) -> bytes:
+        return self._hasher.chain(root, self._composer.opening(context))
 
     @property
     def _can_move(self) -> bool:
@@ -292,7 +298,7 @@ class VirtualClients:
             id=client.id,
             tenant=arrival.tenant,
             tokens=tokens,
-            root=self._root,
+            root=self._roots[self._model_of(call)],
             hashes=client.hashes,
             max_tokens=call.max_tokens,
             arrived_s=arrived_s + skew_s,

@@ -26,8 +26,8 @@ def race(options: Options) -> dict[str, str]:
     spent_ns: Counter[str] = Counter()
     for scheduler in schedulers:
         for method in ("note", "apply", "forget"):
-            _time(scheduler.cluster_state.prefix_index, method, spent_ns, "upkeep")
-        _time(scheduler.cluster_state.prefix_index, "holders", spent_ns, "lookup")
+            _time(scheduler.pool.cluster_state.prefix_index, method, spent_ns, "upkeep")
+        _time(scheduler.pool.cluster_state.prefix_index, "holders", spent_ns, "lookup")
     for _, pod in simulation.world.pods():
         _time(pod.kv_publisher, "take_changes", spent_ns, "sending")
     result = simulation.run()
@@ -40,7 +40,7 @@ def race(options: Options) -> dict[str, str]:
         "started on a gone hit": f"{(result.gone_hits or 0) / result.offered:.3%}",
         "offers declined as stale": f"{stale / requests:.2%}",
         **{f"{use} a request": f"{ns / requests / 1000:.0f} us" for use, ns in sorted(spent_ns.items())},
-        "memory": f"{_size_bytes(schedulers[0].cluster_state.prefix_index) / 1e6:.1f} MB a replica",
+        "memory": f"{_size_bytes(schedulers[0].pool.cluster_state.prefix_index) / 1e6:.1f} MB a replica",
     }
 
 

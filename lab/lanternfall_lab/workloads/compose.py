@@ -13,6 +13,7 @@ from itertools import islice
 import numpy as np
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.fleet import Fleet
 from lanternfall.native.mixing import sum_of_terms
 from lanternfall.protocol.reference import MASK, STAND_IN_ALPHABET, Tokens, continuation
 from lanternfall.protocol.tokens import TOKEN_BYTES
@@ -90,8 +91,10 @@ def cut(corpus: memoryview, text: Text) -> list[memoryview]:
 
 
 class Composer:
-    def __init__(self, dialect: Dialect, *, exact: bool = False) -> None:
-        """With `exact`, messages are shortened to make room for the template."""
+    def __init__(self, dialect: Dialect, fleet: Fleet | None = None, *, exact: bool = False) -> None:
+        """`fleet` gives each model its salt. With `exact`, messages are shortened to make room for the template."""
+        models = {"": fleet.default_model, **fleet.model_named} if fleet else {}
+        self._salts = {name: model.salt for name, model in models.items()}
         self.dialect = dialect
         self._template_tokens = (
             len(dialect.without_system + dialect.after_user) // TOKEN_BYTES if exact else 0
@@ -118,6 +121,9 @@ class Composer:
                 yield None
         if batch:
             yield from self._compose(batch)
+
+    def salt_of(self, arrival: Arrival) -> int:
+        return self._salts.get(arrival.model, 0)
 
     def prompt(self, call: Call) -> bytes:
         return b"".join(self.pieces(call))
@@ -175,6 +181,7 @@ class Composer:
             pieces = [self.dialect.after_reply, *self._turns([], message)]
         else:
             state, position = self._opening_state(arrival.context)
+            state += self.salt_of(arrival)
             pieces = self._turns(history, message)
         new = b"".join(pieces)
         state = state + sum_of_terms(new, position) & MASK

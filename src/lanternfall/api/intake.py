@@ -101,8 +101,8 @@ class Preprocessor:
         self._wall_s, self._window_tokens = wall_s, window_tokens
         self._has_real_engines = config.fleet.has_real_engines
         self._adapters, self._parses_reasoning = config.fleet.adapters, config.fleet.engines_parse_reasoning
-        self._model, self._tokenizer, self._id_signer = config.fleet.model, tokenizer, id_signer
-        self._recovery = config.fleet.model_named[self._model].recovery
+        self._model, self._tokenizer, self._id_signer = config.fleet.default_model.name, tokenizer, id_signer
+        self._models = config.fleet.model_named
         self._encoder = tokenizer.encoder
         self._template = template_for(config.fleet, tokenizer.encoder)
         self._hasher = PrefixHasher(config.secret)
@@ -174,7 +174,8 @@ class Preprocessor:
             max_tokens = min(max_tokens, rendered.max_tokens)
         ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
         adapter = options.model if options.model and options.model in self._adapters else ""
-        root = self._hasher.root(account.cache_domain, options.cache_salt, adapter)
+        model = self._models.get(options.model or "") or self._models[self._model]
+        root = self._hasher.root(account.cache_domain, options.cache_salt, adapter, model.salt)
         hashes = self._hasher.chain(root, tokens)
         ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
         asked = passthrough = None
@@ -184,7 +185,14 @@ class Preprocessor:
             passthrough = passthrough_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
             asked = sampling_for(options, max_tokens, "", passthrough)
         # Not the block hashes: they depend on the tenant's cache domain, which may change while a stream is open.
-        facts = (chat, options.cache_salt, adapter, sha256(tokens).digest(), ending, asked)
+        facts = (
+            chat,
+            options.cache_salt,
+            (model.name, adapter) if model.salt else adapter,
+            sha256(tokens).digest(),
+            ending,
+            asked,
+        )
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
         call_key = _call_key(account.name, http, fingerprint)
         resume_token = resume = None
@@ -249,8 +257,8 @@ class Preprocessor:
             follows_hints=b"x-follows-hints" in http.headers,
             sampling=asked and sampling_for(options, max_tokens, signed_id.id, passthrough),
             adapter=adapter,
-            model=self._model,
-            recovery=self._recovery,
+            model=model.name,
+            recovery=model.recovery,
             identity=resume_token.stem.identity if resume_token else 0,
             may_resume=is_resumable,
             names_a_sample=options.has_seed,
@@ -261,7 +269,7 @@ class Preprocessor:
         reply_options = ReplyOptions(
             request_id=signed_id.id,
             created_s=signed_id.arrived_ms // 1000,
-            model=adapter or self._model,
+            model=adapter or model.name,
             streamed=options.stream,
             with_token_ids=options.return_token_ids,
             with_usage=with_usage,
@@ -363,11 +371,9 @@ class Preprocessor:
         )
 
     def _check_model(self, options: RequestOptions) -> None:
-        if options.model not in (None, self._model, *self._adapters):
-            names = " or ".join((self._model, *self._adapters))
-            raise ApiError(
-                404, "model_not_found", f"`model` must be {names}. A fleet serves one base model.", "model"
-            )
+        if options.model not in (None, *self._models, *self._adapters):
+            names = " or ".join((*self._models, *self._adapters))
+            raise ApiError(404, "model_not_found", f"`model` must be {names}.", "model")
 
     def _tokenize(self, options: RequestOptions, chat: bool, now: Moment) -> bytes:
         self._check_model(options)

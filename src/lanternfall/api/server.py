@@ -96,7 +96,9 @@ class ApiServer:
         self._records = records
         self._clock = records.clock
         self._window_tokens = (
-            scheduler.cluster_state.window_tokens if fleet.has_real_engines else lambda: MAX_CONTEXT_TOKENS
+            scheduler.pool.cluster_state.window_tokens
+            if fleet.has_real_engines
+            else lambda: MAX_CONTEXT_TOKENS
         )
         self._preprocessor = Preprocessor(
             config, tokenizer, self._id_signer, self._clock.now_s, self._window_tokens

@@ -26,6 +26,10 @@ Shed = Annotated[
     float | None,
     Option(help="The largest share of requests that may be shed. By default the fleet file's, or 1."),
 ]
+Models = Annotated[
+    int | None,
+    Option(metavar="N", help="Simulate this many models: lanternfall, model-1, model-2 and so on."),
+]
 State = Annotated[Path, Option(metavar="DIR", help="Where disks, logs and cluster.json go.")]
 Sizer = Annotated[str, Option(help="The autoscaling policy, with any settings, such as dpp,v=2.")]
 Stores = Annotated[

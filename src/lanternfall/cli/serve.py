@@ -16,6 +16,7 @@ from typer import Argument, Option
 from lanternfall.cli.options import (
     DEFAULT_STATE,
     ClusterSecret,
+    Models,
     RunningState,
     Shed,
     Sizer,
@@ -61,6 +62,7 @@ def up(
     policy: Annotated[str, Option(help="The routing policy. Baselines need the lab.")] = "lanternfall",
     sizer: Sizer = "dpp",
     shed: Shed = None,
+    models: Models = None,
     schedulers: Annotated[
         str, Option(metavar="N[,N...]", help="Schedulers in every region, or a number for each.")
     ] = "",
@@ -95,7 +97,7 @@ def up(
     from lanternfall.cluster.local.layout import make_state_directory, read_secret
     from lanternfall.cluster.local.up import tls_from
     from lanternfall.cluster.store.placement import noted_count
-    from lanternfall.config.loader import is_built_in, load_fleet, version_of, with_shed
+    from lanternfall.config.loader import is_built_in, load_fleet, version_of, with_models, with_shed
     from lanternfall.dashboard.server import run_dashboard
     from lanternfall.runtime.cores import chosen_cores
 
@@ -119,6 +121,7 @@ def up(
         chosen = _with_schedulers(chosen, schedulers)
     if tokenizer:
         chosen = replace(chosen, tokenizer=str(tokenizer.absolute()))
+    chosen = with_models(chosen, models)
     if not all(re.fullmatch(r"[\w.-]+", host) for host in hosts):
         raise InputError(f"--machines must list host names or IPv4 addresses, not {machines}")
     for name, value in ("--machine", machine), ("--wire-machines", wire_machines):

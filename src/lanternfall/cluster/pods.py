@@ -28,7 +28,7 @@ def vllm_pod(
     io: NodeIO, config: ClusterConfig, url: str, disk: Path | None = None, launched_ms: int = 0
 ) -> Pod:
     """Returns a pod for the vLLM server at that URL. `launched_ms` is as in `IdentityRecords`."""
-    spec = config.fleet.model_named[config.fleet.model]
+    spec = config.fleet.model_named.get(config.pod_model) or config.fleet.default_model
     copy = _DiskCopy(disk / "identities.json") if disk else None
     records = IdentityRecords(spec, io.store, copy, launched_ms)
     return Pod(io, config, partial(RemoteEngine, VllmBackend, url, records))

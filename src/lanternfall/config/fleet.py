@@ -6,25 +6,34 @@ to ask another for them, so they still hold while the store or a link gate is aw
 
 import math
 from functools import cached_property
+from operator import itemgetter
 from typing import Annotated
 
 from msgspec import Meta, Struct, field
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from lanternfall.config.cost_model import Count, NotNegative, Positive, Profile
-from lanternfall.config.fields import Delay, Gbps, Name, PositiveSize, Size, Url
-from lanternfall.config.models import ModelSpec, Recovery
+from lanternfall.config.fields import Delay, Gbps, Name, PositiveSize, Sha256, Size, Url
+from lanternfall.config.models import (
+    DEFAULT_MODEL,
+    MAX_MODELS,
+    TOP_LEVEL_KEYS,
+    Aliases,
+    Model,
+    ModelSpec,
+    Recovery,
+    salt_of,
+)
+from lanternfall.config.models import DEFAULT_PROFILE as DEFAULT_PROFILE
 from lanternfall.config.objectives import (
     Objectives,
 )
 from lanternfall.config.tenants import Tenant
 
 BYTES_PER_S_PER_GBPS = 125_000_000
-DEFAULT_PROFILE = "default"
 STORE_COUNTS = (1, 3, 5)  # Odd, for a majority. Each node has everything, and NATS keeps at most five copies.
 MIN_CELL_SCHEDULERS = 2  # So that the loss of one leaves no cell without any.
 _REAL_ENGINES_ADMISSION_WAIT_S = 60.0
-_Sha256 = Annotated[str, Meta(pattern="^([0-9a-f]{64})?$")]
 
 
 class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -122,10 +131,14 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     links: tuple[Link, ...] = ()
     profiles: dict[str, Profile] = field(default_factory=lambda: {DEFAULT_PROFILE: Profile()})
     tenants: tuple[Tenant, ...] = (Tenant(name="default"),)
-    model: str = "lanternfall"
+    models: Annotated[tuple[Model, ...], Meta(max_length=MAX_MODELS)] = ()
+    aliases: Aliases = field(default_factory=dict)
+    first_model: str = ""  # The first that the fleet was ever published with, if that is not the first now.
+    # This key and the next seven describe the one model of a fleet that lists no `models`.
+    model: str = DEFAULT_MODEL
     revision: str = ""  # Any name for this version of the model. Other weights need another.
-    config_sha256: _Sha256 = ""  # Of its configuration files, as in docs/engines.md.
-    weights_sha256: _Sha256 = ""
+    config_sha256: Sha256 = ""  # Of its configuration files, as in docs/engines.md.
+    weights_sha256: Sha256 = ""
     tokenizer: str | None = None  # The path of a tokenizer.json.
     chat_template: str | None = None  # The path of a Jinja template.
     # Gain: clients can use them; not measured. Why off: the engines must have them. Turn on: for each that they
@@ -155,21 +168,65 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     cache_shrink: Annotated[int, Meta(ge=1, le=10**6)] = 1000
     scale: Positive = 1.0  # What this fleet has been scaled by. Built-in workloads scale their rates with it.
 
+    @property
+    def top_level_model(self) -> Model:
+        return Model(name=self.model, **{key: getattr(self, key) for key in TOP_LEVEL_KEYS})
+
+    @property
+    def served_models(self) -> tuple[Model, ...]:
+        return self.models or (self.top_level_model,)
+
     @cached_property
     def model_named(self) -> dict[str, ModelSpec]:
-        model = ModelSpec(
-            name=self.model,
-            profile=self.default_profile,
-            recovery=Recovery.REGENERATE if self.has_real_engines else Recovery.CONTINUE,
-            tokenizer=self.tokenizer,
-            chat_template=self.chat_template,
-            adapters=self.adapters,
-            parses_reasoning=self.engines_parse_reasoning,
-            revision=self.revision,
-            config_sha256=self.config_sha256,
-            weights_sha256=self.weights_sha256,
+        first_model = self.first_model or self.served_models[0].name
+        return {
+            model.name: ModelSpec(
+                **asdict(model),
+                profile=self.profiles[model.profile_name],
+                recovery=Recovery.REGENERATE if self.has_real_engines else Recovery.CONTINUE,
+                salt=salt_of(model.name, first_model),
+            )
+            for model in self.served_models
+        }
+
+    @cached_property
+    def default_model(self) -> ModelSpec:
+        """The model of a request that names none."""
+        return next(iter(self.model_named.values()))
+
+    @cached_property
+    def starting_models(self) -> dict[str, ModelSpec]:
+        """Deals the starting pods out, by name: a decode pod to each model, and the rest by the models' shares."""
+        models = list(self.model_named.values())
+        if len(models) == 1 or self.has_real_engines:
+            return {}
+        pods = [
+            (n < region.prefill_pods, f"{region.name}-pod-{n}")
+            for region in self.regions
+            for n in range(region.pods)
+        ]
+        counts = dict.fromkeys(self.model_named, 0)
+        dealt = {}
+        for _, pod in sorted(pods, key=itemgetter(0)):
+            model = dealt[pod] = min(models, key=lambda each: counts[each.name] / each.share)
+            counts[model.name] += 1
+        return dealt
+
+    def for_model(self, model: ModelSpec) -> "Fleet":
+        """Returns the fleet as it would be if that were its only model, and ran on every pod."""
+        profiles = self.profiles
+        if model.profile_name != DEFAULT_PROFILE:
+            profiles = dict.fromkeys([*profiles, model.profile_name], model.profile)
+        entry = Model(**{key: getattr(model, key) for key in Model.__struct_fields__})
+        return replace(
+            self,
+            models=(entry,),
+            aliases={},
+            first_model=self.first_model or self.served_models[0].name,
+            profiles=profiles,
+            model=model.name,
+            **{key: getattr(model, key) for key in TOP_LEVEL_KEYS},
         )
-        return {model.name: model}
 
     @cached_property
     def region_named(self) -> dict[str, Region]:
@@ -191,9 +248,9 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     def objectives_of(self, tenant: str) -> Objectives:
         return self._tenant_objectives.get(tenant, self.objectives)
 
-    def ttft_s(self, tenant: str, prompt_tokens: int) -> float:
+    def ttft_s(self, tenant: str, prompt_tokens: int, model: ModelSpec | None = None) -> float:
         """How long that tenant's request may wait for its first token."""
-        return self.objectives_of(tenant).ttft_s(self.default_profile, prompt_tokens)
+        return self.objectives_of(tenant).ttft_s((model or self.default_model).profile, prompt_tokens)
 
     def admission_wait_s(self, tenant: str) -> float:
         """How long that tenant's request may wait for a pod. Clients of real engines are used to being queued."""
@@ -210,7 +267,9 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
         """The profile that latency limits are stated in."""
         return self.profiles[DEFAULT_PROFILE]
 
-    def profile_of(self, region: str, role: str) -> Profile:
+    def profile_of(self, region: str, role: str, model: ModelSpec | None = None) -> Profile:
+        if model and model.profile_name != DEFAULT_PROFILE:
+            return model.profile
         place = self.region_named[region]
         return self.profiles[place.prefill_profile if role == "prefill" else place.decode_profile]
 

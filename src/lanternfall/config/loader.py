@@ -20,6 +20,7 @@ from lanternfall.config.engines import device_in, endpoints_in, step_tokens_in, 
 from lanternfall.config.errors import InputError
 from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, STORE_COUNTS, Fleet
+from lanternfall.config.models import DEFAULT_MODEL, MAX_MODELS, Model
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.config.settings import (
     FileVersion,
@@ -50,10 +51,18 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
     if not os.path.exists(path):
         names = ", ".join(sorted([*BUILT_IN, *DERIVED]))
         raise InputError(f"fleet {name_or_path}: No such file or directory; the built-in fleets are {names}")
-    fleet = read_settings_file(path, Fleet, f"fleet {name_or_path}")
+    fleet = _with_top_level_model(read_settings_file(path, Fleet, f"fleet {name_or_path}"))
     if problem := next(problems(fleet), None):
         raise InputError(f"fleet {name_or_path}: {problem}")
     return checked(fleet.scaled(scale), f"fleet {name_or_path}")
+
+
+def _with_top_level_model(fleet: Fleet) -> Fleet:
+    """Keeps the model that a file describes at its top level when `models` are added to that file."""
+    first = fleet.top_level_model
+    if fleet.models and first != Model(name=DEFAULT_MODEL) and first not in fleet.models:
+        return replace(fleet, models=(first, *fleet.models))
+    return fleet
 
 
 def checked(fleet: Fleet, source: str) -> Fleet:
@@ -90,6 +99,19 @@ def with_shed(fleet: Fleet, share: float | None) -> Fleet:
     return replace(fleet, objectives=replace(fleet.objectives, shed=share), tenants=tenants)
 
 
+def with_models(fleet: Fleet, count: int | None) -> Fleet:
+    """Applies `--models`, if it was given: that many simulated models, which differ only in their replies."""
+    if count is None:
+        return fleet
+    if not 1 <= count <= MAX_MODELS:
+        raise InputError(f"--models must be from 1 to {MAX_MODELS}, not {count}")
+    if fleet.has_real_engines or fleet.models:
+        raise InputError("--models needs a fleet of simulated pods that lists no `models` of its own")
+    names = [DEFAULT_MODEL, *[f"model-{number}" for number in range(1, count)]]
+    models = tuple(replace(fleet.top_level_model, name=name) for name in names)
+    return checked(replace(fleet, model=DEFAULT_MODEL, models=models), f"--models {count}")
+
+
 def problems(fleet: Fleet) -> Iterator[str]:
     """What is wrong between fields. The types have already checked each field alone."""
     yield from _repeats("regions", (region.name for region in fleet.regions))
@@ -99,8 +121,7 @@ def problems(fleet: Fleet) -> Iterator[str]:
     yield from _repeats("links", (f"{link.source} to {link.target}" for link in fleet.links))
     if DEFAULT_PROFILE not in fleet.profiles:
         yield f"`profiles` needs one named `{DEFAULT_PROFILE}`"
-    if len({(profile.kv_bytes_per_token, profile.layers) for profile in fleet.profiles.values()}) > 1:
-        yield "`profiles` serve one model, so they must agree on `kv_bytes_per_token` and `layers`"
+    yield from _model_problems(fleet)
     for name, profile in fleet.profiles.items():
         if profile.engine == "server" and profile.lanes != 1:
             yield f"`profiles.{name}.lanes` must be 1 for a server, not {profile.lanes}"
@@ -120,7 +141,7 @@ def problems(fleet: Fleet) -> Iterator[str]:
             yield f"`regions` has no `{key}` anywhere"
     if fleet.has_real_engines:
         yield from _engine_problems(fleet)
-    elif fleet.adapters or fleet.engines_parse_reasoning:
+    elif any(model.adapters or model.engines_parse_reasoning for model in fleet.served_models):
         yield "`adapters` and `engines_parse_reasoning` need real engines"
     yield from _unmeetable_objectives(fleet)
     if not fleet.tenants:
@@ -134,6 +155,29 @@ def problems(fleet: Fleet) -> Iterator[str]:
         yield f"`store_regions` must name a region for each of the {fleet.stores} `stores`"
     for name in sorted(set(fleet.store_regions) - fleet.region_named.keys()):
         yield f"`store_regions` names {name}, which is not in `regions`"
+
+
+def _model_problems(fleet: Fleet) -> Iterator[str]:
+    models = fleet.served_models
+    for index, model in enumerate(models):
+        if {"", model.name} & set(model.adapters):
+            yield "each of `adapters` needs a name, which is not the `model`'s"
+        if not (profile := fleet.profiles.get(model.profile_name)):
+            yield f"`models[{index}].profile` names no profile: {model.profile_name}"
+        elif (profile.engine, profile.lanes) != (fleet.default_profile.engine, fleet.default_profile.lanes):
+            yield f"`models[{index}].profile` runs on the same pods, so it needs the default `engine` and `lanes`"
+    names = [name for model in models for name in (model.name, *set(model.adapters))]
+    yield from _repeats("models", names)
+    own = {model.profile_name for model in models} - {DEFAULT_PROFILE}
+    own -= {name for region in fleet.regions for name in (region.prefill_profile, region.decode_profile)}
+    shared = [profile for name, profile in fleet.profiles.items() if name not in own]
+    if len({(profile.kv_bytes_per_token, profile.layers) for profile in shared}) > 1:
+        yield "`profiles` that serve one model must agree on `kv_bytes_per_token` and `layers`"
+    for alias, weights in fleet.aliases.items():
+        for name in sorted(weights.keys() - set(names)):
+            yield f"`aliases.{alias}` names no model or adapter: {name}"
+        if not any(weights.values()):
+            yield f"`aliases.{alias}` needs a model with a weight above 0"
 
 
 def _unmeetable_objectives(fleet: Fleet) -> Iterator[str]:
@@ -178,8 +222,6 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
                 weights_are_fixed(url)
             except InputError as error:
                 yield f"`regions[{index}].engines`: {error}"
-    if {"", fleet.model} & set(fleet.adapters):
-        yield "each of `adapters` needs a name, which is not the `model`'s"
     if fleet.rents_engines and not fleet.controllers:
         yield "`controllers` must be 1 or more with `rents_engines`"
     if fleet.controllers and not fleet.rents_engines:

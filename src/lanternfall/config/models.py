@@ -1,10 +1,21 @@
-"""A model that a fleet serves."""
+"""The models that a fleet serves."""
 
 from enum import IntEnum
+from hashlib import sha256
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct, field
 
-from lanternfall.config.cost_model import Profile
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, NotNegative, Positive, Profile
+from lanternfall.config.fields import Sha256, Size
+
+DEFAULT_MODEL = "lanternfall"
+DEFAULT_PROFILE = "default"
+MAX_MODELS = 256
+
+ModelName = Annotated[str, Meta(pattern=r"\A[^\x00-\x1f\x7f]{1,256}\Z")]
+# For each name that clients use: the models or adapters that it stands for, each with its weight.
+Aliases = dict[ModelName, dict[str, NotNegative]]
 
 
 class Recovery(IntEnum):
@@ -17,23 +28,52 @@ class Recovery(IntEnum):
     REGENERATE = 1
 
 
-class ModelSpec(Struct, frozen=True, kw_only=True):
-    """All that the fleet file says of one model."""
+class Model(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """One of a fleet file's `models`."""
 
-    name: str
-    profile: Profile  # Its latency limits are stated in this profile's prefill time.
-    recovery: Recovery
-    tokenizer: str | None  # The path of a tokenizer.json.
-    chat_template: str | None  # The path of a Jinja template.
-    adapters: tuple[str, ...]  # The LoRA adapters that clients may name.
-    parses_reasoning: bool  # Whether its engines are said to run with a reasoning parser.
+    name: ModelName
     # Its identity, as far as that is declared. Engines must match the digests, and each other.
     revision: str = ""
-    config_sha256: str = ""
-    weights_sha256: str = ""
+    config_sha256: Sha256 = ""
+    weights_sha256: Sha256 = ""
+    tokenizer: str | None = None  # The path of a tokenizer.json.
+    chat_template: str | None = None  # The path of a Jinja template.
+    adapters: tuple[str, ...] = ()  # The LoRA adapters that clients may name.
+    engines_parse_reasoning: bool = False  # Whether its engines are said to run with a reasoning parser.
+    # The profile of every pod that runs it. With the default one, each region's own profiles apply.
+    profile_name: str = field(default=DEFAULT_PROFILE, name="profile")
+    # The most tokens in a prompt and its reply. By default, 128,000 on simulated pods, or else the engines' window.
+    max_context_tokens: Annotated[int, Meta(ge=16, le=MAX_CONTEXT_TOKENS)] | None = None
+    share: Positive = 1.0  # Its weight when the simulated pods that a fleet starts with are dealt out.
+    min_pods: Size = 0  # The fewest pods that the controller leaves it, even with no traffic.
 
     @property
     def declaration(self) -> tuple[str, ...]:
         """Returns what is declared of its identity, which is empty if nothing is."""
         declared = self.revision, self.config_sha256, self.weights_sha256
         return declared if any(declared) else ()
+
+
+# A fleet with one model may give these keys of `Model` at its top level, beside `model`.
+TOP_LEVEL_KEYS = (
+    "revision",
+    "config_sha256",
+    "weights_sha256",
+    "tokenizer",
+    "chat_template",
+    "adapters",
+    "engines_parse_reasoning",
+)
+
+
+class ModelSpec(Model, frozen=True, kw_only=True):
+    """A model, with all that follows from the rest of its fleet."""
+
+    # Its latency limits are stated in this profile's prefill time.
+    profile: Profile = field(name="cost_profile")
+    recovery: Recovery
+    salt: int  # The reference state of an empty context, which makes each simulated model's replies its own.
+
+
+def salt_of(name: str, first_model: str) -> int:
+    return 0 if name == first_model else int.from_bytes(sha256(name.encode()).digest()[:8], "little")

@@ -80,7 +80,7 @@ def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:
     """
     profile = fleet.default_profile
     model = fleet.model, fleet.adapters, fleet.engines_parse_reasoning, fleet.has_real_engines
-    declared = [each for spec in fleet.model_named.values() for each in spec.declaration]
+    declared = fleet.top_level_model.declaration
     cache = fleet.cache_shrink, profile.kv_bytes_per_token, profile.layers
     return (
         blake2s(

@@ -155,6 +155,7 @@ class StatusReporter:
             window_tokens=pod.engine.window_tokens,
             fault=pod.engine.fault,
             model=pod.engine.model(),
+            model_name=pod.model.name,
             transfers=pod.engine.capabilities.transfers,
             crosses_links=pod.engine.capabilities.crosses_links,
             by_layer=pod.engine.capabilities.by_layer,
@@ -371,7 +372,7 @@ class Pod(PodNode):
     def _could_serve_as(self, role: PodRole) -> bool:
         if not self.engine.capabilities.changes_role:
             return False
-        return self.config.fleet.profile_of(self.io.me.region, role).engine == self.profile.engine
+        return self.config.fleet.profile_of(self.io.me.region, role, self.model).engine == self.profile.engine
 
     def _wind_down(self) -> None:
         self.winding_down = True
@@ -383,7 +384,7 @@ class Pod(PodNode):
 
     def _holds_too_much_for(self, role: PodRole) -> bool:
         """A closed pod still sends KV cache to others, and cannot evict that meanwhile."""
-        memory_bytes = self.config.fleet.profile_of(self.io.me.region, role).memory_bytes
+        memory_bytes = self.config.fleet.profile_of(self.io.me.region, role, self.model).memory_bytes
         return min(self.engine.occupancy().held, 1.0) * self.profile.memory_bytes > memory_bytes
 
     def _change_role(self) -> None:

@@ -135,6 +135,8 @@ class Jobs:
 
     def _is_open_to(self, downstream: str, offer: Offer) -> bool:
         pod, capabilities = self._pod, self._engine.capabilities
+        if offer.model != pod.model.name:
+            return False
         if self._engine.fault or not (capabilities.transfers or (offer.reply and len(offer.route) == 1)):
             return False
         if offer.reply:

@@ -19,7 +19,7 @@ from lanternfall.engine.interface import Engine, Sequence
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
-from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_model
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.serving import Granted, KvChunk, Offer, Reply
 from lanternfall.protocol.sizing import PodRole
@@ -203,6 +203,9 @@ class PodNode(Node):
         super().__init__(io, config)
         self.objectives = config.fleet.objectives
         self.role: PodRole = "prefill" if io.me.role == "prefill" else "decode"
+        self.model = config.fleet.model_named.get(config.pod_model) or starting_model(
+            config.fleet, io.me.name
+        )
         self.open = True  # Whether it takes new work.
         self.winding_down = False  # It is about to go, so it takes no new streams even while it is open.
         self.empty_by_s = 0.0  # When its streams must have gone, once it is not open.
@@ -210,12 +213,12 @@ class PodNode(Node):
         self.turned_away_s = 0.0  # Prefill work declined since the last report.
         self.kept = KeptContexts(self.profile)
         self.kv_publisher = self.kv_publisher_kind(io.me.name, io.me.region, config.fleet)
-        self.engine = build_engine(io, config, self.profile, self.kv_publisher)
+        self.engine = build_engine(io, config.for_model(self.model), self.profile, self.kv_publisher)
         self.prefills = self.prefill_scheduler_kind(io, self.engine, self.objectives, self.queue_kind())
 
     @property
     def profile(self) -> Profile:
-        return self.config.fleet.profile_of(self.io.me.region, self.role)
+        return self.config.fleet.profile_of(self.io.me.region, self.role, self.model)
 
     @property
     def decodes(self) -> bool:

@@ -9,6 +9,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, field
 
+from lanternfall.config.models import DEFAULT_MODEL
 from lanternfall.protocol.identity import ServedModel
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.message import Amount, Id, Message, Quantity
@@ -58,6 +59,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     # One of its replies needs quicker steps than it would keep beside other tenants' work.
     is_hurried: bool = False
     is_recovering: bool = False  # Recoveries share its decode steps, and may make them much longer.
+    model_name: str = DEFAULT_MODEL  # The fleet's model that it runs. Empty if it runs none of them.
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):
@@ -117,7 +119,7 @@ class Ping(Message, tag="Ping"):
 class Pong(Message, tag="Pong"):
     """The answer to a `Ping`."""
 
-    has_pods: bool = True
+    models: tuple[str, ...] = (DEFAULT_MODEL,)  # Those that it has pods for.
 
 
 class AskHealth(Message, tag="AskHealth"):

@@ -101,8 +101,8 @@ class SchedulerInterface(Protocol):
 
     def submit(self, request: Request) -> None: ...
 
-    def engines_repeat_themselves(self) -> bool:
-        """Whether the fleet's real engines are known to make the same reply every time."""
+    def engines_repeat_themselves(self, model: str) -> bool:
+        """Whether the model's real engines are known to make the same reply every time."""
 
     def reply_so_far(self, request: Request) -> bytes:
         """Its packed tokens from the very first, or none once it has ended."""

@@ -17,6 +17,7 @@ from typing import Any, Literal, Protocol
 from msgspec import Struct
 
 from lanternfall.config.fleet import Fleet
+from lanternfall.config.models import ModelSpec
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.reference import Tokens
 
@@ -47,6 +48,16 @@ class ClusterConfig:
     model_digest: str = ""
     is_founding: bool = False  # Every node is being started at once, so none is left from before.
     fleet_serial: int = 0  # Higher for a fleet file that was published later.
+    pod_model: str = ""  # The model that a pod was launched for. By default, as `starting_model` says.
+    # Reads the alphabet of a simulated model whose tokenizer is not the one that `alphabet` came from.
+    read_alphabet: Callable[[str | None], Tokens] | None = None
+
+    def for_model(self, model: ModelSpec) -> "ClusterConfig":
+        """Returns what an engine of that model is told."""
+        alphabet = self.alphabet
+        if self.read_alphabet and model.tokenizer != self.fleet.tokenizer and not self.fleet.has_real_engines:
+            alphabet = self.read_alphabet(model.tokenizer)
+        return replace(self, fleet=self.fleet.for_model(model), alphabet=alphabet)
 
 
 class StoreEntry(Struct, frozen=True):
@@ -143,6 +154,11 @@ def starting_nodes(fleet: Fleet) -> list[tuple[str, Role, str]]:
     for n in range(fleet.controllers):
         nodes.append((f"controller-{n}", "controller", fleet.regions[n % len(fleet.regions)].name))
     return nodes
+
+
+def starting_model(fleet: Fleet, pod: str) -> ModelSpec:
+    """The model that a simulated pod starts with. One that the fleet file does not name gets the default."""
+    return fleet.starting_models.get(pod, fleet.default_model)
 
 
 def engine_urls(fleet: Fleet) -> dict[str, str]:

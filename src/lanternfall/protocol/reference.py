@@ -2,7 +2,7 @@
 
 The next token is a hash of every token so far and its position, so any lost, repeated or misplaced piece
 of context changes the rest of the reply. The hash is a sum, so it can be cut into blocks and layers the way
-real KV cache is. All arithmetic is modulo 2**64.
+real KV cache is. The sum starts from the model's salt. All arithmetic is modulo 2**64.
 """
 
 from collections.abc import Iterator, Sequence
@@ -50,10 +50,11 @@ def reply(
     *,
     ignore_eos: bool = False,
     sim_output_tokens: int | None = None,
+    salt: int = 0,
 ) -> tuple[list[int], str]:
     """The whole reply and its `finish_reason`. A stop that falls on the last allowed token is `length`."""
     tokens: list[int] = []
-    following = continuation(state_of(np.asarray(prompt, np.uint32)), len(prompt), alphabet)
+    following = continuation(salt + state_of(np.asarray(prompt, np.uint32)) & MASK, len(prompt), alphabet)
     while True:
         token, natural_stop = next(following)
         tokens.append(token)

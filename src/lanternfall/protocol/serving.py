@@ -15,7 +15,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from lanternfall.config.models import Recovery
+from lanternfall.config.models import DEFAULT_MODEL, Recovery
 from lanternfall.protocol.message import Amount, Bulk, Id, Message, Quantity, Seconds, TokenCount
 from lanternfall.protocol.reply import Delta, EngineFailure
 from lanternfall.protocol.request import RenderedPrompt
@@ -115,6 +115,7 @@ class Offer(Message, tag="Offer"):
     # For a recovery: how soon another pod would have prefilled it, which declined only because of its queue.
     rival_in_s: Seconds | None = None
     may_claim_room: bool = True  # For a recovery: a pod that declines it keeps new work out of its way.
+    model: str = DEFAULT_MODEL  # A pod that runs another declines.
 
 
 class Granted(Message, tag="Granted"):

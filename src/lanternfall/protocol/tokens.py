@@ -49,11 +49,13 @@ class PrefixHasher:
     def __init__(self, secret: bytes) -> None:
         self._key = sha256(b"prefix hashes\0" + secret).digest()
 
-    def root(self, cache_domain: str, cache_salt: str = "", adapter: str = "") -> bytes:
+    def root(self, cache_domain: str, cache_salt: str = "", adapter: str = "", model_salt: int = 0) -> bytes:
         """Stands before a prompt's first block. Prompts with different roots share nothing."""
         scope = f"{len(cache_domain)}:{cache_domain}{cache_salt}".encode(errors="surrogatepass")
-        if adapter:  # No other scope starts with a letter.
+        if adapter:  # The scope so far starts with a digit.
             scope = f"adapter{len(adapter)}:{adapter}".encode() + scope
+        if model_salt:
+            scope = b"model%d:%b" % (model_salt, scope)
         return sha256(self._key + b"root" + scope).digest()[:HASH_BYTES]
 
     def chain(self, previous: bytes, tokens: bytes) -> bytes:

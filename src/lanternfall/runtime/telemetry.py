@@ -98,18 +98,18 @@ def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
     for verdict in REFUSALS:
         refusals.add_metric([verdict.name.lower()], counters.refusals[verdict.name])
     yield refusals
-    cluster_state, now_s = scheduler.cluster_state, scheduler.io.now_s()
+    fleet_state, now_s = scheduler.fleet_state, scheduler.io.now_s()
     pauses_s = {
         name: remote.backpressure.pause_s(now_s)
-        for name, remote in cluster_state.regions.items()
-        if remote is not cluster_state.local
+        for name, remote in fleet_state.regions.items()
+        if remote is not fleet_state.local
     }
     meaning = "The pause between long prompts sent to that region; 0 unless it is congested."
     yield _gauge_by("to", "lanternfall_scheduler_backpressure_pause_seconds", meaning, pauses_s)
 
 
 def _of_pod(pod: Pod) -> Iterator[Metric]:
-    load, usage, model = pod.reporter.load(), pod.usage(), pod.config.fleet.model
+    load, usage, model = pod.reporter.load(), pod.usage(), pod.model.name
     occupancy = pod.engine.occupancy()
     held = round(occupancy.held - occupancy.planned, 9)
     yield _gauge_by(

@@ -1,16 +1,17 @@
 """Exchanges figures with the controller: it is told this scheduler's demand, and answers with prices."""
 
 from lanternfall.protocol.sizing import FRESH_S, Demand, Prices
-from lanternfall.scheduler.pool import Pool, Shared
+from lanternfall.scheduler.pool import Shared
 
 
 class DemandReporter:
-    def __init__(self, shared: Shared, pool: Pool) -> None:
+    def __init__(self, shared: Shared) -> None:
         self._node = shared.node
         self._io = shared.node.io
         self._counters = shared.counters
         self._sequencer = shared.sequencer
-        self._pool = pool
+        self._fleet_state = shared.fleet_state
+        self._pools = shared.pools
         self._prices_term = 0
         self._asked_about: tuple[str, ...] = ()  # Pods that the controller does not hear from.
 
@@ -18,32 +19,31 @@ class DemandReporter:
         if prices.term >= self._prices_term:
             self._prices_term = prices.term
             self._asked_about = prices.unheard
-            self._pool.cluster_state.set_prices(prices)
+            self._fleet_state.set_prices(prices)
 
     def report(self, uptime_s: float) -> None:
         counters = self._counters
-        deferred = self._pool.flex.counters
+        deferred = [pool.flex.counters for pool in self._pools.values()]
         sequencer = self._sequencer
-        cluster_state = self._pool.cluster_state
-        ejected = [pod for pod in cluster_state.pods.values() if pod.load.ejected]
+        ejected = [pod for pod in self._fleet_state.pods.values() if pod.load.ejected]
         demand = Demand(
             incarnation=self._io.me.incarnation,
             uptime_s=uptime_s,
-            offered=counters.offered - deferred.offered,
-            refused=counters.refused - deferred.refused,
+            offered=counters.offered - sum([each.offered for each in deferred]),
+            refused=counters.refused - sum([each.refused for each in deferred]),
             late=sequencer.late,
-            forwarded=counters.forwarded - deferred.forwarded,
-            prompt_tokens=counters.prompt_tokens - deferred.prompt_tokens,
-            cached_tokens=counters.cached_tokens - deferred.cached_tokens,
+            forwarded=counters.forwarded - sum([each.forwarded for each in deferred]),
+            prompt_tokens=counters.prompt_tokens - sum([each.prompt_tokens for each in deferred]),
+            cached_tokens=counters.cached_tokens - sum([each.cached_tokens for each in deferred]),
             output_tokens=sequencer.output_tokens,
             first_token_s=sequencer.first_token_s,
-            waiting_s=self._pool.waiting_room.late_prefill_s(),
+            waiting_s=sum([pool.waiting_room.late_prefill_s() for pool in self._pools.values()]),
             hears={name: self._sees_serving(name) for name in self._asked_about},
             term=self._prices_term,
-            ejected=tuple([pod.name for pod in ejected if pod.region is cluster_state.local]),
+            ejected=tuple([pod.name for pod in ejected if pod.region.is_local]),
         )
         self._io.broadcast(self._node.names_of("controller"), demand)
 
     def _sees_serving(self, name: str) -> bool:
-        pod = self._pool.cluster_state.pods.get(name)
+        pod = self._fleet_state.pods.get(name)
         return bool(pod and self._io.now_s() - pod.heard_s < FRESH_S and (pod.load.open or pod.load.streams))

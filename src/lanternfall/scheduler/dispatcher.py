@@ -28,7 +28,7 @@ from lanternfall.protocol.tokens import (
 )
 from lanternfall.scheduler.admission.shares import QuotaStatus
 from lanternfall.scheduler.admission.waiting import MAX_OFFERS, WAIT_S
-from lanternfall.scheduler.pool import Pool, Shared
+from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.constraints import size_failure
 from lanternfall.scheduler.routing.grants import placement_of, with_prefill_on
 from lanternfall.scheduler.routing.offers import Offers
@@ -44,14 +44,14 @@ _ENGINE_BACKOFF_S = 0.05  # It doubles with each of those failures.
 
 
 class Dispatcher:
-    def __init__(self, shared: Shared, pool: Pool) -> None:
-        """`pool` is for answers whose streams have ended, and so name none."""
+    def __init__(self, shared: Shared) -> None:
         self._io = shared.node.io
         self._sequencer = shared.sequencer
         self._lifecycle = shared.lifecycle
         self._admission = shared.admission
         self._counters = shared.counters
-        self._pool = pool
+        self._fleet_state = shared.fleet_state
+        self._reachability = shared.reachability
         self._terms = Terms(shared)
         self._offers = Offers(shared)
 
@@ -248,9 +248,9 @@ class Dispatcher:
         stream.engine_died_at_position = position
 
     def _time_answer(self, sender: str, attempt: int) -> None:
-        if pod := self._pool.cluster_state.pods.get(sender):
+        if pod := self._fleet_state.pods.get(sender):
             pod.has_answered = True
-            self._pool.reachability.on_answer(sender)
+            self._reachability.on_answer(sender)
             pod.region.backpressure.note_answer(attempt, self._io.now_s())
 
     def _learn(self, stream: Stream, pending: PendingOffer, declined: Declined) -> None:

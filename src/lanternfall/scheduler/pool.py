@@ -1,6 +1,6 @@
 """One model's part of a scheduler: its picture of the pods, its planner and its queues.
 
-Every stream names its pool. What all models have in common is in `Shared`. A scheduler has one pool so far.
+Every stream names its pool. What all models have in common is in `Shared`.
 """
 
 from collections.abc import Callable
@@ -20,6 +20,7 @@ from lanternfall.scheduler.counters import LoopLag, SchedulerCounters
 from lanternfall.scheduler.routing.plan import Planner
 from lanternfall.scheduler.routing.replicas import ReplicaHolders
 from lanternfall.scheduler.state.availability import Availability
+from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.reachability import Reachability
 from lanternfall.scheduler.streams.lifecycle import Lifecycle
 from lanternfall.scheduler.streams.recovery import RECOVERY_RULES
@@ -37,6 +38,9 @@ class Shared:
     admission: Admission
     counters: SchedulerCounters
     lag: LoopLag
+    fleet_state: FleetState
+    reachability: Reachability
+    pools: dict[str, "Pool"]  # By model. One that was removed stays for as long as it has pods or streams.
 
 
 class Pool:
@@ -49,25 +53,31 @@ class Pool:
     ) -> None:
         """`place` offers a stream to pods, and is called when one of the queues lets it ask."""
         node = shared.node
+        self.model = model
         self.profile = model.profile
+        self.offered = 0  # New requests, even those that came while the model had no pod.
+        self.refused = 0
+        self.late = 0
         self.rules = RECOVERY_RULES[model.recovery]
         self.planner = planner
         self.cluster_state = state = planner.cluster_state
         self.availability = Availability(node.io, state)
-        self.reachability = Reachability(node.io, state)
+        self.reachability = shared.reachability
         self.replica_holders = self.replica_holders_kind(state, node.io)
         self.shedder = LoadShedder(state, shared.counters, node.io.rng)
         self.waiting_room = self.waiting_room_kind(self, shared, place)
         fair_share = shared.admission.fair_share
         self.flex = FlexQueue(node, state, shared.sequencer, fair_share, place, self.waiting_room.admit)
         # A decode pod's memory, by region. External engines declare none, and report a context window instead.
-        fleet = node.config.fleet
+        fleet = state.fleet
         declared = () if fleet.has_real_engines else state.regions
         self.memory_blocks = {name: memory_blocks(fleet.profile_of(name, "decode")) for name in declared}
         self.largest_memory_blocks = max(self.memory_blocks.values(), default=0)
 
     def reconfigure(self, fleet: Fleet) -> None:
-        self.cluster_state.reconfigure(fleet)
+        self.model = fleet.model_named.get(self.model.name, self.model)
+        self.profile = self.model.profile
+        self.cluster_state.reconfigure(fleet.for_model(self.model))
         self.replica_holders.min_tokens = fleet.objectives.replicate_from_tokens
 
     def review(self) -> None:

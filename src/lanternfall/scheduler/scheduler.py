@@ -8,6 +8,7 @@ from collections.abc import Callable
 from random import Random
 
 from lanternfall.config.fleet import Fleet
+from lanternfall.config.models import ModelSpec
 from lanternfall.protocol.control import (
     AllKeys,
     AskHealth,
@@ -55,13 +56,15 @@ from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.pool import Pool, Shared
 from lanternfall.scheduler.routing.plan import Planner
 from lanternfall.scheduler.routing.planner import JointPlanner
+from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.health import PodHealth
 from lanternfall.scheduler.state.pods import ClusterState, PodState
+from lanternfall.scheduler.state.reachability import Reachability
 from lanternfall.scheduler.state.sync import StateSync
 from lanternfall.scheduler.streams.failover import PodLosses
 from lanternfall.scheduler.streams.hedging import Hedging
 from lanternfall.scheduler.streams.lifecycle import Lifecycle
-from lanternfall.scheduler.streams.redirects import PartitionDetector, SchedulerHealth
+from lanternfall.scheduler.streams.redirects import Isolation, PartitionDetector, SchedulerHealth
 from lanternfall.scheduler.streams.replies import Replies
 from lanternfall.scheduler.streams.resumes import Resumes
 from lanternfall.scheduler.streams.sequencer import FrameBatcher, TokenSequencer
@@ -87,32 +90,39 @@ class Scheduler(Node):
         super().__init__(io, config)
         self.started_s = io.now_s()
         self._budgeted_requests = 0
-        self.cluster_state = state = ClusterState(config.fleet, io.me.region)
+        self._planner = planner
+        self.fleet_state = state = FleetState(config.fleet, io.me.region)
+        self.reachability = Reachability(io, state)
         self.counters = SchedulerCounters()
         self.sequencer = self.sequencer_kind(self._on_ended)
         self.lifecycle = Lifecycle(io, self.sequencer)
         self.admission = self.admission_kind(self, state, self.sequencer)
-        shared = Shared(self, self.sequencer, self.lifecycle, self.admission, self.counters, LoopLag())
-
-        # The parts that are given `pool` follow only that one, and must follow all once there are several.
-        (model,) = config.fleet.model_named.values()
-        self.pool = pool = self.pool_kind(model, planner(state, io.rng), shared, self._place)
-        self.pools = {model.name: pool}
-
-        self.dispatcher = dispatcher = self.dispatcher_kind(shared, pool)
+        self.pools: dict[str, Pool] = {}
+        self._shared = shared = Shared(
+            self,
+            self.sequencer,
+            self.lifecycle,
+            self.admission,
+            self.counters,
+            LoopLag(),
+            state,
+            self.reachability,
+            self.pools,
+        )
+        self.dispatcher = dispatcher = self.dispatcher_kind(shared)
         self.hedging = Hedging(shared, dispatcher)
         self.resumes = Resumes(shared, dispatcher)
-        self.replies = Replies(shared, pool, dispatcher, self.hedging, self.resumes)
+        self.replies = Replies(shared, dispatcher, self.hedging, self.resumes)
         self.frame_batcher = FrameBatcher(io, self.replies.release)
         self.watch = self.watch_kind(shared, dispatcher, self.hedging, self.replies, self.frame_batcher)
-        self.losses = PodLosses(shared, pool, dispatcher, self.hedging)
+        self.losses = PodLosses(shared, dispatcher, self.hedging)
         self.pod_health = self.pod_health_kind(io, state, self.sequencer, self.counters, self._on_pod_silent)
         self.state_sync = StateSync(self, state, self.pod_health, self.losses.on_lost, self.losses.on_ejected)
         self.health = SchedulerHealth(self, self.sequencer, self.counters)
-        self.partitions = PartitionDetector(
-            self, pool, self.sequencer, dispatcher, self.state_sync.forget_summary
-        )
-        self.demand = DemandReporter(shared, pool)
+        self.partitions = PartitionDetector(shared, dispatcher, self.state_sync.forget_summary)
+        self.demand = DemandReporter(shared)
+        for model in config.fleet.model_named.values():
+            self.add_pool(model)
         # The API server adds its own when it is attached, such as `AskTime`, `AskOutcome` and `Rendered`.
         self.handlers = {
             # From pods, about one attempt.
@@ -154,15 +164,40 @@ class Scheduler(Node):
     def open_streams(self) -> int:
         return len(self.sequencer.by_request)
 
+    @property
+    def pool(self) -> Pool:
+        """The pool of requests that name no model."""
+        return self.pools[self.config.fleet.default_model.name]
+
+    def add_pool(self, model: ModelSpec) -> Pool:
+        planner = self._planner(self.fleet_state.add_model(model), self.io.rng)
+        pool = self.pools[model.name] = self.pool_kind(model, planner, self._shared, self._place)
+        self.partitions.isolations[model.name] = Isolation(self, self.sequencer, self.fleet_state, pool)
+        return pool
+
+    def _drop_unused_pools(self) -> None:
+        """Forgets each model that was removed from the fleet, once it has neither pods nor streams."""
+        for name in sorted(self.pools.keys() - self.config.fleet.model_named.keys()):
+            pool = self.pools[name]
+            streams = self.sequencer.by_request.values()
+            if not (pool.cluster_state.pods or any(stream.pool is pool for stream in streams)):
+                del self.pools[name], self.fleet_state.of_model[name], self.partitions.isolations[name]
+
     def reconfigure(self, fleet: Fleet) -> None:
         super().reconfigure(fleet)
+        self.fleet_state.fleet = fleet
+        for model in fleet.model_named.values():
+            if model.name not in self.pools:
+                self.add_pool(model)
         for pool in self.pools.values():
             pool.reconfigure(fleet)
         self.admission.reconfigure(fleet)
         self.pod_health.set_objectives(fleet.objectives)
 
     def start(self) -> None:
-        self.pool.availability.had_pods_s = self.started_s = self.io.now_s()
+        self.started_s = self.io.now_s()
+        for pool in self.pools.values():
+            pool.availability.had_pods_s = self.started_s
         self.replies.start()
         self.watch.start()
         self.state_sync.start()
@@ -177,7 +212,9 @@ class Scheduler(Node):
     def submit(self, request: Request) -> None:
         fleet = self.config.fleet
         pool = self.pools[request.model] if request.model else self.pool
-        limit_s = request.arrived_s + fleet.ttft_s(request.tenant, len(request.tokens) // TOKEN_BYTES)
+        limit_s = request.arrived_s + fleet.ttft_s(
+            request.tenant, len(request.tokens) // TOKEN_BYTES, pool.model
+        )
         stream = Stream(
             request, pool, limit_s, Waiting(request.arrived_s + fleet.admission_wait_s(request.tenant))
         )
@@ -188,6 +225,7 @@ class Scheduler(Node):
         if self.dispatcher.fails_for_its_size(stream):
             return
         self.counters.offered += 1
+        pool.offered += 1
         self.resumes.on_new_request(stream)
         if request.flex and pool.availability.has_pods() and pool.flex.defers(stream):
             return
@@ -206,14 +244,18 @@ class Scheduler(Node):
         self._budgeted_requests += 1
 
     def has_pods(self) -> bool:
-        return self.pool.availability.can_serve() and not self.partitions.isolation.is_avoided
+        """Whether it can serve some model."""
+        if any(isolation.is_avoided for isolation in self.partitions.isolations.values()):
+            return False
+        return any(pool.availability.can_serve() for pool in self.pools.values())
 
     def probe_other_regions(self) -> None:
-        self.pool.reachability.probe_other_regions()
+        self.reachability.probe_other_regions()
 
-    def engines_repeat_themselves(self) -> bool:
-        model = self.cluster_state.models.named.get(self.config.fleet.model)
-        return model is not None and model.repeats_itself
+    def engines_repeat_themselves(self, model: str) -> bool:
+        state = self.fleet_state.of_model.get(model)
+        served = state.models.named.get(model) if state else None
+        return served is not None and served.repeats_itself
 
     def reply_so_far(self, request: Request) -> bytes:
         stream = self.sequencer.by_request.get(request)
@@ -252,12 +294,12 @@ class Scheduler(Node):
 
     def on_peer_down(self, name: str) -> None:
         """Gives a pod up. If its replies may never be made again, that takes a second broken connection."""
-        if pod := self.cluster_state.pods.get(name):
+        if pod := self.fleet_state.pods.get(name):
             is_patient = self.pool.rules.attempts_may_differ
             if is_patient and not pod.up:  # Streams may still be waiting for it.
                 self.losses.on_lost(name, is_certain=True)
             self.state_sync.lose(pod, is_certain=not is_patient)
-            self.pool.reachability.on_unanswered((name,))  # It may go on reporting.
+            self.reachability.on_unanswered((name,))  # It may go on reporting.
 
     # Callbacks from parts that are built before the one that they call.
 
@@ -280,6 +322,7 @@ class Scheduler(Node):
 
     def _each_second(self) -> None:
         self.admission.review()
+        self._drop_unused_pools()
         for pool in self.pools.values():
             pool.review()
             self.watch.stop_waiting_out_stalls(pool.cluster_state)

@@ -271,7 +271,7 @@ async def test_nor_is_one_that_is_resumed_at_another_scheduler(rig, monkeypatch,
     await eventually(lambda: not rig.pods[0].jobs_now)
     if is_replaced:
         replace_the_model(rig)
-        models = rig.sites[1].core.cluster_state.models.named
+        models = rig.sites[1].core.pool.cluster_state.models.named
         await eventually(lambda: all(model.identity.rank[0] for model in models.values()))
     again = await rig.sites[1].run(body, last_event_id=heard.marks[-1][0], x_is_latest="1")
     assert (again.ending, len(rig.engines[0].replies) == 1) == (ending, is_replaced)

@@ -58,7 +58,7 @@ async def test_a_pod_that_starts_on_another_model_gets_no_work_from_any_schedule
     await rig.start()
     assert [pod_health(pod)["open"] for pod in rig.pods] == [True, False]
     for site in rig.sites:
-        seen = site.core.cluster_state.pods
+        seen = site.core.pool.cluster_state.pods
         await eventually(lambda seen=seen: seen["us-east-pod-0"].usable and not seen["us-east-pod-1"].usable)
         assert "started with maker/other" in seen["us-east-pod-1"].load.fault
         replies = await asyncio.gather(*[site.run(GREEDY) for _ in range(6)])
@@ -251,7 +251,7 @@ async def test_an_engine_that_lacks_an_adapter_is_not_asked_for_it_while_another
     rig.engines[1].has_adapter = False
 
     def models():
-        return [pod.load.model for _, pod in sorted(site.core.cluster_state.pods.items())]
+        return [pod.load.model for _, pod in sorted(site.core.pool.cluster_state.pods.items())]
 
     await eventually(lambda: [model and len(model.adapters) for model in models()] == [1, 0])
     bodies = [ADAPTED | {"prompt": [first] * 50} for first in range(1, 17)]
@@ -326,7 +326,7 @@ async def test_a_request_that_is_already_late_is_tried_again_after_its_only_engi
 async def test_so_is_one_whose_pod_has_closed_since_its_region_was_last_ranked(rig):
     del rig.engines[1]
     site = await rig.start(objectives=Objectives(ttft_base_ms=1))
-    site.core.cluster_state.rank = lambda *_: None
+    site.core.pool.cluster_state.rank = lambda *_: None
     rig.set_all(bad_gateways=1, first_scoring_s=0.6)
     assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
 
@@ -335,7 +335,7 @@ async def test_a_request_for_an_adapter_whose_only_engine_is_dead_fails_and_is_n
     rig.engines[1].has_adapter = False
     site = await rig.start(adapters=("adapter",))
     rig.engines[0].is_dead = True
-    await eventually(lambda: not all(pod.load.open for pod in site.core.cluster_state.pods.values()))
+    await eventually(lambda: not all(pod.load.open for pod in site.core.pool.cluster_state.pods.values()))
     assert (await site.open(ADAPTED | {"stream": False}, x_deadline_ms="12000")).response.status_code == 502
 
 
@@ -343,7 +343,7 @@ async def test_a_request_for_an_adapter_outlasts_a_short_pause_of_its_only_engin
     rig.engines[1].has_adapter = False
     site = await rig.start(adapters=("adapter",))
     rig.engines[0].is_paused = True
-    await eventually(lambda: not all(pod.load.open for pod in site.core.cluster_state.pods.values()))
+    await eventually(lambda: not all(pod.load.open for pod in site.core.pool.cluster_state.pods.values()))
     asyncio.get_running_loop().call_later(2, setattr, rig.engines[0], "is_paused", False)
     assert (await site.open(ADAPTED | {"stream": False}, x_deadline_ms="25000")).response.status_code == 200
 
@@ -351,7 +351,7 @@ async def test_a_request_for_an_adapter_outlasts_a_short_pause_of_its_only_engin
 async def test_and_one_of_its_only_pod_though_no_request_may_wait_for_room(rig):
     rig.engines[1].has_adapter = False
     site = await rig.start(adapters=("adapter",), objectives=Objectives(admission_wait_ms=0))
-    name, seen = rig.pods[0].io.me.name, site.core.cluster_state.pods
+    name, seen = rig.pods[0].io.me.name, site.core.pool.cluster_state.pods
     await eventually(lambda: name in seen and seen[name].usable and seen[name].load.model.adapters)
     rig.pods[0].io.send = lambda *_: None
     await eventually(lambda: not seen[name].up)
@@ -367,7 +367,7 @@ async def test_an_accepted_stream_waits_for_its_adapters_only_engine_to_restart(
     monkeypatch.setattr("lanternfall.scheduler.admission.waiting._AWAIT_ADAPTER_S", 0.0)
     rig.engines[1].has_adapter = False
     site, body = await rig.start(adapters=("adapter",)), ADAPTED | {"max_tokens": 50}
-    await eventually(lambda: site.core.cluster_state.lacking("adapter"))
+    await eventually(lambda: site.core.pool.cluster_state.lacking("adapter"))
     vars(rig.engines[0]).update(token_s=0.01, breaks_after=20, dies_as_it_breaks=True)
     heard = await site.open(body)
     await eventually(lambda: rig.engines[0].is_dead)
@@ -427,6 +427,7 @@ async def test_only_an_engine_in_half_precision_has_its_rounding_allowed_for(rig
     rig.engines[0].repeats_itself = repeats_itself
     rig.engines[1].repeats_itself, rig.engines[1].weights = False, 2**-5
     await rig.start()
+    await eventually(lambda: all(pod.engine._identity._shown for pod in rig.pods))
     one, other = map(shown_by, rig.pods)
     assert bool(other.difference_from(one)) == one.repeats_itself == repeats_itself
 

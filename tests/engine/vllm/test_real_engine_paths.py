@@ -113,7 +113,7 @@ class Rig:
         await eventually(lambda: all("not answered yet" not in pod.engine.fault for pod in self.pods))
         if serves:
             await eventually(lambda: all(site.core.pool.availability.has_pods() for site in self.sites))
-            await eventually(lambda: all(site.core.cluster_state.models.named for site in self.sites))
+            await eventually(lambda: all(site.core.pool.cluster_state.models.named for site in self.sites))
         return self.sites[0]
 
     async def _start_recorder(self, config: ClusterConfig, members: dict[str, Member]) -> None:
@@ -310,13 +310,13 @@ async def test_a_cache_hit_is_the_engines_own_figure_or_unknown(rig):
 async def test_engines_with_no_connector_ship_nothing_whatever_the_fleet_file_says(rig):
     site = await rig.start(prefill_pods=1)
     assert "no KV connector" in rig.pods[0].engine.fault
-    assert not any(pod.load.transfers for pod in site.core.cluster_state.pods.values())
+    assert not any(pod.load.transfers for pod in site.core.pool.cluster_state.pods.values())
     heard = await site.run(completion(prompt=list(range(1500))))
     assert (heard.ending, (await site.look_up(heard.id)).json()["transport"]) == ("length", "recompute")
 
 
 async def hand_everything_off(site: Site, monkeypatch) -> None:
-    await eventually(lambda: sum(pod.usable for pod in site.core.cluster_state.pods.values()) == 2)
+    await eventually(lambda: sum(pod.usable for pod in site.core.pool.cluster_state.pods.values()) == 2)
     pricing = site.core.pool.planner.pricing
     join = pricing.join
     monkeypatch.setattr(
@@ -378,7 +378,7 @@ async def test_a_pod_whose_engine_passes_its_health_check_but_makes_no_token_say
     monkeypatch.setattr(health, "QUIET_S", 0.05)
     monkeypatch.setattr(health, "HUNG_S", 0.2)
     rig.engines[0].is_hung = True
-    seen = site.core.cluster_state.pods
+    seen = site.core.pool.cluster_state.pods
     await eventually(
         lambda: "no token" in seen["us-east-pod-0"].load.fault and not seen["us-east-pod-0"].usable
     )
@@ -465,24 +465,28 @@ async def test_memory_that_somebody_else_holds_in_the_engine_is_not_offered(rig,
     site = await rig.start(objectives=Objectives(admission_wait_ms=2500))
     rig.set_all(used=0.99)
     await eventually(
-        lambda: all(pod.load.memory_fill > 0.98 for pod in site.core.cluster_state.pods.values())
+        lambda: all(pod.load.memory_fill > 0.98 for pod in site.core.pool.cluster_state.pods.values())
     )
     assert ((await site.open(completion())).response.status_code, rig.calls) == (429, [])
     rig.set_all(used=0.0)
-    await eventually(lambda: not any(pod.load.memory_fill for pod in site.core.cluster_state.pods.values()))
+    await eventually(
+        lambda: not any(pod.load.memory_fill for pod in site.core.pool.cluster_state.pods.values())
+    )
 
 
 async def test_a_draining_pod_keeps_its_stream_and_supplies_its_prefix(rig):
     rig.set_all(has_connector=True, token_s=0.005)
     site = await rig.start(hands_off=True)
-    await eventually(lambda: sum(pod.load.transfers for pod in site.core.cluster_state.pods.values()) == 2)
+    await eventually(
+        lambda: sum(pod.load.transfers for pod in site.core.pool.cluster_state.pods.values()) == 2
+    )
     kept, moving = (completion(200, prompt=[first] * 1500, temperature=0) for first in (1, 2))
     rig.pods[1].open = False
-    await eventually(lambda: not site.core.cluster_state.pods["us-east-pod-1"].usable)
+    await eventually(lambda: not site.core.pool.cluster_state.pods["us-east-pod-1"].usable)
     await site.run(kept | {"max_tokens": 1})
     heard = await (await site.open(moving)).until(lambda heard: heard.tokens)
     rig.pods[1].open = True
-    await eventually(lambda: len(site.core.cluster_state.local.decoders) == 2)
+    await eventually(lambda: len(site.core.pool.cluster_state.local.decoders) == 2)
     rig.pods[0].on_message("cloud", Drain(term=0, within_s=NOTICE_MIGRATIONS_S))
     assert (await heard.until()).tokens == reply_to(moving)
     assert not rig.engines[1].calls

@@ -68,7 +68,7 @@ async def test_what_the_engines_template_rejects_is_refused_in_its_words(rig):
 async def test_another_pod_is_asked_if_one_does_not_answer(rig):
     site = await rig.start()
     del rig.nodes[rig.pods[0].io.me.name]
-    first = site.core.cluster_state.pods[rig.pods[0].io.me.name]
+    first = site.core.pool.cluster_state.pods[rig.pods[0].io.me.name]
     choose = site.api_server._rendering._choose_pod
     site.api_server._rendering._choose_pod = lambda pods, asked: choose(pods, asked) if asked else first.name
     assert (await site.run(CHAT | {"max_tokens": 5})).ending == "length"
@@ -104,7 +104,7 @@ async def test_with_no_engine_a_chat_gets_503_and_its_resume_an_ending(rig):
     rig.set_all(token_s=0.05)
     first = await (await site.open(CHAT, x_deadline_ms="2000")).until(lambda heard: heard.tokens)
     rig.set_all(is_dead=True)
-    await eventually(lambda: all(pod.load.fault for pod in site.core.cluster_state.pods.values()))
+    await eventually(lambda: all(pod.load.fault for pod in site.core.pool.cluster_state.pods.values()))
     assert (await site.open(CHAT)).response.status_code == 503
     resumed = await site.run(CHAT, last_event_id=first.marks[-1][0])
     assert (resumed.id, resumed.ending) == (first.id, "resume_timed_out")
@@ -117,7 +117,7 @@ async def test_a_resume_that_waits_for_an_engine_to_render_it_hears_its_ending_b
     deadline_s = time.monotonic() + 4
     first = await (await site.open(CHAT, x_deadline_ms="4000")).until(lambda heard: heard.tokens)
     rig.set_all(is_dead=True)
-    await eventually(lambda: all(pod.load.fault for pod in site.core.cluster_state.pods.values()))
+    await eventually(lambda: all(pod.load.fault for pod in site.core.pool.cluster_state.pods.values()))
     resumed = await site.run(CHAT, last_event_id=first.marks[-1][0])
     assert resumed.response.status_code == 200 and time.monotonic() < deadline_s
 

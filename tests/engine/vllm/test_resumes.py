@@ -81,7 +81,7 @@ async def test_a_resume_waits_for_a_pod_that_is_silent(rig, monkeypatch):
         LoopIO, "send", lambda *sent: held.append(sent) if name in (sent[0].me.name, sent[1]) else send(*sent)
     )
     await heard.response.aclose()
-    await eventually(lambda: not other.core.cluster_state.pods[name].up)
+    await eventually(lambda: not other.core.pool.cluster_state.pods[name].up)
     event_id, count = heard.marks[-1]
     resumed = asyncio.create_task(other.run(BODY, last_event_id=event_id))
     await eventually(lambda: rig.engines[1 - number].calls and not rig.pods[1 - number].jobs_now)

@@ -28,10 +28,11 @@ class _UnthrottledScheduler(Scheduler):
 
 def _heedless_scheduler(io: NodeIO, config: ClusterConfig) -> Scheduler:
     scheduler = _UnthrottledScheduler(io, config)
-    for region in scheduler.cluster_state.regions.values():
-        region.backpressure = _NoBackpressure()
+    for pool in scheduler.pools.values():
+        for region in pool.cluster_state.regions.values():
+            region.backpressure = _NoBackpressure()
     # Keeping away from pods that do not answer in time is backing off too.
-    scheduler.pool.reachability.on_unanswered = lambda route: None  # type: ignore[method-assign]
+    scheduler.reachability.on_unanswered = lambda route: None  # type: ignore[method-assign]
     return scheduler
 
 

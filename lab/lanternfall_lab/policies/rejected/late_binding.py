@@ -10,12 +10,13 @@ from operator import attrgetter
 from lanternfall.protocol.serving import Granted, Urgency
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.dispatcher import Dispatcher
-from lanternfall.scheduler.pool import Pool, Shared
+from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.plan import Plan, RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.routing.scoring import Option, OverlapScores
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.state.decode_pool import CurrentRole
+from lanternfall.scheduler.state.pods import ClusterState
 from lanternfall.scheduler.streams.stream import Stream
 
 _NEARLY_FREE_S = 0.3  # A server with no more work than this is about to be free.
@@ -48,39 +49,38 @@ class _SharedQueuePlanner(JointPlanner):
 class _StealingDispatcher(Dispatcher):
     """Offers a prefill that has not started to a server that has run out of work. The first grant then goes."""
 
-    def __init__(self, shared: Shared, pool: Pool) -> None:
-        super().__init__(shared, pool)
-        self._cluster_state = pool.cluster_state
+    def __init__(self, shared: Shared) -> None:
+        super().__init__(shared)
         self._queued: dict[Stream, tuple[float, float]] = {}  # When each should start, and when it is due.
         shared.node.every(_STEAL_INTERVAL_S, self._steal)
 
     def on_granted(self, sender: str, granted: Granted) -> None:
-        stream, pod = self._sequencer.find(granted.attempt), self._cluster_state.pods.get(sender)
+        stream, pod = self._sequencer.find(granted.attempt), self._fleet_state.pods.get(sender)
         pending = stream and stream.pending
         if stream and pending and pending.attempt == granted.attempt and not stream.accepted:
             starts_s, work_s = (
                 self._io.now_s() + granted.ready_in_s - pending.plan.prefill_s,
                 pending.plan.prefill_s,
             )
-            if (
-                pod
-                and pod.region is self._cluster_state.local
-                and work_s > _WORTH_MOVING_S
-                and pending.urgency is Urgency.NEW
-            ):
+            if pod and pod.region.is_local and work_s > _WORTH_MOVING_S and pending.urgency is Urgency.NEW:
                 self._queued[stream] = starts_s, pending.due_s
         super().on_granted(sender, granted)
 
     def _steal(self) -> None:
         now_s = self._io.now_s()
         self._queued = {s: terms for s, terms in self._queued.items() if terms[0] > now_s + _NEARLY_FREE_S}
+        for state in self._fleet_state.of_model.values():
+            self._steal_for(state, now_s)
+
+    def _steal_for(self, state: ClusterState, now_s: float) -> None:
         idle = [
             pod
-            for pod in self._cluster_state.local.light_pods
+            for pod in state.local.light_pods
             if pod.current_role is CurrentRole.PREFILL and not pod.wait_s
         ]
         self._io.rng.shuffle(idle)
-        latest_first = sorted(self._queued, key=lambda stream: -self._queued[stream][0])
+        queued = [stream for stream in self._queued if stream.pool.cluster_state is state]
+        latest_first = sorted(queued, key=lambda stream: -self._queued[stream][0])
         for pod, stream in zip(idle, latest_first, strict=False):
             _, due_s = self._queued.pop(stream)
             if (

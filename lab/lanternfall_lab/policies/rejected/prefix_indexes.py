@@ -22,7 +22,7 @@ def _with(
     prefix_index: Callable[[Container[int]], PrefixIndex], io: NodeIO, config: ClusterConfig
 ) -> Scheduler:
     scheduler = Scheduler(io, config)
-    scheduler.cluster_state.prefix_index = prefix_index(scheduler.cluster_state.by_number)
+    scheduler.pool.cluster_state.prefix_index = prefix_index(scheduler.pool.cluster_state.by_number)
     return scheduler
 
 

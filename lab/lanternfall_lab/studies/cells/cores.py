@@ -107,13 +107,13 @@ class _CellScheduler(Scheduler):
 
     def answer(self, request: Request) -> Answer:
         hashes = request.hashes[: reusable_blocks(len(request.tokens) // TOKEN_BYTES) * HASH_BYTES]
-        for pod, blocks in OverlapScores(self.cluster_state, hashes).blocks.items():
+        for pod, blocks in OverlapScores(self.pool.cluster_state, hashes).blocks.items():
             if _cell_of(pod.name, self._cells.count) == self._cell:
                 return Answer(blocks, pod)
         return Answer()
 
     def occupancy(self) -> float:
-        return self.cluster_state.local.occupancy
+        return self.pool.cluster_state.local.occupancy
 
     def submit(self, request: Request) -> None:
         if request.resume:
@@ -155,7 +155,7 @@ class _CellScheduler(Scheduler):
         assert source.holder
         if _cell_of(source.holder.name, self._cells.count) == self._cell:
             return
-        state, now_s = self.cluster_state, self.io.now_s()
+        state, now_s = self.pool.cluster_state, self.io.now_s()
         pod = state.report(state.local, replace(source.holder.load, open=False), now_s)
         key = request.hashes[: source.blocks * HASH_BYTES][-HASH_BYTES:]
         state.prefix_index.note(pod.number + 1, key, b"")

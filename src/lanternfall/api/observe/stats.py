@@ -88,7 +88,7 @@ class StatsSnapshot(Struct, frozen=True):
 def stats(
     scheduler: "Scheduler", metrics: Metrics, recent: Sequence[Outcome], keyring: Keyring, ask: StatsQuery
 ) -> StatsSnapshot:
-    counters, cluster_state = scheduler.counters, scheduler.cluster_state
+    counters, fleet_state = scheduler.counters, scheduler.fleet_state
     is_starting = scheduler.io.now_s() < scheduler.started_s + _FIRST_WRITE_S
     counts: dict[str, float] = {
         "offered": counters.offered,
@@ -105,10 +105,10 @@ def stats(
     counts["completed"], counts["unfinished"] = metrics.endings()
     regions = {
         name: RegionStats(
-            [_pod(pod) for pod in cluster_state.pods.values() if pod.region is region],
+            [_pod(pod) for pod in fleet_state.pods.values() if pod.region.spec.name == name],
             list(region.links.values()),
         )
-        for name, region in cluster_state.regions.items()
+        for name, region in fleet_state.regions.items()
         if name in ask.regions
     }
     return StatsSnapshot(
@@ -123,9 +123,9 @@ def stats(
         metrics.store_writable() or (None if is_starting else False),
         metrics.unlogged_records(),
         metrics.token_s.buckets(),
-        {tenant.name: _tenant(keyring.accounts[tenant.name]) for tenant in cluster_state.fleet.tenants},
-        cluster_state.fleet.objectives.tpot_ms,
-        scheduler.pool.reachability.probe(ask.probed),
+        {tenant.name: _tenant(keyring.accounts[tenant.name]) for tenant in fleet_state.fleet.tenants},
+        fleet_state.fleet.objectives.tpot_ms,
+        scheduler.reachability.probe(ask.probed),
     )
 
 

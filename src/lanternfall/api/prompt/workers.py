@@ -334,7 +334,7 @@ class EngineRendering:
 
     def _usable_pods(self) -> list["PodState"]:
         """A draining pod will do."""
-        return [pod for pod in self._scheduler.cluster_state.pods.values() if pod.up and not pod.load.fault]
+        return [pod for pod in self._scheduler.fleet_state.pods.values() if pod.up and not pod.load.fault]
 
     def _choose_pod(self, pods: list["PodState"], asked: list[str]) -> str | None:
         """One of the nearest, among those that have been asked least and are not busy."""

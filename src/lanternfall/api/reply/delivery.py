@@ -125,7 +125,7 @@ class OutputProcessor:
                     other.break_off(TAKEN_OVER)
 
     def _repeats(self, request: Request) -> bool:
-        return not request.sampling or self._scheduler.engines_repeat_themselves()
+        return not request.sampling or self._scheduler.engines_repeat_themselves(request.model)
 
     def _take_back(self, stream: ResponseStream) -> bytes:
         reply = self.reply_so_far(stream)

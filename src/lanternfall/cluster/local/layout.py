@@ -289,7 +289,13 @@ class Setup:
         model = model_digest(fleet, self.alphabet.tobytes(), self.text_digest)
         serial = 0 if self.layout.nodes else self.settings_serial  # Under `up`, all nodes have one file.
         return ClusterConfig(
-            with_cluster_key(fleet, self.secret), self.secret, self.alphabet, model, self.is_founding, serial
+            with_cluster_key(fleet, self.secret),
+            self.secret,
+            self.alphabet,
+            model,
+            self.is_founding,
+            serial,
+            read_alphabet=_read_alphabet,
         )
 
     @property
@@ -332,6 +338,12 @@ class Setup:
             self.url_of(spec),
             self.min_incarnation,
         )
+
+
+def _read_alphabet(tokenizer: str | None) -> Tokens:
+    from lanternfall.api.prompt.tokenizer import load_tokenizer  # Slow to import, and seldom needed.
+
+    return load_tokenizer(tokenizer).alphabet
 
 
 def with_cluster_key(fleet: Fleet, secret: bytes) -> Fleet:

@@ -81,6 +81,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         self.contexts: dict[SimulatedSequence, None] = {}  # Those that are open, in a stable order.
         self._kv_publisher, self._hasher = kv_publisher, PrefixHasher(config.secret)
         self._batch = DecodeBatch(config.alphabet)
+        self.root_row = kv_chunks.root_row(config.fleet.default_model.salt)
         self._by_slot: dict[int, SimulatedSequence] = {}
         self._fabric_in = SharedCopyChannel(profile.fabric_bytes_per_s)
         self._fabric_out = CopyChannel(profile.fabric_bytes_per_s)
@@ -177,7 +178,8 @@ class SimulatedEngine(Engine[SimulatedSequence]):
             not missing_blocks
             and kv_chunk.layer_group == ALL_LAYERS
             and kv_chunks.is_sound(kv_chunk, reply.hashes)
-            and kv_chunks.state_before(kv_chunk.data) == kv_chunks.state_after(allocation.last_node.rows)
+            and kv_chunks.state_before(kv_chunk.data)
+            == kv_chunks.state_after(allocation.last_node.rows or self.root_row)
             and memory.reserve_to(allocation, len(reply.hashes) // HASH_BYTES, now_s, _STORE_MAX_FRACTION)
         ):
             subscribers |= allocation.last_node.subscribers
@@ -225,7 +227,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
             sequence.failure = DeclineReason.STALE
             return 0.0
         tokens = sequence.tokens[start : start + new_tokens * TOKEN_BYTES]
-        sequence.rows += kv_chunks.compute(tokens, position, sequence.rows)
+        sequence.rows += kv_chunks.compute(tokens, position, sequence.rows or self.root_row)
         sequence.computed_tokens = chunk.end_tokens
         sequence.prefilled_tokens += new_tokens
         return self.profile.work_s(new_tokens, position)
@@ -286,7 +288,9 @@ class SimulatedEngine(Engine[SimulatedSequence]):
             rows[-ROW_BYTES:],
         )
         sequence.early, sequence.owner = sequence.reply.so_far + ahead, owner
-        state = kv_chunks.state_from(kv_chunks.continued(rows, context_tokens, ahead_kv) if ahead else rows)
+        if ahead:
+            rows = kv_chunks.continued(rows, context_tokens, ahead_kv)
+        state = kv_chunks.state_from(self.root_row + rows)
         lanes.add_decode(1, length)
         step = lanes.step_ending_after(self._step_after_landing(sequence))
         self.io.call_at(

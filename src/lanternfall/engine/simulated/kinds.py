@@ -218,7 +218,8 @@ class HostReplicas(Replication[SimulatedSequence]):
             and kv_chunk.first_block <= last_node.end
             and kv_chunk.layer_group == ALL_LAYERS
             and kv_chunks.is_sound(kv_chunk, hashes)
-            and kv_chunks.state_before(rows) == kv_chunks.state_after(last_node.rows or last_node.host_rows)
+            and kv_chunks.state_before(rows)
+            == kv_chunks.state_after(last_node.rows or last_node.host_rows or self._engine.root_row)
         ):
             last_node = self._engine.add_to_host(last_node, hashes, rows)
         now_s = self._engine.io.now_s()

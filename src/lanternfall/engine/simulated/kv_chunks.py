@@ -29,6 +29,11 @@ def as_table(rows: bytes) -> Words:
     return np.frombuffer(rows, np.uint64).reshape(-1, ROW_WORDS)
 
 
+def root_row(salt: int) -> bytes:
+    """The row that stands before a context's first block. Another model's blocks do not follow from it."""
+    return _ROW.pack(0, salt, *[0] * (LAYER_GROUPS - 1))
+
+
 def continued(rows: bytes, position: int, later_rows: bytes) -> bytes:
     """`rows`, which end at `position`, followed by what `compute` made from there."""
     return rows[: position // BLOCK_TOKENS * ROW_BYTES] + later_rows

@@ -21,7 +21,7 @@ from lanternfall.scheduler.admission.shares import (
     RetryDebt,
 )
 from lanternfall.scheduler.routing.scoring import cached_tokens_of
-from lanternfall.scheduler.state.pods import ClusterState
+from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
 from lanternfall.scheduler.streams.stream import Stream
 
@@ -54,9 +54,9 @@ REFUSALS = tuple(Verdict)[3:]
 class Admission:
     """Holds the tenants' shares, which all models' pools have in common."""
 
-    def __init__(self, node: Node, cluster_state: ClusterState, sequencer: TokenSequencer) -> None:
+    def __init__(self, node: Node, fleet_state: FleetState, sequencer: TokenSequencer) -> None:
         self.fairness = Fairness(node.config.fleet, node.io.rng)
-        self.fair_share = FairShareLimiter(node, cluster_state, sequencer)
+        self.fair_share = FairShareLimiter(node, fleet_state, sequencer)
         self.retry_debt = RetryDebt()
 
     def reconfigure(self, fleet: Fleet) -> None:

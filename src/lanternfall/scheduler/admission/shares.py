@@ -17,7 +17,7 @@ from lanternfall.protocol.node import Node
 from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
 )
-from lanternfall.scheduler.state.pods import ClusterState
+from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
 from lanternfall.scheduler.streams.stream import (
     Stream,
@@ -182,8 +182,8 @@ class FairShareLimiter:
     Work is charged when it is granted, so disconnecting does not undo it. Lost reports only make the figures low.
     """
 
-    def __init__(self, node: Node, cluster_state: ClusterState, sequencer: TokenSequencer) -> None:
-        self._node, self._cluster_state, self._sequencer = node, cluster_state, sequencer
+    def __init__(self, node: Node, fleet_state: FleetState, sequencer: TokenSequencer) -> None:
+        self._node, self._fleet_state, self._sequencer = node, fleet_state, sequencer
         self._profile = node.config.fleet.default_profile
         self._active_s: dict[str, float] = {}
         self.reconfigure(node.config.fleet)
@@ -325,7 +325,7 @@ class FairShareLimiter:
         return {t: _TOLERANCE * weights[t] / (weights[t] + weights[r]) for t, r in rivals.items() if r}
 
     def _measure_fleet(self) -> None:
-        pods = [pod for region in self._cluster_state.regions.values() for pod in region.pods]
+        pods = [pod for region in self._fleet_state.regions.values() for pod in region.pods]
         decoders = [pod for pod in pods if pod.load.decodes]
         self._lanes = sum([pod.profile.lanes for pod in pods])
         self._prefill_lanes = max(sum([pod.load.prefill_lanes for pod in pods]), 1)

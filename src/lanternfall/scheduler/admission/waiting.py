@@ -123,6 +123,7 @@ class WaitingRoom:
         self._admission.fairness.note_refused(is_stranded=is_stranded)
         self._lifecycle.close(stream)
         self._counters.refused += 1
+        pool.refused += 1
         self._counters.refusals[verdict.name] += 1
         self._counters.shed += verdict is Verdict.SHED
         pool.flex.counters.refused += stream.is_deferred

@@ -121,6 +121,7 @@ class Offers:
             adapter=request.adapter,
             needed_in_s=_needed_in_s(request, objectives.tpot_s, now_s),
             identity=cluster_state.models.bind(request, has_begun=stream.accepted),
+            model=stream.pool.model.name,
         )
 
     def _reply(self, stream: Stream, plan: Plan, so_far: bytes, rtt_s: float, now_s: float) -> Reply:

@@ -14,7 +14,8 @@ from lanternfall.protocol.tokens import (
     attempt_of,
 )
 from lanternfall.scheduler.counters import SchedulerCounters
-from lanternfall.scheduler.state.pods import ClusterState, PodState
+from lanternfall.scheduler.state.fleet_state import FleetState
+from lanternfall.scheduler.state.pods import PodState
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
 
 _TICK_S = 0.1
@@ -102,14 +103,14 @@ class PodHealth:
     def __init__(
         self,
         io: NodeIO,
-        cluster_state: ClusterState,
+        fleet_state: FleetState,
         sequencer: TokenSequencer,
         counters: SchedulerCounters,
         on_silent: Callable[[PodState], None],
     ) -> None:
-        self._io, self._cluster_state, self._sequencer, self._counters = (
+        self._io, self._fleet_state, self._sequencer, self._counters = (
             io,
-            cluster_state,
+            fleet_state,
             sequencer,
             counters,
         )
@@ -120,7 +121,7 @@ class PodHealth:
         self._suspected_s: list[float] = []
         self._ejected_s: list[float] = []
         self._tick_due_s, self._stood_still_s = io.now_s(), 0.0
-        self.set_objectives(cluster_state.fleet.objectives)
+        self.set_objectives(fleet_state.fleet.objectives)
 
     def set_objectives(self, objectives: Objectives) -> None:
         self._slow_tpot_s = _SLOW_OVER_OBJECTIVE * objectives.tpot_s
@@ -192,7 +193,7 @@ class PodHealth:
                 return grace_s - overdue_s
             del self._awaited[name]
             self._suspected_s = [at_s for at_s in self._suspected_s if now_s - at_s < 1.0]
-            pod = self._cluster_state.pods.get(name)
+            pod = self._fleet_state.pods.get(name)
             if pod and pod.up and len(self._suspected_s) < self._at_most(_MAX_SUSPECT_SHARE):
                 self._suspected_s.append(now_s)
                 self._counters.suspicions += 1
@@ -208,7 +209,7 @@ class PodHealth:
         }
         lates_s = sorted([late_s for late_s, _ in self._worst_late.values()])
         usual_s = 1.5 * lates_s[-2] if len(lates_s) > 1 else 0.0
-        return usual_s + STALLS_ALLOWED * self._cluster_state.local.stall_s
+        return usual_s + STALLS_ALLOWED * self._fleet_state.local.stall_s
 
     def _note_worst(self, name: str, late_s: float, now_s: float) -> None:
         worst_s, at_s = self._worst_late.get(name, (0.0, now_s))
@@ -277,11 +278,14 @@ class PodHealth:
 
     def _can_spare(self, name: str) -> bool:
         """Asked again at each of an ejected pod's statuses, since its neighbours may have been lost meanwhile."""
-        local, pods = self._cluster_state.local, self._cluster_state.pods
+        local, pods = self._fleet_state.local, self._fleet_state.pods
         others = [pod for other in self._records if other != name and (pod := pods.get(other)) and pod.up]
-        has_decoder = any(pod.usable and pod.load.decodes for pod in others)
+        of_pod = self._fleet_state.of_pod
+        has_decoder = any(
+            pod.usable and pod.load.decodes and of_pod[pod.name] is of_pod.get(name) for pod in others
+        )
         out = sum([pod.load.ejected for pod in others])
         return has_decoder and not local.stall_s and out < max(int(_MAX_EJECTED_SHARE * (len(others) + 1)), 1)
 
     def _at_most(self, share: float) -> int:
-        return max(int(share * len(self._cluster_state.local.pods)), 1)
+        return max(int(share * len(self._fleet_state.local.pods)), 1)

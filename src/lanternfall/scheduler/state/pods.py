@@ -57,6 +57,7 @@ _KEYS_PER_BLOCK = 0.6  # Index keys for each of a region's blocks, including tho
 class RegionState:
     spec: Region
     rtt_s: float  # From this scheduler.
+    is_local: bool = False
     pods: list["PodState"] = field(default_factory=list)  # Those that are answering and open.
     decoders: list["PodState"] = field(default_factory=list)
     light_pods: list["PodState"] = field(default_factory=list)  # The least occupied third.
@@ -207,9 +208,21 @@ class PodState:
 
 
 class ClusterState:
-    def __init__(self, fleet: Fleet, local: str) -> None:
+    """The pods of one model. `fleet` is as `Fleet.for_model` gives it."""
+
+    def __init__(
+        self,
+        fleet: Fleet,
+        local: str,
+        prefix_index: PrefixIndex | None = None,
+        numbers: PodNumbers | None = None,
+    ) -> None:
+        """Models can share a prefix index and its numbers, since no two have a block hash in common."""
         self.fleet = fleet
-        self.regions = {spec.name: RegionState(spec, fleet.rtt_s(local, spec.name)) for spec in fleet.regions}
+        self.regions = {
+            spec.name: RegionState(spec, fleet.rtt_s(local, spec.name), spec.name == local)
+            for spec in fleet.regions
+        }
         self.local = self.regions[local]
         self.pods: dict[str, PodState] = {}
         self.by_number: dict[int, PodState] = {}
@@ -217,14 +230,9 @@ class ClusterState:
         self.current_roles: Callable[[list[Load], float], dict[str, CurrentRole]] = current_roles
         self.delay_factor = self.unit_factor = 1.0
         self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
-        profile = fleet.default_profile
-        pod_blocks = (
-            (profile.memory_bytes + profile.host_memory_bytes) / profile.kv_bytes_per_token / BLOCK_TOKENS
-        )
-        pods = max(region.pods for region in fleet.regions)
-        self.prefix_index = PrefixIndex(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
+        self.prefix_index = prefix_index or prefix_index_for(fleet)
         self.models = ServedModels()
-        self._numbers = PodNumbers()
+        self._numbers = numbers or PodNumbers()
         self._pods_by_window: Counter[int] = Counter()  # So that no request has to look at every pod.
 
     def report(self, region: RegionState, load: Load, now_s: float) -> PodState:
@@ -397,6 +405,15 @@ class ClusterState:
         profile, spec = pod.profile, pod.region.spec
         usd_per_s = profile.spot_usd_per_hour * spec.spot_price_factor * pod.region.price_factor / 3600
         pod.base_usd_per_lane_s = usd_per_s / profile.lanes
+
+
+def prefix_index_for(fleet: Fleet) -> PrefixIndex:
+    profile = fleet.default_profile
+    pod_blocks = (
+        (profile.memory_bytes + profile.host_memory_bytes) / profile.kv_bytes_per_token / BLOCK_TOKENS
+    )
+    pods = max(region.pods for region in fleet.regions)
+    return PrefixIndex(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
 
 
 def _bounded(factor: float) -> float:

@@ -13,7 +13,8 @@ from itertools import islice, pairwise
 
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.serving import QUESTION
-from lanternfall.scheduler.state.pods import ClusterState, PodState
+from lanternfall.scheduler.state.fleet_state import FleetState
+from lanternfall.scheduler.state.pods import PodState
 
 _ANSWER_S = 0.3  # Beyond the round trip.
 _MIN_CUT_S, _MAX_CUT_S = 2.0, 60.0
@@ -23,12 +24,12 @@ MAX_PROBED = 32
 
 
 class Reachability:
-    def __init__(self, io: NodeIO, cluster_state: ClusterState) -> None:
-        self._io, self._cluster_state = io, cluster_state
+    def __init__(self, io: NodeIO, fleet_state: FleetState) -> None:
+        self._io, self._fleet_state = io, fleet_state
         self._asked: dict[str, float] = {}  # The pods that owe an answer, and when each was last asked.
 
     def on_unanswered(self, route: tuple[str, ...]) -> None:
-        pods = [pod for name in route if (pod := self._cluster_state.pods.get(name))]
+        pods = [pod for name in route if (pod := self._fleet_state.pods.get(name))]
         for one, other in pairwise(pods):
             self._cut(one, other)
         for pod in pods:
@@ -37,14 +38,14 @@ class Reachability:
 
     def on_answer(self, name: str) -> None:
         self._asked.pop(name, None)
-        if pod := self._cluster_state.pods.get(name):
+        if pod := self._fleet_state.pods.get(name):
             pod.is_deaf, pod.answered_s = False, self._io.now_s()
 
     def probe(self, names: Sequence[str]) -> list[str]:
         """Gives those that have not answered just now, and asks them."""
         now_s, unreached = self._io.now_s(), []
         for name in names:
-            pod = self._cluster_state.pods.get(name)
+            pod = self._fleet_state.pods.get(name)
             if not pod or now_s > pod.answered_s + _FRESH_S:
                 unreached.append(name)
                 if pod and now_s > pod.probed_s + _PROBE_INTERVAL_S:
@@ -55,8 +56,8 @@ class Reachability:
 
     def probe_other_regions(self) -> None:
         """If it has only their pods to serve with."""
-        if not self._cluster_state.local.decoders:
-            regions = self._cluster_state.regions.values()
+        if not self._fleet_state.local.decoders:
+            regions = self._fleet_state.regions.values()
             self.probe(list(islice((pod.name for each in regions for pod in each.decoders), MAX_PROBED)))
 
     def _check_probe(self, pod: PodState, probed_s: float) -> None:
@@ -83,7 +84,7 @@ class Reachability:
     def _check(self, pod: PodState, asked_s: float, was_sent: bool) -> None:
         if self._asked.get(pod.name) != asked_s:
             return
-        if self._cluster_state.pods.get(pod.name) is pod:
+        if self._fleet_state.pods.get(pod.name) is pod:
             pod.is_deaf |= was_sent and pod.heard_s > asked_s
             self._ask(pod)
         else:

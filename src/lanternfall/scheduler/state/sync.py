@@ -9,12 +9,13 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from lanternfall.protocol.control import AllKeys, Follow, KeyChanges, Load, Resync, Status, Summary
-from lanternfall.protocol.links import LinkReport, LinkState
+from lanternfall.protocol.links import LinkReport
 from lanternfall.protocol.node import POD_ROLES, Node
 from lanternfall.protocol.serving import AskCacheTargets, CacheTargets
 from lanternfall.scheduler.state.decode_pool import CurrentRole
+from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.health import STALLS_ALLOWED, PodHealth
-from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
+from lanternfall.scheduler.state.pods import PodState
 
 _RANK_INTERVAL_S = 0.2
 _SUMMARY_INTERVAL_S = 0.4
@@ -37,13 +38,13 @@ class StateSync:
     def __init__(
         self,
         node: Node,
-        cluster_state: ClusterState,
+        fleet_state: FleetState,
         pod_health: PodHealth,
         on_pod_lost: Callable[[str, bool], None],
         on_ejected: Callable[[PodState], None],
     ) -> None:
         self._pod_health, self._on_ejected = pod_health, on_ejected
-        self._node, self._io, self._cluster_state = node, node.io, cluster_state
+        self._node, self._io, self._fleet_state = node, node.io, fleet_state
         self._on_pod_lost = on_pod_lost
         self._direct: dict[str, dict[str, PodState]] = defaultdict(dict)  # Pods that report here, by region.
         self._direct_s: dict[str, float] = {}  # When each of those last did, if it is in another region.
@@ -71,7 +72,7 @@ class StateSync:
         if pod.up:
             pod.up = False
             self._on_pod_lost(pod.name, is_certain)
-            if pod.region is self._cluster_state.local and not self._has_bad_news:
+            if pod.region.is_local and not self._has_bad_news:
                 self._has_bad_news = True  # Other regions have streams there too.
                 self._io.call_at(self._io.now_s() + _BAD_NEWS_S, self._send_summaries)
 
@@ -80,82 +81,80 @@ class StateSync:
         if self._summary_heard_s.pop(region, None) is not None:
             for pod in self._summarised.pop(region):
                 pod.up = False  # Its streams may be fine; each is watched on its own.
-            self._cluster_state.rank(self._cluster_state.regions[region], [])
+            self._fleet_state.rank(region, [])
 
     def on_status(self, sender: str, status: Status) -> None:
-        cluster_state, now_s = self._cluster_state, self._io.now_s()
-        known = cluster_state.pods.get(sender)
+        fleet_state, now_s = self._fleet_state, self._io.now_s()
+        known = fleet_state.pods.get(sender)
         if known and known.load.incarnation == status.load.incarnation:
             if status.number <= known.status_number:
                 return
-            region = known.region
+            region = fleet_state.regions[known.region.spec.name]
         elif (member := self._node.members.get(sender)) and sender == status.load.pod:
-            region = cluster_state.regions[member.region]
+            region = fleet_state.regions[member.region]
             if known:
                 self.lose(known, is_certain=True)
                 self._pod_health.forget(sender)
         else:
             return
-        load = self._pod_health.on_status(status.load) if region is cluster_state.local else status.load
-        pod = self._direct[region.spec.name][sender] = cluster_state.report(region, load, now_s)
-        if region is not cluster_state.local:
+        load = self._pod_health.on_status(status.load) if region is fleet_state.local else status.load
+        pod = self._direct[region.spec.name][sender] = fleet_state.report(region.spec.name, load, now_s)
+        if region is not fleet_state.local:
             self._direct_s[sender] = now_s
         if load.ejected and load.streams:
             self._on_ejected(pod)
-        if pod is not known and not region.pods:
-            cluster_state.rank(region, list(self._direct[region.spec.name].values()))
+        if pod is not known and not pod.region.pods:
+            fleet_state.rank(region.spec.name, list(self._direct[region.spec.name].values()))
         if status.number != pod.status_number + 1 and now_s - pod.resynced_s > _MIN_RESYNC_INTERVAL_S:
             pod.resynced_s = now_s
             self._io.send(sender, Resync())
         pod.status_number = status.number
         for changes in status.changes:
             if changes.subscribers == self._io.me.region:
-                cluster_state.prefix_index.note(pod.number + changes.on_host, changes.added, changes.removed)
-            elif changes.subscribers in cluster_state.regions:
+                fleet_state.note_keys(pod, changes.on_host, changes.added, changes.removed)
+            elif changes.subscribers in fleet_state.regions:
                 self._to_forward[changes.subscribers].append(changes)
 
     def on_all_keys(self, sender: str, keys: AllKeys) -> None:
-        if (pod := self._cluster_state.pods.get(sender)) and pod.load.incarnation == keys.incarnation:
-            self._cluster_state.prefix_index.note(pod.number, keys.keys, b"")
-            self._cluster_state.prefix_index.note(pod.number + 1, keys.host_keys, b"")
+        if (pod := self._fleet_state.pods.get(sender)) and pod.load.incarnation == keys.incarnation:
+            self._fleet_state.note_keys(pod, False, keys.keys)
+            self._fleet_state.note_keys(pod, True, keys.host_keys)
 
     def on_ask_cache_targets(self, sender: str, _: AskCacheTargets) -> None:
         """Names pods to take a leaving pod's KV cache. It avoids the decode pool, which would soon evict it."""
-        pods = [pod for pod in self._cluster_state.local.decoders if pod.usable and pod.load.transfers]
+        state = self._fleet_state.of_pod.get(sender)
+        pods = [pod for pod in state.local.decoders if pod.usable and pod.load.transfers] if state else []
         pods = [pod for pod in pods if pod.current_role in (CurrentRole.BOTH, CurrentRole.PREFILL)] or pods
         self._io.send(sender, CacheTargets([pod.name for pod in pods]))
 
     def on_link_report(self, _: str, report: LinkReport) -> None:
-        self._note_links(self._cluster_state.local, report.links)
-
-    def _note_links(self, region: RegionState, links: list[LinkState]) -> None:
-        region.links, region.links_heard_s = {link.to_region: link for link in links}, self._io.now_s()
+        self._fleet_state.set_links(self._io.me.region, report.links, self._io.now_s())
 
     def _check(self) -> None:
-        cluster_state, now_s = self._cluster_state, self._io.now_s()
+        fleet_state, now_s = self._fleet_state, self._io.now_s()
         # Silence means nothing if it was this scheduler that was stalled.
         was_awake, self._checked_s = now_s - self._checked_s < 3 * _RANK_INTERVAL_S, now_s
-        cluster_state.prefix_index.apply()
+        fleet_state.apply_keys()
         if not was_awake:
             return
-        for name, region in cluster_state.regions.items():
+        for name, region in fleet_state.regions.items():
             if region.links and now_s - region.links_heard_s > _REGION_SILENT_S:
-                region.links = {}
+                fleet_state.set_links(name, [], region.links_heard_s)
             if now_s - self._summary_heard_s.get(name, now_s) > _REGION_SILENT_S + region.rtt_s:
                 self.forget_summary(name)
             if name not in self._summary_heard_s and self._direct[name]:
                 for pod in self._direct[name].values():
                     if now_s - pod.heard_s > _POD_SILENT_S + STALLS_ALLOWED * region.stall_s:
                         self.lose(pod)
-                cluster_state.rank(region, list(self._direct[name].values()))
+                fleet_state.rank(region.spec.name, list(self._direct[name].values()))
 
     def _follow(self) -> None:
-        cluster_state, now_s = self._cluster_state, self._io.now_s()
+        fleet_state, now_s = self._fleet_state, self._io.now_s()
         listed = Counter([each.region for each in self._node.members.values() if each.role in POD_ROLES])
         self._follows += 1
-        for name, region in cluster_state.regions.items():
+        for name, region in fleet_state.regions.items():
             followed, since_s = self._followed.get(name, ("", float("-inf")))
-            if region is cluster_state.local:
+            if region is fleet_state.local:
                 continue
             if now_s - max(since_s, self._summary_heard_s.get(name, since_s)) > 0.9 + region.rtt_s:
                 schedulers = self._node.names_of("scheduler", name)
@@ -172,8 +171,8 @@ class StateSync:
                 if others:
                     self._io.send(others[self._follows % len(others)], Follow(if_over=(decoders, pods)))
         if self._io.rng.random() < 0.05:
-            for pod in [pod for pod in cluster_state.pods.values() if now_s - pod.heard_s > _FORGET_POD_S]:
-                cluster_state.drop(pod)
+            for pod in [pod for pod in fleet_state.pods.values() if now_s - pod.heard_s > _FORGET_POD_S]:
+                fleet_state.drop(pod)
                 self._pod_health.forget(pod.name)
                 self._direct[pod.region.spec.name].pop(pod.name, None)
                 self._direct_s.pop(pod.name, None)
@@ -188,7 +187,7 @@ class StateSync:
         ]
 
     def _send_summaries(self) -> None:
-        local, now_s = self._cluster_state.local, self._io.now_s()
+        local, now_s = self._fleet_state.local, self._io.now_s()
         loads = self._own_loads()
         self._followers = {name: until_s for name, until_s in self._followers.items() if until_s > now_s}
         self._summaries_sent += 1
@@ -204,7 +203,7 @@ class StateSync:
         self._to_forward = defaultdict(list)
 
     def on_summary(self, sender: str, summary: Summary) -> None:
-        cluster_state, member, now_s = self._cluster_state, self._node.members.get(sender), self._io.now_s()
+        fleet_state, member, now_s = self._fleet_state, self._node.members.get(sender), self._io.now_s()
         if member is None or member.region not in self._followed:
             return
         extent = _extent(summary.loads)
@@ -218,8 +217,8 @@ class StateSync:
             return
         self._summary_numbers[member.region] = sender, summary.number
         self._extents[member.region] = extent
-        region = cluster_state.regions[member.region]
-        pods = [cluster_state.report(region, load, now_s) for load in summary.loads]
+        region = fleet_state.regions[member.region]
+        pods = [fleet_state.report(region.spec.name, load, now_s) for load in summary.loads]
         for pod in pods:
             if pod.load.ejected and pod.load.streams:
                 self._on_ejected(pod)
@@ -232,14 +231,12 @@ class StateSync:
         shown = set(pods)
         for pod in self._summarised.get(member.region, ()):
             if pod not in shown:
-                if cluster_state.pods.get(pod.name) is pod:
+                if fleet_state.pods.get(pod.name) is pod:
                     self.lose(pod)
                 pod.up = False
         self._summarised[member.region], self._summary_heard_s[member.region] = pods, now_s
-        cluster_state.rank(region, pods)
-        self._note_links(region, summary.links)
+        fleet_state.rank(member.region, pods)
+        fleet_state.set_links(member.region, summary.links, now_s)
         for changes in summary.changes:
-            if holder := cluster_state.pods.get(changes.pod):
-                cluster_state.prefix_index.note(
-                    holder.number + changes.on_host, changes.added, changes.removed
-                )
+            if holder := fleet_state.pods.get(changes.pod):
+                fleet_state.note_keys(holder, changes.on_host, changes.added, changes.removed)

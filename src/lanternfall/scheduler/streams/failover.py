@@ -8,7 +8,7 @@ from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
 )
 from lanternfall.scheduler.dispatcher import Dispatcher
-from lanternfall.scheduler.pool import Pool, Shared
+from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.scoring import OverlapScores
 from lanternfall.scheduler.state.decode_pool import FULL_MEMORY
 from lanternfall.scheduler.state.pods import PodState
@@ -32,10 +32,11 @@ def needs(sequencer: TokenSequencer, stream: Stream, pod: str) -> bool:
 
 
 class PodLosses:
-    def __init__(self, shared: Shared, pool: Pool, dispatcher: Dispatcher, hedging: Hedging) -> None:
+    def __init__(self, shared: Shared, dispatcher: Dispatcher, hedging: Hedging) -> None:
         self._io = shared.node.io
         self._sequencer = shared.sequencer
-        self._pool = pool
+        self._fleet_state = shared.fleet_state
+        self._pools = shared.pools
         self._dispatcher = dispatcher
         self._hedging = hedging
         self.hedge_budget = hedge_budget()
@@ -57,7 +58,7 @@ class PodLosses:
 
     def _confirm_silence(self, name: str, hedged: int | None) -> None:
         """`hedged` is how many streams were hedged at the first suspicion, or None if that was over budget."""
-        pod = self._pool.cluster_state.pods.get(name)
+        pod = self._fleet_state.pods.get(name)
         if pod and pod.up:
             if hedged:
                 self.hedge_budget.note_wasted()
@@ -99,13 +100,14 @@ class PodLosses:
     def _is_cheap_to_restart(self, stream: Stream, pod: PodState) -> bool:
         request = stream.request
         cached_tokens = (
-            OverlapScores(self._pool.cluster_state, request.hashes).deepest_blocks(pod.region) * BLOCK_TOKENS
+            OverlapScores(stream.pool.cluster_state, request.hashes).deepest_blocks(pod.region) * BLOCK_TOKENS
         )
         new_tokens = len(request.tokens) // TOKEN_BYTES + self._sequencer.position(stream) - cached_tokens
         is_quick = pod.profile.work_s(new_tokens, cached_tokens) < _CHEAP_RESTART_S
         return is_quick and not stream.rules.attempts_may_differ
 
     def _replace_replica_holders(self, name: str) -> None:
-        pod = self._pool.cluster_state.pods.get(name)
-        if pod and pod.load.replicates and not pod.up:
-            self._pool.replica_holders.replace(self._sequencer.by_request.values(), name)
+        pod = self._fleet_state.pods.get(name)
+        if pod and pod.load.replicates and not pod.up and (pool := self._pools.get(pod.load.model_name)):
+            streams = [stream for stream in self._sequencer.by_request.values() if stream.pool is pool]
+            pool.replica_holders.replace(streams, name)

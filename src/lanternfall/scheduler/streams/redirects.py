@@ -17,8 +17,9 @@ from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.scheduler.admission.policy import Verdict
 from lanternfall.scheduler.counters import SchedulerCounters
 from lanternfall.scheduler.dispatcher import Dispatcher
-from lanternfall.scheduler.pool import Pool
-from lanternfall.scheduler.state.pods import PodState, RegionState
+from lanternfall.scheduler.pool import Pool, Shared
+from lanternfall.scheduler.state.fleet_state import FleetState, RegionOverview
+from lanternfall.scheduler.state.pods import PodState
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
 from lanternfall.scheduler.streams.stream import Stream
 
@@ -151,7 +152,7 @@ _AVOIDED_S = 10.0  # For a load balancer to notice, and for a client to try the 
 
 
 class Isolation:
-    """Lets go of the streams of a scheduler that has no pod, unless no other scheduler has one either.
+    """Lets go of a model's streams if this scheduler has no pod for it, unless no other scheduler has one either.
 
     Its clients can still reach it, so its keep-alives would hold them until their deadlines. A hint would not do:
     a client behind a load balancer has no other URL to take it to. But only a scheduler that answers can say that
@@ -163,7 +164,8 @@ class Isolation:
     off from half of the other regions. It then fails `/health` for a while, or their clients would come back.
     """
 
-    def __init__(self, node: Node, sequencer: TokenSequencer, pool: Pool) -> None:
+    def __init__(self, node: Node, sequencer: TokenSequencer, fleet_state: FleetState, pool: Pool) -> None:
+        self._fleet_state = fleet_state
         self._node = node
         self._sequencer = sequencer
         self._pool = pool
@@ -177,25 +179,25 @@ class Isolation:
         return self._node.io.now_s() < self._avoided_until_s
 
     def on_pong(self, sender: str, pong: Pong) -> None:
-        if pong.has_pods:
+        if has_pods := self._pool.model.name in pong.models:
             self._better_s = self._node.io.now_s()
-        if pong.has_pods or sender not in self._node.members:
+        if has_pods or sender not in self._node.members:
             self._no_better_s.pop(sender, None)
         else:
             self._no_better_s[sender] = self._node.io.now_s()
 
     def tick(self) -> None:
-        io, sequencer = self._node.io, self._sequencer
+        io = self._node.io
         if self._pool.availability.can_serve() and (pods := self._slow_pods_if_cut_off()):
             self._let_go_of_the_stranded(pods)
             return
         self._avoided_until_s = -inf
-        if self._pool.availability.can_serve() or not sequencer.by_request:
+        if self._pool.availability.can_serve() or not self._streams():
             self._held_until_s, self._no_better_s = {}, {}
             return
         now_s, others = io.now_s(), [name for name in self._node.names_of("scheduler") if name != io.me.name]
         io.broadcast(others, Ping())
-        streams = [stream for stream in sequencer.by_request.values() if stream.accepted]
+        streams = [stream for stream in self._streams() if stream.accepted]
         self._hold(streams, self._pool.availability.had_pods_s)
         # A scheduler that is cut off may not even know the others by name.
         expected = max(len(others), sum(region.schedulers for region in self._node.config.fleet.regions) - 1)
@@ -204,6 +206,9 @@ class Isolation:
             if is_guess and self._sees_every_pod():
                 return
             self._let_go_of_the_held(is_guess=is_guess)
+
+    def _streams(self) -> list[Stream]:
+        return [stream for stream in self._sequencer.by_request.values() if stream.pool is self._pool]
 
     def _hold(self, streams: list[Stream], since_s: float) -> None:
         now_s = self._node.io.now_s()
@@ -220,17 +225,17 @@ class Isolation:
     def _slow_pods_if_cut_off(self) -> list[PodState]:
         """All the decode pods in sight, if all are slow and half of the other regions are out of sight."""
         cluster_state = self._pool.cluster_state
-        regions = cluster_state.regions.values()
-        is_seen = [bool(each.pods) for each in regions if each.spec.pods and each is not cluster_state.local]
+        remote = [each for each in self._fleet_state.regions.values() if each is not self._fleet_state.local]
+        is_seen = [bool(each.pods) for each in remote if each.spec.pods]
         if all(is_seen) or 2 * sum(is_seen) > len(is_seen):
             return []
-        pods = [pod for region in regions for pod in region.decoders if pod.up]
+        pods = [pod for region in cluster_state.regions.values() for pod in region.decoders if pod.up]
         slow_s = _SLOW_TPOTS * cluster_state.fleet.objectives.tpot_s
         return pods if all(pod.is_too_slow and _step_s(pod) > slow_s for pod in pods) else []
 
     def _let_go_of_the_stranded(self, pods: list[PodState]) -> None:
         now_s, pod = self._node.io.now_s(), min(pods, key=_step_s)
-        streams = [each for each in self._sequencer.by_request.values() if self._is_stranded(each, pod)]
+        streams = [each for each in self._streams() if self._is_stranded(each, pod)]
         if not self.is_avoided:
             self._stranded_since_s = now_s
         if streams:
@@ -265,10 +270,9 @@ class Isolation:
 
     def _sees_every_pod(self) -> bool:
         """Then a scheduler that is silent can have none better. One that is cut off may not know them by name."""
-        cluster_state = self._pool.cluster_state
-        seen = {name: pod.region for name, pod in cluster_state.pods.items() if pod.up}
+        seen = {name: pod.region.spec.name for name, pod in self._fleet_state.pods.items() if pod.up}
         listed = self._node.names_of("prefill") + self._node.names_of("decode")
-        regions = [region for region in cluster_state.regions.values() if region.spec.pods]
+        regions = [name for name, region in self._fleet_state.regions.items() if region.spec.pods]
         return all(name in seen for name in listed) and all(region in seen.values() for region in regions)
 
 
@@ -294,7 +298,7 @@ _LOCAL_ANSWER_S = 0.02
 class _Contact:
     """What has lately been heard from one remote region."""
 
-    region: RegionState
+    region: RegionOverview
     heard_s: float = -inf
     tokens_s: float = -inf
     pinged_s: float = -inf
@@ -324,32 +328,34 @@ class PartitionDetector:
 
     def __init__(
         self,
-        node: Node,
-        pool: Pool,
-        sequencer: TokenSequencer,
+        shared: Shared,
         dispatcher: Dispatcher,
         on_cut: Callable[[str], None],
     ) -> None:
         self.token_senders: set[str] = set()  # Since the last tick. The scheduler adds to it.
-        self._node = node
-        self._io = node.io
-        self._pool = pool
-        self._cluster_state = cluster_state = pool.cluster_state
-        self._sequencer, self._dispatcher, self._on_cut = sequencer, dispatcher, on_cut
+        self._node = shared.node
+        self._io = shared.node.io
+        self._pools = shared.pools
+        self._fleet_state = fleet_state = shared.fleet_state
+        self._sequencer, self._dispatcher, self._on_cut = shared.sequencer, dispatcher, on_cut
         self._contacts = {
             name: _Contact(each)
-            for name, each in cluster_state.regions.items()
-            if each is not cluster_state.local
+            for name, each in fleet_state.regions.items()
+            if each is not fleet_state.local
         }
-        self._unreachable: list[RegionState] = []
+        self._unreachable: list[RegionOverview] = []
         self._ticked_s, self._hinted_s = self._io.now_s(), -inf
         self._pings = 0
-        self.isolation = Isolation(node, sequencer, pool)
+        self.isolations: dict[str, Isolation] = {}  # By model. The scheduler keeps one for each pool.
 
     def start(self) -> None:
-        self._node.every(_ISOLATION_TICK_S, self.isolation.tick)
+        self._node.every(_ISOLATION_TICK_S, self._tick_isolations)
         if self._contacts:
             self._io.call_at(self._io.now_s() + _PARTITION_TICK_S, self._tick)
+
+    def _tick_isolations(self) -> None:
+        for isolation in self.isolations.values():
+            isolation.tick()
 
     def watch_admission(self, stream: Stream) -> None:
         """A cut-off scheduler does not keep a new request waiting for room, if its client can go elsewhere.
@@ -378,10 +384,12 @@ class PartitionDetector:
             stream.pool.waiting_room.refuse(stream, Verdict.CUT_OFF)
 
     def on_ping(self, sender: str, _: Ping) -> None:
-        self._io.send(sender, Pong(self._pool.availability.can_serve()))
+        models = [name for name, pool in self._pools.items() if pool.availability.can_serve()]
+        self._io.send(sender, Pong(tuple(models)))
 
     def on_pong(self, sender: str, pong: Pong) -> None:
-        self.isolation.on_pong(sender, pong)
+        for isolation in self.isolations.values():
+            isolation.on_pong(sender, pong)
         if (member := self._node.members.get(sender)) and (contact := self._contacts.get(member.region)):
             contact.hear(self._io.now_s())
 
@@ -442,5 +450,5 @@ class PartitionDetector:
                 self._sequencer.api_server.hint(request, contact.region.spec.name)
 
     def _contact_of(self, pod_name: str) -> _Contact | None:
-        pod = self._cluster_state.pods.get(pod_name)
+        pod = self._fleet_state.pods.get(pod_name)
         return self._contacts.get(pod.region.spec.name) if pod else None

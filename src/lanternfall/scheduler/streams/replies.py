@@ -26,9 +26,10 @@ from lanternfall.protocol.tokens import (
     unpack_rows,
 )
 from lanternfall.scheduler.dispatcher import Dispatcher
-from lanternfall.scheduler.pool import Pool, Shared
+from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.terms import RESUME_YIELDS_S
 from lanternfall.scheduler.streams.hedging import Hedging
+from lanternfall.scheduler.streams.recovery import RECOVERY_RULES
 from lanternfall.scheduler.streams.resumes import Resumes
 from lanternfall.scheduler.streams.sequencer import Table
 from lanternfall.scheduler.streams.stream import Stream
@@ -37,15 +38,13 @@ _MIN_REWIND_INTERVAL_S = 0.4
 
 
 class Replies:
-    def __init__(
-        self, shared: Shared, pool: Pool, dispatcher: Dispatcher, hedging: Hedging, resumes: Resumes
-    ) -> None:
-        """`pool` is for messages whose streams have ended, and so name none."""
+    def __init__(self, shared: Shared, dispatcher: Dispatcher, hedging: Hedging, resumes: Resumes) -> None:
         self._io = shared.node.io
         self._sequencer = shared.sequencer
         self._lifecycle = shared.lifecycle
         self._counters = shared.counters
-        self._pool = pool
+        self._reachability = shared.reachability
+        self._rules = RECOVERY_RULES[shared.node.config.fleet.default_model.recovery]
         self._dispatcher = dispatcher
         self._hedging = hedging
         self._resumes = resumes
@@ -75,7 +74,7 @@ class Replies:
             # The grant of an attempt that is on offer may be just behind its first token.
             is_offered = stream and stream.pending and stream.pending.attempt == attempt
             # Soon after a restart it may be a predecessor's, whose client is resuming elsewhere.
-            rules = self._pool.rules
+            rules = self._rules
             may_be_inherited = rules.attempts_may_differ and now_s < self._started_s + rules.awaits_resume_s
             if not (is_offered or may_be_inherited or attempt in self._resumes.left_running):
                 self._io.send(sender, Cancel(attempt))
@@ -133,7 +132,7 @@ class Replies:
 
     def on_replay(self, sender: str, replay: Replay) -> None:
         if replay.attempt == QUESTION.attempt:
-            self._pool.reachability.on_answer(sender)
+            self._reachability.on_answer(sender)
             return
         if len(replay.tokens) % TOKEN_BYTES:
             return

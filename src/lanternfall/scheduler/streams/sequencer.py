@@ -202,7 +202,9 @@ class TokenSequencer:
         if stream and not (stream.request.resume or stream.has_first_token):
             stream.has_first_token = True
             self.first_token_s += now_s - stream.request.arrived_s
-            self.late += now_s > stream.limit_s and not stream.request.flex
+            is_late = now_s > stream.limit_s and not stream.request.flex
+            self.late += is_late
+            stream.pool.late += is_late
 
     def _streams_where(self, mask: np.ndarray) -> list[Stream]:
         return [stream for slot in mask.nonzero()[0].tolist() if (stream := self.streams[slot])]

@@ -104,6 +104,6 @@ class Watch:
         recovered = {region for region in self._stalled if region.pods and not region.stall_s}
         self._stalled -= recovered
         for stream in self._sequencer.by_request.values() if recovered else ():
-            pod = cluster_state.pods.get(stream.route[0]) if stream.route else None
+            pod = stream.pool.cluster_state.pods.get(stream.route[0]) if stream.route else None
             if pod and pod.region in recovered:
                 self._sequencer.shorten_timeout(stream, self._lifecycle.timeout_s(stream), self._io.now_s())

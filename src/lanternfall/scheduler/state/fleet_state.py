@@ -1,0 +1,120 @@
+"""What one scheduler believes about the pods of all models.
+
+Each model has a `ClusterState` of its own, and its planner sees nothing else, so no plan can name another model's
+pod. This module files each pod's reports under the model that they name, and keeps an overview for the parts that
+judge pods and links, whatever they run.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from statistics import median_low
+
+from lanternfall.config.fleet import Fleet, Region
+from lanternfall.config.models import ModelSpec
+from lanternfall.protocol.control import Load
+from lanternfall.protocol.links import LinkState
+from lanternfall.protocol.sizing import Prices
+from lanternfall.scheduler.routing.backpressure import RegionBackpressure
+from lanternfall.scheduler.state.pods import ClusterState, PodState, prefix_index_for
+from lanternfall.scheduler.state.prefix_index import PodNumbers
+
+
+@dataclass(slots=True, eq=False)
+class RegionOverview:
+    """One region's pods of every model. The fields are as in `RegionState`."""
+
+    spec: Region
+    rtt_s: float
+    pods: list[PodState] = field(default_factory=list)
+    decoders: list[PodState] = field(default_factory=list)
+    occupancy: float = 0.0
+    idle: float = 1.0
+    stall_s: float = 0.0
+    links: dict[str, LinkState] = field(default_factory=dict)
+    links_heard_s: float = float("-inf")
+    backpressure: RegionBackpressure = field(default_factory=RegionBackpressure)
+
+
+class FleetState:
+    def __init__(self, fleet: Fleet, local: str) -> None:
+        self.fleet = fleet
+        self.regions = {
+            spec.name: RegionOverview(spec, fleet.rtt_s(local, spec.name)) for spec in fleet.regions
+        }
+        self.local = self.regions[local]
+        self.pods: dict[str, PodState] = {}
+        self.of_model: dict[str, ClusterState] = {}
+        self.of_pod: dict[str, ClusterState] = {}
+        self._prefix_index = prefix_index_for(fleet)
+        self._numbers = PodNumbers()
+        # The pods whose model this scheduler does not know. Others may, so they are still followed.
+        self._unassigned = ClusterState(fleet, local, self._prefix_index, self._numbers)
+        self._prices: Prices | None = None
+
+    def add_model(self, model: ModelSpec) -> ClusterState:
+        """Returns the model's state. Pods that already run the model join it with their next reports."""
+        fleet = self.fleet.for_model(model)
+        state = ClusterState(fleet, self.local.spec.name, self._prefix_index, self._numbers)
+        for name, region in state.regions.items():
+            region.backpressure = self.regions[name].backpressure
+        if self._prices:
+            state.set_prices(self._prices)
+        self.of_model[model.name] = state
+        return state
+
+    def report(self, region: str, load: Load, now_s: float) -> PodState:
+        """Takes a pod's load. One that has changed its model starts afresh, as after a restart."""
+        state = self.of_model.get(load.model_name, self._unassigned)
+        if self.of_pod.get(load.pod, state) is not state:
+            self.drop(self.pods[load.pod])
+        self.of_pod[load.pod] = state
+        pod = self.pods[load.pod] = state.report(state.regions[region], load, now_s)
+        return pod
+
+    def drop(self, pod: PodState) -> None:
+        self.of_pod.pop(pod.name).drop(pod)
+        del self.pods[pod.name]
+
+    def rank(self, name: str, pods: list[PodState]) -> None:
+        """Redraws a region's short lists and prices from all of its pods."""
+        pods = [pod for pod in pods if self.pods.get(pod.name) is pod]
+        by_state: dict[ClusterState, list[PodState]] = defaultdict(list)
+        for pod in pods:
+            by_state[self.of_pod[pod.name]].append(pod)
+        parts = []
+        for state in self.of_model.values():
+            if (part := state.regions[name]).pods or state in by_state:
+                state.rank(part, by_state[state])
+                parts.append(part)
+            else:
+                part.stall_s = 0.0
+        region = self.regions[name]
+        region.pods = [pod for part in parts for pod in part.pods]
+        region.decoders = [pod for part in parts for pod in part.decoders]
+        region.stall_s = median_low([pod.load.stall_s for pod in pods if pod.up] or [0.0])
+        if region.pods:
+            region.occupancy = sum([part.occupancy * (len(part.pods) / len(region.pods)) for part in parts])
+            region.idle = sum([part.idle * (len(part.pods) / len(region.pods)) for part in parts])
+
+    def note_keys(self, pod: PodState, on_host: bool, added: bytes, removed: bytes = b"") -> None:
+        self.of_pod[pod.name].prefix_index.note(pod.number + on_host, added, removed)
+
+    def apply_keys(self) -> None:
+        """A routing policy may have given each model an index of its own."""
+        for index in dict.fromkeys(
+            [state.prefix_index for state in (*self.of_model.values(), self._unassigned)]
+        ):
+            index.apply()
+
+    def set_links(self, name: str, links: list[LinkState], now_s: float) -> None:
+        by_target = {link.to_region: link for link in links}
+        self.regions[name].links = by_target
+        self.regions[name].links_heard_s = now_s
+        for state in self.of_model.values():
+            state.regions[name].links = by_target
+            state.regions[name].links_heard_s = now_s
+
+    def set_prices(self, prices: Prices) -> None:
+        self._prices = prices
+        for state in self.of_model.values():
+            state.set_prices(prices)
