@@ -1,6 +1,6 @@
 # New: A resume was sent an older attempt than the one on its record
 
-**Status:** fixed in the case that was found
+**Status:** fixed
 
 **Found by:** [the campaign through the API](../the-campaign-through-the-api.md), in one of about 2,000 seeds
 
@@ -12,8 +12,12 @@ record said `completed`, with no doubt, for a reply whose tokens were not the cl
 **Cause.** A claim names the request. Pods do not know the attempt numbers that records use, so the resume recorded one attempt and sent
 another, and the two looked like one branch. No token was seen to change, since later resumes are held to each connection's digest.
 
-**Fix.** When a claim comes while a new attempt of its request is being prefilled, the pod forgets the stopped, unfinished attempt. The resume then asks again.
+**Fix.** The scheduler's core now numbers each attempt as it offers it (`protocol/attempts.py`). Event ids and records take that number, every claim names it, and a
+pod answers only for that attempt. A claim of an attempt that is still being prefilled stops it, and tells its scheduler. Before, it ran on beside the resume's new attempt, on the same branch.
 
-**What is left.** Pods still do not know the records' attempt numbers. Putting those in offers and claims would rule out the whole kind, and has not been done. We know of no other case.
+The first attempt could not simply be 0. An offer whose grant is lost may have made tokens before the request is offered again, to the same pod.
+
+**An earlier fix** had the pod forget a stopped attempt when a claim came while another was being prefilled. It missed a stopped attempt that had finished, two attempts that both
+ran, and a new attempt on another pod. It could also forget the very attempt that the claim meant.
 
 **Our wrong guess.** We first blamed this fix for two failed seeds, and took it back. They came from [another change](bug-new-a-stop-drops-the-last-ends.md).

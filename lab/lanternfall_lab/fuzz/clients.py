@@ -259,7 +259,7 @@ class StrictApiServer(ApiServerInterface):
             self._note_deferral(request)
             client.accepted = True
 
-    def placed(self, request: Request, placement: Placement) -> None:
+    def placed(self, request: Request, placement: Placement, attempt_number: int | None = None) -> None:
         if client := self._listener(request):
             self._clients.seen["placed again" if client.placements else placement.transport] += 1
             client.placements.append(placement)

@@ -171,10 +171,10 @@ def _kept_after_a_jump(stage: Stage) -> dict[tuple[str, str], float]:
 def _kept(stage: Stage) -> dict[tuple[str, str], float]:
     """By pod and request: until when."""
     return {
-        (host.me.name, request): until_s
+        (host.me.name, request): kept.until_s
         for host, pod in stage.world.pods()
         if _is_working(host)
-        for request, (until_s, _, _) in pod.streams.replay_buffer.replies.items()
+        for (request, _), kept in pod.streams.replay_buffer.replies.items()
     }
 
 

@@ -146,7 +146,7 @@ class VirtualApiServer(ApiServerInterface):
             self._stream_in_slot = np.append(self._stream_in_slot, np.full(slot, NO_STREAM))
         self._stream_in_slot[slot] = client.stream
 
-    def placed(self, request: Request, placement: Placement) -> None:
+    def placed(self, request: Request, placement: Placement, attempt_number: int | None = None) -> None:
         client: VirtualClient = request.client
         client.decode_pod = placement.decode_pod
         client.plans += ((self._clock.now_s, placement),)

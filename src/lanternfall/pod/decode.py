@@ -7,7 +7,7 @@ after it stops, so that a client can resume it through another scheduler.
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from itertools import chain, islice
+from itertools import islice
 from math import inf
 
 from msgspec.structs import replace
@@ -16,8 +16,9 @@ from lanternfall.engine.interface import Progress, Sequence
 from lanternfall.pod.admission import OUTPUT_AHEAD_TOKENS
 from lanternfall.pod.frames import EarlyFrames, OwningSchedulers
 from lanternfall.pod.kv_replication import Replicas
-from lanternfall.pod.replay import ReplayBuffer, ReplaySender, replay_of
+from lanternfall.pod.replay import ReplayBuffer, ReplaySender, StoppedReply, replay_of
 from lanternfall.pod.state import DecodeStream, Job, PodNode
+from lanternfall.protocol.attempts import AttemptName
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.serving import (
@@ -70,7 +71,7 @@ class DecodeStreams:
         self._pod, self._io, self._engine, self._prefills = pod, pod.io, pod.engine, pod.prefills
         self.owners = OwningSchedulers(pod)
         self.replicas = Replicas(pod, pod.engine.replication) if pod.engine.replication else None
-        self._by_request: dict[str, DecodeStream] = {}
+        self._by_name: dict[AttemptName, DecodeStream] = {}
         self.early_frames = EarlyFrames(pod)
         pod.prefills.streams_slack_s = self.early_frames.slack_s
         pod.prefills.streams_would_miss = self._would_miss
@@ -101,7 +102,8 @@ class DecodeStreams:
                 job.prompt_hit_tokens,
                 job.measured_hit_tokens,
             )
-            self.by_attempt[offer.attempt] = self._by_request[offer.reply.request_id] = stream
+            self.by_attempt[offer.attempt] = stream
+            self._by_name |= dict.fromkeys(offer.reply.names, stream)
             if offer.context_tokens >= _WORTH_RETURNING_TOKENS:  # Its next turn may not wait for the reply.
                 self._engine.publish_end(job.sequence, job.subscribers)
             if self.replicas:
@@ -325,18 +327,17 @@ class DecodeStreams:
         self._forget(stream, reply, end)
 
     def _forget(self, stream: DecodeStream, reply: bytes, end: int) -> None:
-        request_id = stream.reply.request_id
         del self.by_attempt[stream.attempt]
         self.early_frames.remove(stream)
-        if self._by_request.get(request_id) is stream:
-            del self._by_request[request_id]
+        for name in stream.reply.names:
+            if self._by_name.get(name) is stream:
+                del self._by_name[name]
         if self.replicas:
             self.replicas.stop(stream)
         deltas = self._engine.deltas_of(stream.sequence)
         stream.stopped_at = reply, deltas or [], end
-        self.replay_buffer.keep(request_id, reply, end, self._io.now_s(), deltas)
-        if stream.hit_tokens is not None:
-            self.replay_buffer.hit_tokens[request_id] = stream.hit_tokens
+        stopped = StoppedReply(reply, end, deltas, stream.hit_tokens)
+        self.replay_buffer.keep(stream.reply, stopped, self._io.now_s())
         self._prefills.release_step(stream.sequence)
         self._engine.close(stream.sequence, stream.subscribers)
 
@@ -352,10 +353,9 @@ class DecodeStreams:
 
     def attach(self, scheduler: str, attach: Attach) -> None:
         # Two attempts of one request may be running here, and on a real engine their tokens may differ.
-        stream = self.by_attempt.get(attach.attempt) or self._by_request.get(attach.request_id)
+        stream = self.by_attempt.get(attach.attempt) or self._by_name.get(attach.name)
         if stream is None:
-            pieces = chain(self.replay_buffer.pass_through_again(attach), self.replay_buffer.replay(attach))
-            self._replays.send(scheduler, attach.attempt, pieces)
+            self._replays.send(scheduler, attach.attempt, self.replay_buffer.replay(attach))
             return
         if attach.claim and attach.attempt not in self.by_attempt:
             resumed_s = self._io.now_s() - self._pod.delay_to_s(scheduler) - attach.age_s

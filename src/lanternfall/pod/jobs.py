@@ -8,12 +8,13 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from lanternfall.config.models import Recovery
 from lanternfall.pod.admission import Admission, InFlightPrefixes, grant_fits, is_well_formed
 from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.kv_transfer import KvSender
 from lanternfall.pod.prefill_queue import Prefill
+from lanternfall.pod.replay import StoppedReply
 from lanternfall.pod.state import Job, Phase, PodNode, RemoteTransfer
+from lanternfall.protocol.attempts import AttemptName
 from lanternfall.protocol.links import Ack
 from lanternfall.protocol.serving import (
     EXPIRY_GRACE_S,
@@ -21,6 +22,7 @@ from lanternfall.protocol.serving import (
     Attach,
     Blocks,
     Cancel,
+    Claimed,
     Declined,
     DeclineReason,
     Granted,
@@ -450,19 +452,19 @@ class Jobs:
     def on_attach(self, scheduler: str, attach: Attach) -> None:
         if attach.attempt in self.by_attempt:  # It has no tokens yet, but is not gone.
             return
-        buffer = self._streams.replay_buffer
-        if attach.claim and buffer.has_unfinished(attach.request_id) and self._begins_anew(attach.request_id):
-            # The records name the new attempt, whose tokens may differ from those that the stopped one left.
-            buffer.forget(attach.request_id)
+        if attach.claim and attach.attempt_number is not None:
+            self._stop_if_waiting(attach.name)
         self._streams.attach(scheduler, attach)
 
-    def _begins_anew(self, request_id: str) -> bool:
-        """Whether an attempt that may make another reply to that request is here, and is not yet decoding."""
-        replies = (job.offer.reply for job in self.by_attempt.values())
-        return any(
-            reply and reply.request_id == request_id and reply.recovery is Recovery.REGENERATE
-            for reply in replies
-        )
+    def _stop_if_waiting(self, name: AttemptName) -> None:
+        """Stops a claimed attempt that is not yet decoding, or it would go on to make a rival of the resume's."""
+        for job in self.by_attempt.values():
+            if (reply := job.offer.reply) and name == (reply.request_id, reply.attempt_number):
+                if reply.continues:
+                    self._streams.replay_buffer.keep(reply, StoppedReply(reply.so_far), self._io.now_s())
+                self._io.send(job.offer.scheduler, Claimed(job.offer.attempt))
+                self._close(job)
+                return
 
     def _fail(self, job: Job, decline_reason: DeclineReason, blame: str | None = None) -> None:
         if job.phase is not Phase.CLOSED:

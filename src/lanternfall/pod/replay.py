@@ -2,6 +2,7 @@
 
 from collections import OrderedDict
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from msgspec import msgpack
 
@@ -9,11 +10,11 @@ from lanternfall.config.models import Recovery
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.pod.frames import FRAME_BYTES
 from lanternfall.pod.state import PodNode
+from lanternfall.protocol.attempts import AttemptName
 from lanternfall.protocol.message import Message
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.serving import (
     Attach,
-    PassthroughDeltas,
     Replay,
     Reply,
     passthrough_messages,
@@ -24,63 +25,77 @@ _REPLAY_TOKENS = FRAME_BYTES // TOKEN_BYTES
 _QUEUED_S = 0.5  # The most of the link's queue that they fill.
 _QUOTA_SHARE = 0.8
 REPLAY_BUFFER_S = 30.0
+# A reply that may never be made again stays until its deadline, within these two bounds.
+_LONGEST_S = 600.0
+_MAX_BYTES = 32 * 2**20
+_OVERHEAD_BYTES = 400  # Of the Python objects around a reply's tokens.
+
+
+class StoppedReply(NamedTuple):
+    tokens: bytes = b""
+    end: int = GOES_ON
+    deltas: list[Delta] | None = None  # Only a passthrough reply has these.
+    hit_tokens: int | None = None  # As in `DecodeStream`.
+
+
+class _Kept(NamedTuple):
+    since_s: float
+    until_s: float
+    size_bytes: int
+    reply: StoppedReply
 
 
 class ReplayBuffer:
     """Keeps a reply's tokens for a while after it stops, so that a client can resume through another scheduler."""
 
     def __init__(self) -> None:
-        # By request id, oldest first: when the reply expires, its tokens, and how it ended.
-        self.replies: OrderedDict[str, tuple[float, bytes, int]] = OrderedDict()
-        self._deltas: dict[str, list[Delta]] = {}  # Only passthrough replies have these.
-        self.hit_tokens: dict[str, int] = {}  # As in `DecodeStream`.
-        self._not_begun: OrderedDict[str, float] = OrderedDict()  # Likewise, when each expires.
+        self.replies: OrderedDict[AttemptName, _Kept] = OrderedDict()  # Oldest first.
+        self._size_bytes = 0
+        self._not_begun: OrderedDict[AttemptName, float] = OrderedDict()  # Likewise, when each expires.
 
     def note_waiting(self, reply: Reply | None, now_s: float) -> None:
         """If attempts can differ, a resume must tell a reply that has no token yet from one that is forgotten."""
         if reply and reply.recovery is Recovery.REGENERATE:
-            self._not_begun.pop(reply.request_id, None)
-            if not (reply.so_far or reply.resumed):
-                self._not_begun[reply.request_id] = now_s + REPLAY_BUFFER_S
+            for name in reply.names:
+                self._not_begun.pop(name, None)
+                if not (reply.so_far or reply.resumed):
+                    self._not_begun[name] = now_s + REPLAY_BUFFER_S
 
-    def keep(
-        self, request_id: str, tokens: bytes, end: int, now_s: float, deltas: list[Delta] | None = None
-    ) -> None:
-        if deltas is not None:
-            self._deltas[request_id] = deltas
-        if tokens:
-            self._not_begun.pop(request_id, None)
-        self.replies.pop(request_id, None)
-        self.replies[request_id] = now_s + REPLAY_BUFFER_S, tokens, end
-
-    def has_unfinished(self, request_id: str) -> bool:
-        return request_id in self.replies and self.replies[request_id][2] == GOES_ON
-
-    def forget(self, request_id: str) -> None:
-        del self.replies[request_id]
-        self._deltas.pop(request_id, None)
-        self.hit_tokens.pop(request_id, None)
+    def keep(self, reply: Reply, stopped: StoppedReply, now_s: float) -> None:
+        for_s, size_bytes = REPLAY_BUFFER_S, 0
+        if reply.recovery is Recovery.REGENERATE:
+            for_s = max(for_s, min(reply.deadline_in_s, _LONGEST_S))
+            size_bytes = len(msgpack.encode(stopped)) + _OVERHEAD_BYTES
+        for name in reply.names:
+            if stopped.tokens:
+                self._not_begun.pop(name, None)
+            self._forget(name)
+            self.replies[name] = _Kept(now_s, now_s + for_s, size_bytes, stopped)
+            self._size_bytes += size_bytes
 
     def expire(self, now_s: float) -> None:
-        while self.replies and next(iter(self.replies.values()))[0] < now_s:
-            self.forget(next(iter(self.replies)))
+        while self.replies:
+            name, kept = next(iter(self.replies.items()))
+            if now_s <= (kept.until_s if self._size_bytes <= _MAX_BYTES else kept.since_s + REPLAY_BUFFER_S):
+                break
+            self._forget(name)
         while self._not_begun and next(iter(self._not_begun.values())) < now_s:
             self._not_begun.popitem(last=False)
 
-    def pass_through_again(self, attach: Attach) -> list[PassthroughDeltas]:
-        deltas = self._deltas.get(attach.request_id)
-        return (
-            list(passthrough_messages(attach.attempt, deltas, self.replies[attach.request_id][2]))
-            if deltas
-            else []
-        )
+    def replay(self, attach: Attach) -> Iterator[Message]:
+        """It has no tokens if the attempt was never here, or has been forgotten."""
+        kept = self.replies.get(attach.name)
+        tokens, end, deltas, hit_tokens = kept.reply if kept else StoppedReply()
+        if deltas:
+            yield from passthrough_messages(attach.attempt, deltas, end)
+        if not tokens and attach.name in self._not_begun:
+            yield Replay(attach.attempt, 0, b"", end, running=False, has_not_begun=True)
+        else:
+            yield from replay_of(attach, tokens, end, hit_tokens, running=False)
 
-    def replay(self, attach: Attach) -> Iterator[Replay]:
-        """It has no tokens if the request was never here, or has been forgotten."""
-        _, tokens, end = self.replies.get(attach.request_id, (0.0, b"", GOES_ON))
-        if not tokens and attach.request_id in self._not_begun:
-            return iter([Replay(attach.attempt, 0, b"", end, running=False, has_not_begun=True)])
-        return replay_of(attach, tokens, end, self.hit_tokens.get(attach.request_id), running=False)
+    def _forget(self, name: AttemptName) -> None:
+        if kept := self.replies.pop(name, None):
+            self._size_bytes -= kept.size_bytes
 
 
 def replay_of(

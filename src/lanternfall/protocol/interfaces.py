@@ -28,7 +28,7 @@ class ApiServerInterface(Protocol):
     def accepted(self, request: Request, slot: int) -> None:
         """`slot` is a small number that names the stream in `deliver`. It is reused after the stream ends."""
 
-    def placed(self, request: Request, placement: Placement) -> None:
+    def placed(self, request: Request, placement: Placement, attempt_number: int | None = None) -> None:
         """Just before a new request's `accepted`, and again after each failover or migration."""
 
     def deliver(self, rows: Rows) -> None:

@@ -49,6 +49,7 @@ class Resume:
     is_sure: bool = False
     has_ended: bool = False  # A connection is on record as completed or failed, so nothing new may be added.
     is_checked: bool = False  # The records show that no other attempt followed the one at `decode_pod`.
+    attempt_number: int | None = None  # Of the attempt to claim. `None` if all make the same reply.
 
     @property
     def furthest(self) -> tuple[int, int]:

@@ -16,6 +16,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from lanternfall.config.models import DEFAULT_MODEL, Recovery
+from lanternfall.protocol.attempts import AttemptName
 from lanternfall.protocol.message import Amount, Bulk, Id, Message, Quantity, Seconds, TokenCount
 from lanternfall.protocol.reply import Delta, EngineFailure
 from lanternfall.protocol.request import RenderedPrompt
@@ -85,6 +86,12 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     waited_s: Seconds = 0.0  # Since its request arrived.
     tenant: str = ""  # Only in a fleet that has several.
     recovery: Recovery = Recovery.CONTINUE
+    attempt_number: Id | None = None  # See `lanternfall.protocol.attempts`.
+
+    @property
+    def names(self) -> list[AttemptName]:
+        """The names that an `Attach` may know this attempt by."""
+        return [(self.request_id, number) for number in dict.fromkeys((None, self.attempt_number))]
 
     @property
     def starts_again(self) -> bool:
@@ -248,6 +255,11 @@ class Attach(Message, tag="Attach"):
     position: TokenCount
     claim: bool  # If it is running, it becomes this attempt of this scheduler.
     age_s: Seconds = 0.0  # For a claim: since its resume arrived. An older resume's claim loses to a newer's.
+    attempt_number: Id | None = None  # Without one, the pod answers for the request's newest attempt.
+
+    @property
+    def name(self) -> AttemptName:
+        return self.request_id, self.attempt_number
 
 
 QUESTION = Attach(0, "", 0, claim=False)  # About no request. A pod of any release answers with a `Replay`.

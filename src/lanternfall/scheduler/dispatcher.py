@@ -167,7 +167,7 @@ class Dispatcher:
             stream.hedge.placement = placement
             stream.hedge.cached_tokens = None
         else:
-            self._sequencer.api_server.placed(stream.request, placement)
+            self._sequencer.api_server.placed(stream.request, placement, stream.attempt_number)
         if is_new and self._sequencer.holds(stream):
             self._announce_acceptance(stream, pending, placement, sender)
 

@@ -12,7 +12,8 @@ from random import Random
 import pytest
 
 from lanternfall.api.resume.kept import CompletedReplies
-from lanternfall.protocol.tokens import GOES_ON
+from lanternfall.pod.replay import StoppedReply
+from lanternfall.protocol.serving import Reply
 from lanternfall.records.shipping import Shipper
 from lanternfall.runtime.store import StoreAway
 from lanternfall_lab.fuzz.api import checks
@@ -210,8 +211,9 @@ def test_a_stream_goes_on_though_its_pod_answers_with_another_connections_reply(
         world.kill(world.schedulers[0])
         await asyncio.sleep(10)
         for name in world.pods:
+            rival = Reply(client.id, b"", 5, False, 0, 60.0, "", attempt_number=0)
             world.nodes[name].streams.replay_buffer.keep(
-                client.id, bytes(16), GOES_ON, world.host(name).now_s()
+                rival, StoppedReply(bytes(16)), world.host(name).now_s()
             )
         assert client.tokens
         client.deadline_s = time.monotonic() + 60

@@ -250,9 +250,9 @@ class OutputProcessor:
             self.counter.count_acceptance(stream)
         request.tokens = PackedPrompt(bytes(request.tokens))
 
-    def placed(self, request: Request, placement: Placement) -> None:
+    def placed(self, request: Request, placement: Placement, attempt_number: int | None = None) -> None:
         if stream := request.client:
-            stream.place(placement)
+            stream.place(placement, attempt_number)
 
     def deliver(self, rows: Rows) -> None:
         now_s = time.monotonic()

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.resume.ids import Attempt, Dating, Outline, Stem
 from lanternfall.native.events import SseEncoder
+from lanternfall.protocol.attempts import later_number
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.placement import Placement, ReportedTransport
 from lanternfall.protocol.reply import Usage
@@ -108,16 +109,14 @@ class Outcome:
         self.leg = replace(self.leg, resumes=resumes, is_latest=is_latest, opened_ms=opened_ms)
         if resumes is not Resumes.ANY_REPLY:
             self.attempt = None
-        elif not self.leg.leg:
-            self.attempt = Attempt(0, 0, self.pod_run(self.outline.decode_pod))
-        elif not is_latest:
+        elif self.leg.leg and not is_latest:
             self.leg = replace(self.leg, attempt=None, branch=None)
         if self.attempt and self.leg.attempt is not None:
             self._set_attempt(self.attempt)
         if not self.leg.leg:
             self.record()
 
-    def place(self, placement: Placement) -> None:
+    def place(self, placement: Placement, attempt_number: int | None) -> None:
         if self.first_token_s or placement.cached_tokens >= self.prompt_tokens:
             self._hit = Hit.FIXED
         elif not self.leg.leg:
@@ -131,7 +130,9 @@ class Outcome:
         )
         self.plans.append((time.monotonic(), placement))
         if self.attempt:
-            self._begin_attempt()
+            self._begin_attempt(attempt_number)
+        elif not self.leg.opened_ms:
+            self.attempt = Attempt(attempt_number or 0, 0, self.pod_run(placement.decode_pod))
 
     def note_cache_hit(self, cached_tokens: int) -> None:
         """Takes the engine's own figure. After a failover it may include some of the reply, which is left out."""
@@ -230,8 +231,8 @@ class Outcome:
         self.last_fact = self.so_far()
         return self.last_fact
 
-    def _begin_attempt(self) -> None:
-        number = random.randrange(1, 2**32)
+    def _begin_attempt(self, number: int | None = None) -> None:
+        number = number or later_number(random.getrandbits(32))
         branch = self.attempt.branch if self.attempt and self.keeps_branch else number
         self._set_attempt(Attempt(number, branch, self.pod_run(self.outline.decode_pod)))
 

@@ -125,8 +125,8 @@ class ResponseStream:
             self.writer.begin(self._plan_header() + self._owner.health_headers, opening, is_first=is_first)
         self.on_flow()
 
-    def place(self, placement: Placement) -> None:
-        self.outcome.place(placement)
+    def place(self, placement: Placement, attempt_number: int | None) -> None:
+        self.outcome.place(placement, attempt_number)
         if not self.accepted:
             return
         self.renew_id()

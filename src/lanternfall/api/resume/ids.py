@@ -54,8 +54,8 @@ class Outline(NamedTuple):
 class Attempt(NamedTuple):
     """One making of a reply, on engines that may not repeat themselves."""
 
-    number: int  # 0 for the first, and otherwise random.
-    branch: int  # The number of the attempt that began this version of the reply.
+    number: int  # See `lanternfall.protocol.attempts`.
+    branch: int  # The number of the attempt that began this version of the reply, or 0 for the first.
     pod_run: int  # Changes when its decode pod restarts. 0 if it is not known.
 
 

@@ -90,7 +90,11 @@ class Resolver:
         self._stream = stream
         self._request = stream.parsed.request
         self._token: ResumeToken = stream.parsed.resume_token
-        self._resume: Resume = stream.parsed.request.resume  # Where the client stands, with no conclusions.
+        attempt = self._token.stem.attempt
+        # Where the client stands, with no conclusions.
+        self._resume = replace(
+            stream.parsed.request.resume, attempt_number=attempt.number if attempt else None
+        )
         self._services = services
         self._pace = pace
         self._submit = submit
@@ -251,6 +255,7 @@ class Resolver:
             is_sure=attach.is_sure,
             has_ended=attach.has_ended,
             is_checked=True,
+            attempt_number=attach.attempt if stream.outcome.attempt else None,
         )
         self._attach(resume)
 

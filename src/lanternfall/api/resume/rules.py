@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from lanternfall.api.resume.ids import Outline, ResumeToken
+from lanternfall.protocol.attempts import is_first
 from lanternfall.records.facts import Fact
 from lanternfall.records.outcome import latest_rank, legs_of, standing, with_first_leg
 
@@ -42,12 +43,14 @@ def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: boo
         return Refusal.OVERTAKEN
     others = [leg for leg in standing(with_first_leg(legs_of([*facts, own]))) if leg.leg != own.leg]
     open_legs = [] if says_latest else [leg for leg in others if not leg.ending]
+    source = token.stem.attempt
     # A first leg that is not on record has not moved, or its move would be.
-    open_attempts = {leg.attempt if leg.leg else leg.attempt or 0 for leg in open_legs} - {None}
+    numbers = [source.number if source else None, *(leg.attempt for leg in others)]
+    first = next((number for number in numbers if number is not None and is_first(number)), 0)
+    open_attempts = {leg.attempt if leg.scheduler else first for leg in open_legs} - {None}
     completion = _completion_among(others)
     if not completion and any(leg.rank > own.rank and leg.is_last_word for leg in others):
         return Refusal.OVERTAKEN
-    source = token.stem.attempt
     candidates = [(source.number if source else 0, source.branch if source else 0, token.stem.plan)]
     for leg in sorted(others, key=lambda leg: (leg is completion, leg.position, leg.rank)):
         if leg.attempt is not None and leg.plans and (leg.position >= token.position or not leg.ending):

@@ -143,6 +143,7 @@ class Offers:
             waited_s=now_s - request.arrived_s,
             tenant=request.tenant if len(stream.pool.cluster_state.fleet.tenants) > 1 else "",
             recovery=request.recovery,
+            attempt_number=stream.pending.attempt_number if stream.pending else None,
         )
 
     def _add_rival(self, offer: Offer, stream: Stream, routing: RoutingRequest) -> None:

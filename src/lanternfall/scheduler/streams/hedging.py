@@ -165,6 +165,9 @@ class Hedging:
             return
         is_unclaimed = bool(stream.silent_until)  # A resume's own claim may have been lost too.
         age_s = self._io.now_s() - stream.request.arrived_s
-        self._io.send(hedge.pods[0], Attach(hedge.attempt, stream.request.id, 0, is_unclaimed, age_s))
+        self._io.send(
+            hedge.pods[0],
+            Attach(hedge.attempt, stream.request.id, 0, is_unclaimed, age_s, hedge.attempt_number),
+        )
         next_in_s = min(2 * again_in_s, _MAX_ASKING_INTERVAL_S)
         self._io.call_at(self._io.now_s() + again_in_s, self._ask_after_first, stream, hedge, next_in_s)

@@ -6,6 +6,7 @@ it tells the attempt's pod, points the sequencer at the attempt that now counts,
 
 from math import inf
 
+from lanternfall.protocol.attempts import later_number
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.reply import (
     EngineFailure,
@@ -43,6 +44,8 @@ class Lifecycle:
     ) -> PendingOffer:
         """Numbers a new attempt, which is pending until its pods answer."""
         stream.pending = PendingOffer(self._next_attempt(stream), plan, urgency, context_tokens, due_s)
+        if stream.rules.attempts_may_differ:
+            stream.pending.attempt_number = later_number(self._serial) if stream.accepted else stream.offers
         stream.offers += 1
         return stream.pending
 
@@ -63,6 +66,7 @@ class Lifecycle:
             self._io.send(stream.pods[0], Cancel(stream.live))
         stream.replaced = stream.live
         stream.live = pending.attempt
+        stream.attempt_number = pending.attempt_number
         stream.pending = None
         stream.pods = tuple([hop.pod for hop in pending.plan.route])
         stream.replica_holder = pending.plan.replica_holder
@@ -79,7 +83,11 @@ class Lifecycle:
         """Asks a pod for the attempt that it ran for an earlier connection, and takes that as live meanwhile."""
         stream.live = self._next_attempt(stream)
         stream.pods = (pod.name,)
-        self._io.send(pod.name, Attach(stream.live, stream.request.id, 0, claim=True, age_s=age_s))
+        request = stream.request
+        number = stream.attempt_number = request.resume.attempt_number if request.resume else None
+        self._io.send(
+            pod.name, Attach(stream.live, request.id, 0, claim=True, age_s=age_s, attempt_number=number)
+        )
         self._sequencer.listen_to(stream, stream.live, _TIMEOUT_S)
         self._sequencer.expect_by(stream, self._io.now_s() + pod.up * (ANSWER_S / 2 + pod.region.rtt_s))
 
@@ -96,13 +104,16 @@ class Lifecycle:
 
     def start_hedge(self, stream: Stream) -> Hedge:
         """Lets the live attempt run on as a hedge, which its successor does not cancel."""
-        stream.hedge = Hedge(stream.live, stream.pods, stream.context_made, stream.replica_holder)
+        stream.hedge = Hedge(
+            stream.live, stream.pods, stream.context_made, stream.replica_holder, stream.attempt_number
+        )
         stream.live = 0
         return stream.hedge
 
     def return_to_hedge(self, stream: Stream, hedge: Hedge) -> None:
         self.abandon(stream)
         stream.live = hedge.attempt
+        stream.attempt_number = hedge.attempt_number
         stream.pods = hedge.pods
         stream.context_made = hedge.context_made
         stream.replica_holder = hedge.replica_holder
@@ -118,7 +129,7 @@ class Lifecycle:
         self._io.send(hedge.pods[0], Cancel(hedge.attempt))
         if hedge.placement and self._sequencer.holds(stream):
             self._sequencer.listen_to(stream, stream.live, self.timeout_s(stream))
-            self._sequencer.api_server.placed(stream.request, hedge.placement)
+            self._sequencer.api_server.placed(stream.request, hedge.placement, stream.attempt_number)
             if hedge.cached_tokens is not None:
                 self._sequencer.api_server.measured(stream.request, hedge.cached_tokens)
 

@@ -84,7 +84,7 @@ class Replies:
     def _is_other_reply(self, stream: Stream, attempt: int, position: int, tokens: bytes) -> bool:
         """Gives up an attempt whose pod sends a reply other than the one that is being delivered.
 
-        A pod keeps a reply that has stopped under its request's id, so it may answer with another attempt's.
+        A claim names no attempt if engines were believed to repeat themselves, and that belief can be wrong.
         """
         if not stream.rules.attempts_may_differ or self._sequencer.agrees(stream, position, tokens):
             return False
@@ -100,7 +100,10 @@ class Replies:
         if now_s - stream.running.rewound_s > _MIN_REWIND_INTERVAL_S:
             stream.running.rewound_s = now_s
             position = 0 if stream.rules.attempts_may_differ else self._sequencer.position(stream)
-            self._io.send(stream.pods[0], Attach(stream.live, stream.request.id, position, claim=False))
+            attach = Attach(
+                stream.live, stream.request.id, position, claim=False, attempt_number=stream.attempt_number
+            )
+            self._io.send(stream.pods[0], attach)
 
     def on_passthrough(self, sender: str, news: PassthroughDeltas) -> None:
         stream, tokens = self._sequencer.find(news.attempt), b"".join([delta.tokens for delta in news.deltas])
@@ -203,7 +206,7 @@ class Replies:
             and is_from_claim
             and request.resume
         ):
-            # A pod answers with its latest attempt of the request, which may be another connection's reply.
+            # The attempt that was claimed is not the reply that this client, or another connection, was sent.
             self._sequencer.start_afresh(stream)
             stream.running.took_over = False
             self._replace_stopped_attempt(stream)

@@ -34,6 +34,7 @@ class PendingOffer:
     urgency: Urgency
     context_tokens: int
     due_s: float
+    attempt_number: int | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -44,6 +45,7 @@ class Hedge:
     pods: tuple[str, ...]
     context_made: int
     replica_holder: str
+    attempt_number: int | None
     placement: Placement | None = None  # The second attempt's. It is reported only if that wins.
     cached_tokens: int | None = None  # The second attempt's too.
 
@@ -158,6 +160,7 @@ class Stream:
     # Its attempts. One is first `pending`, then `live`, and perhaps then a `hedge` or `replaced`.
     pending: PendingOffer | None = None
     live: int = 0  # The attempt that is making its tokens, or 0.
+    attempt_number: int | None = None  # Of the live attempt, where attempts may differ.
     pods: tuple[str, ...] = ()  # The route of the live attempt.
     context_made: int = 0  # How many tokens of the reply the live attempt was given as its context.
     hedge: Hedge | None = None

@@ -1,0 +1,21 @@
+"""Numbers the attempts of a request whose engines may make another reply each time.
+
+An attempt's *id* belongs to one scheduler, and changes when a resume claims it. Its *number* never changes.
+Offers, claims, event ids and records all carry it, so a pod hands over only the attempt that the records name.
+
+The offers that are made before a request is accepted count up from 0. Later ones may come from any scheduler, so
+theirs are scattered over the upper half of 32 bits.
+"""
+
+AttemptName = tuple[str, int | None]  # A request's id and a number. `None` stands for its newest attempt.
+
+_LATER = 2**31
+
+
+def later_number(random_bits: int) -> int:
+    return _LATER + random_bits % _LATER
+
+
+def is_first(number: int) -> bool:
+    """Whether it was offered before its request was accepted. Only one such attempt ever delivers a token."""
+    return number < _LATER
