@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import time
 from collections import Counter
 from random import Random
 
@@ -93,12 +94,19 @@ async def test_streams_outlast_their_schedulers_and_the_store_and_stay_private(s
             assert not reading.done(), reading.result()
             await asyncio.sleep(0.01)
 
-    async def outcomes():
-        answers = [(await at(last, http).look_up(request_id, "ada")).json() for request_id in ids.values()]
-        return {
-            (a.get("status"), a.get("final"), a.get("usage", {}).get("completion_tokens")) for a in answers
-        }
+    async def outcome(request_id):
+        """Once the store is back, recorders hand it their facts, and a read of it can fail as any other can."""
+        while (reply := await at(last, http).look_up(request_id, "ada")).status_code == 503:
+            assert reply.json()["error"]["code"] == "ledger_unavailable"
+            assert time.monotonic() > store_may_return_s
+            await asyncio.sleep(0.2)
+        answer = reply.raise_for_status().json()
+        return answer["status"], answer["final"], answer["usage"]["completion_tokens"]
 
+    async def outcomes():
+        return {await outcome(request_id) for request_id in ids.values()}
+
+    store_may_return_s = time.monotonic() + 12
     await asyncio.to_thread(cluster.apply, Kill(role="store", fraction=1.0, for_s=12))
     reading = asyncio.gather(*map(read, range(len(texts))))
     await all_have(5)
