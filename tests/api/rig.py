@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.resume.ids import read_unverified
 from lanternfall.api.server import ApiServer
+from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.loader import load_fleet
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol import reference
@@ -35,6 +36,7 @@ from lanternfall.records.service import Records
 from lanternfall.records.settling import Pace, Progress, keep_settling
 from lanternfall.records.trios import Trio
 from lanternfall.runtime.store import StoreAway
+from lanternfall.scheduler.admission.token_buckets import TokenBuckets
 from lanternfall_lab.emulation.memory_disk import MemoryDisk, Platter
 
 TOKENIZER = load_tokenizer(None)  # As an API server asks for it, or the cache would hold two.
@@ -137,6 +139,11 @@ class ScriptedCore(RigNode):
         self.stepping, self.refusals = False, 0
         self.refusal: Refusal | None = None
         self.probes = 0
+        self.tenants, self.token_buckets = TenantDirectory(config.fleet), TokenBuckets(self.now_s)
+
+    def reconfigure(self, fleet) -> None:
+        super().reconfigure(fleet)
+        self.tenants.set_fleet(fleet)
 
     def has_pods(self) -> bool:
         return self.refusal is not Refusal.NO_PODS

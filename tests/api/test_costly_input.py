@@ -60,7 +60,7 @@ async def tokenize(site, key):
 
 async def test_long_work_is_charged_in_full(site, monkeypatch):
     monkeypatch.setattr(site.api_server._preprocessor, "preview", lambda *_: burn(0.4) or b"{}")
-    cpu = site.api_server.quotas.of_tenant["bob"].cpu
+    cpu = site.api_server._keyring.account_named("bob").quota.cpu
     cpu.set_share(1e-3, 1)
     assert await tokenize(site, "bob") == 200
     assert cpu._credit_s < -0.3
@@ -81,7 +81,7 @@ async def test_a_connection_that_is_spoiled_costs_its_tenant_the_accepting_and_c
     def watched(budget, started_s, unmeasured_s=0.0, **more):
         charges.append((budget, unmeasured_s))
 
-    charges, cpu = [], site.api_server.quotas.of_tenant["bob"].cpu
+    charges, cpu = [], site.api_server._keyring.account_named("bob").quota.cpu
     monkeypatch.setattr(CpuBudget, "charge", watched)
     sent = head(key="bob", more="Transfer-Encoding: chunked\r\n") + b"1\r\n \r\n" * 2500
     assert await status(await send(site, sent)) == 400
@@ -123,7 +123,7 @@ async def test_a_saturated_scheduler_refuses_whoever_uses_its_time_and_not_whoev
     await site.open(completion())
     del site.api_server._check_cpu_time  # The rig turns it off.
     monkeypatch.setattr(site.api_server._saturation, "is_saturated", lambda cpu_s: True)
-    cpu = site.api_server.quotas.of_tenant["bob"].cpu
+    cpu = site.api_server._keyring.account_named("bob").quota.cpu
     cpu.charge(time.monotonic(), 1e6)
     cpu._credit_s = 1.0
     site.core.stepping = False
@@ -145,7 +145,7 @@ async def test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_t
     del site.api_server._check_cpu_time
     monkeypatch.setattr(site.api_server._saturation, "is_saturated", lambda cpu_s: True)
     monkeypatch.setattr(LoopSaturation, "recent_use", lambda loop: cores)
-    quotas = site.api_server.quotas.of_tenant
+    quotas = {name: site.api_server._keyring.account_named(name).quota for name in ("ada", "bob")}
     uses = {quotas["bob"].cpu: 0.9 * cores, quotas["ada"].cpu: light * cores}
     monkeypatch.setattr(CpuBudget, "recent_use", lambda cpu, now_s: uses.get(cpu, 0.0))
     site.core.stepping = False
@@ -153,7 +153,7 @@ async def test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_t
 
 
 async def test_refusals_that_never_reach_the_core_are_counted(site, monkeypatch):
-    api_server, totals = site.api_server, site.api_server._keyring.accounts["ada"].totals
+    api_server, totals = site.api_server, site.api_server._keyring.account_named("ada").totals
     del api_server._check_cpu_time
 
     async def refused():
@@ -191,7 +191,7 @@ def test_a_flood_of_work_that_could_not_be_made_to_wait_is_forgotten_soon_after(
 async def test_tiny_chunks_are_read_only_while_their_sender_has_cpu_time(site, send, has_time):
     """A connection's first read cannot wait, so a crowd of them would stop the event loop for a second."""
     if not has_time:
-        exhaust(site.api_server.quotas.of_tenant["bob"])
+        exhaust(site.api_server._keyring.account_named("bob").quota)
     await send(site, head(key="bob", more="Transfer-Encoding: chunked\r\n") + b"1\r\n \r\n" * 500)
     connections = site.api_server.listener.connections
     await eventually(lambda: any(each._chunks for each in connections))

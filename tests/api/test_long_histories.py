@@ -17,7 +17,7 @@ PRICE_S = 100  # So high that no real use of the CPU could be taken for it.
 
 
 def is_charged(site):
-    return site.api_server.quotas.of_tenant["ada"].cpu.recent_use(time.monotonic()) > 1
+    return site.api_server._keyring.account_named("ada").quota.cpu.recent_use(time.monotonic()) > 1
 
 
 async def resume_and_leave(site, heard):

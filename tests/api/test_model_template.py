@@ -21,7 +21,9 @@ from lanternfall.api.prompt.template import DEFAULT_TEMPLATE, ChatTemplate, Mode
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.reply.writer import EventWriter
 from lanternfall.api.resume.ids import Dating, IdSigner, Outline, Stem
-from lanternfall.api.tenants.quotas import Keyring, Quotas
+from lanternfall.api.tenants.accounts import Keyring
+from lanternfall.api.tenants.quotas import Quotas
+from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import RenderedPrompt
@@ -121,7 +123,7 @@ def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(f
         lambda: now_s,
     )
     account, hi = (
-        Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada"),
+        Keyring(TenantDirectory(fleet), Quotas()).account_for(b"Bearer ada"),
         {"role": "user", "content": "hi"},
     )
 
@@ -152,7 +154,7 @@ def test_a_prompt_with_the_time_of_day_is_the_same_for_a_resume_in_another_zone(
     (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%H') | int + 1) }}")
     id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
     preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer)
-    account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
+    account = Keyring(TenantDirectory(fleet), Quotas()).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
     first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, dialect=CHAT)
     headers = {b"last-event-id": opening_id(id_signer, first)}
@@ -177,7 +179,7 @@ def test_it_is_the_same_in_a_zone_whose_clocks_are_about_to_change(hours, fleet,
     id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
     preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer)
     preprocessor._wall_s = lambda: 1_804_983_900 + hours * 3600  # From 00:25 UTC on that day.
-    account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
+    account = Keyring(TenantDirectory(fleet), Quotas()).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
     try:
         first = parse("EAST-1", {})
@@ -225,7 +227,7 @@ def test_a_prompt_that_an_engine_made_by_its_own_clock_is_the_same_for_a_resume(
     (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%S') | int + 1) }}")
     id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
     preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer, lambda: 60_000_000.5)
-    account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
+    account = Keyring(TenantDirectory(fleet), Quotas()).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
     later = RenderedPrompt(array("I", [1] * (1 + lag_s)).tobytes())
     first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, CHAT, rendered=later)
@@ -247,7 +249,7 @@ def test_what_else_an_engine_said_of_a_prompt_does_not_stop_a_resume_after_midni
     id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
     now_s = datetime(2026, 12, 31, 23, 59, 30).timestamp()
     preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer, lambda: now_s)
-    account = Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada")
+    account = Keyring(TenantDirectory(fleet), Quotas()).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
     old, new = [RenderedPrompt(array("I", [year]).tobytes(), limit, parses_reasoning) for year in (2, 3)]
     first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, CHAT, rendered=old)

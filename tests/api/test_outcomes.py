@@ -361,7 +361,7 @@ async def test_an_outcome_is_forgotten_whole_and_told_from_a_request_that_never_
 
 async def test_the_operator_finds_a_removed_tenants_record_at_a_scheduler_that_never_knew_it(rig):
     first, later = await rig.start("a"), await rig.start("b")
-    await first.api_server.reconfigure(replace(FLEET, tenants=(*FLEET.tenants, tenant("leaver"))))
+    first.core.reconfigure(replace(FLEET, tenants=(*FLEET.tenants, tenant("leaver"))))
     heard = await first.run(completion(), "leaver")
     answer = (await later.look_up(heard.id, OPERATOR)).json()
     assert (answer["tenant"], *brief(answer)) == ("leaver", "completed", True, 20)

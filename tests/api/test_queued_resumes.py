@@ -65,7 +65,7 @@ async def test_a_resume_that_cannot_get_the_thread_ends_in_time(rig, block_threa
 @pytest.mark.parametrize("is_whole", [True, False], ids=["read", "partly read"])
 async def test_a_resume_that_cannot_get_cpu_time_ends_in_time(rig, send, is_whole):
     site, event_id, deadline_s = await interrupted(rig, completion())
-    exhaust(site.api_server.quotas.of_tenant["ada"])
+    exhaust(site.api_server._keyring.account_named("ada").quota)
     sent = head(key="ada", length=2 if is_whole else 100, more=f"Last-Event-ID: {event_id}\r\n") + b"{}"
     reader, _ = await send(site, sent)
     await asyncio.wait_for(reader.readuntil(b"resume_timed_out"), deadline_s - time.monotonic())

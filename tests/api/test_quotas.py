@@ -153,7 +153,7 @@ async def test_one_tenants_look_ups_leave_room_for_anothers(site, send, monkeypa
         return await (asyncio.Future() if signed_id.id == ids["bob"] else describe(signed_id, *more))
 
     monkeypatch.setattr(site.records.lookups, "describe", never_for_bob)
-    site.api_server.quotas.of_tenant["bob"].lookups.pool.capacity = 4
+    site.api_server._keyring.account_named("bob").quota.lookups.pool.capacity = 4
     for _ in range(2):
         await send(site, head(f"/v1/requests/{ids['bob']}", "bob"))
     await eventually(lambda: len(site.api_server._task_pool.tasks) == 2)
@@ -165,7 +165,9 @@ async def test_one_tenants_look_ups_leave_room_for_anothers(site, send, monkeypa
 
 @pytest.mark.parametrize("key", ["", "bob"])
 async def test_a_caller_that_is_out_of_cpu_time_waits_alone_and_is_then_refused(site, send, key):
-    quota = site.api_server.quotas.of_tenant[key] if key else site.api_server.quotas.unauthenticated
+    quota = (
+        site.api_server._keyring.account_named(key).quota if key else site.api_server.quotas.unauthenticated
+    )
     exhaust(quota)
     waiting = await send(site, head("/tokenize", key, len(BODY)) + BODY)
     await eventually(lambda: quota.cpu.waiting)
@@ -180,7 +182,7 @@ async def test_a_caller_that_is_out_of_cpu_time_waits_alone_and_is_then_refused(
 async def test_writing_a_tenants_tokens_uses_its_cpu_time_and_leaves_little_debt(rig, monkeypatch, fields):
     site, ticks = await rig.start(stepping=True), count(time.monotonic() + 1, 0.001)
     heard = await site.open(completion(4000, **fields), "bob")
-    bob, ada = (site.api_server.quotas.of_tenant[name].cpu for name in ("bob", "ada"))
+    bob, ada = (site.api_server._keyring.account_named(name).quota.cpu for name in ("bob", "ada"))
     bob.set_share(0.1, 1)
     with monkeypatch.context() as slow_machine:
         for module in (cpu, streams):
@@ -193,7 +195,7 @@ async def test_writing_a_tenants_tokens_uses_its_cpu_time_and_leaves_little_debt
 
 
 async def test_an_upload_is_not_read_until_its_caller_has_cpu_time_again(site, send):
-    quota = site.api_server.quotas.of_tenant["bob"]
+    quota = site.api_server._keyring.account_named("bob").quota
     exhaust(quota)
     connection = await send(site, head(key="bob", length=len(BODY)) + BODY[:5])
     await eventually(lambda: quota.cpu.waiting)

@@ -19,7 +19,7 @@ def with_tenants(*changed, without=()):
 async def test_a_removed_tenants_stream_ends_well_but_it_can_start_no_other(rig):
     site = await rig.start(stepping=True)
     running = await site.open(completion(5), "bob")
-    await site.api_server.reconfigure(with_tenants(without=["bob"]))
+    site.core.reconfigure(with_tenants(without=["bob"]))
     assert (await site.open(completion(5), "bob")).response.status_code == 401
     site.core.emit(7)
     assert (await running.until()).tokens == expected([1, 2, 3], 5)
@@ -28,7 +28,7 @@ async def test_a_removed_tenants_stream_ends_well_but_it_can_start_no_other(rig)
 
 async def test_a_new_tenant_gets_a_cache_domain_of_its_own(rig):
     site = await rig.start()
-    await site.api_server.reconfigure(with_tenants(tenant("new")))
+    site.core.reconfigure(with_tenants(tenant("new")))
     roots = set()
     for key in ("ada", "new"):
         heard = await site.run({"messages": [{"role": "user", "content": "Hello"}], "stream": True}, key)
@@ -45,11 +45,11 @@ async def test_limits_count_the_streams_that_were_open_and_a_lifted_one_lets_wai
     await first.response.aclose()
     await eventually(lambda: not site.core.jobs)
     other = await site.open(completion(), "bob")
-    await site.api_server.reconfigure(with_tenants(tenant("bob", max_streams=1)))
+    site.core.reconfigure(with_tenants(tenant("bob", max_streams=1)))
     assert (await site.open(completion(), "bob")).response.status_code == 429
     resumed = await site.open(completion(), "bob", Last_Event_ID=event_id)
     assert resumed.response.status_code == other.response.status_code == 200 and len(site.core.jobs) == 1
-    await site.api_server.reconfigure(with_tenants(tenant("bob")))
+    site.core.reconfigure(with_tenants(tenant("bob")))
     assert len(site.core.jobs) == 2
 
 
@@ -68,7 +68,7 @@ async def test_a_request_that_was_waiting_when_its_key_was_revoked_is_refused(ri
         )
     writer.write({"its body": head + body[:1], "its thread": head + body}.get(waits_for, 2 * (head + body)))
     await eventually(lambda: site.api_server.quotas.buffered_bytes.used)
-    await site.api_server.reconfigure(with_tenants(replace(tenant("new key"), name="bob")))
+    site.core.reconfigure(with_tenants(replace(tenant("new key"), name="bob")))
     revoked.set()
     if waits_for == "its body":
         writer.write(body[1:])
@@ -84,7 +84,7 @@ async def test_a_request_that_waits_at_admission_is_refused_if_its_own_key_is_re
     site.core.submit = waiting.append
     revoked, kept = (asyncio.create_task(site.open(completion(5), key)) for key in ("bob", "ada"))
     await eventually(lambda: len(waiting) == 2)
-    await site.api_server.reconfigure(with_tenants(replace(tenant("new key"), name="bob")))
+    site.core.reconfigure(with_tenants(replace(tenant("new key"), name="bob")))
     for request in [request for request in waiting if request.client]:
         submit(request)
     assert ((await revoked).response.status_code, (await kept).response.status_code) == (401, 200)

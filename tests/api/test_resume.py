@@ -352,7 +352,7 @@ async def test_a_request_that_is_resumed_again_and_again_is_paced_and_counted_on
     await site.run(completion(), **resume)
     assert time.monotonic() - began_s > 0.1
     await site.counted()
-    totals = site.api_server._keyring.accounts["ada"].totals
+    totals = site.api_server._keyring.account_named("ada").totals
     assert (totals.completed, totals.output_tokens) == (1, 20)
 
 
@@ -369,7 +369,7 @@ async def test_a_reply_that_is_resumed_is_counted_once(rig, lost):
         await heard.until()
     await other.run(completion(), last_event_id=heard.marks[-2 if lost == "the last tokens" else -1][0])
     await other.counted()
-    totals = [site.api_server._keyring.accounts["ada"].totals for site in sites]
+    totals = [site.api_server._keyring.account_named("ada").totals for site in sites]
     assert (sum(each.completed for each in totals), sum(each.output_tokens for each in totals)) == (1, 20)
     pages = "".join(site.api_server._metrics.render().decode() for site in sites)
     for name, count in (("request_success", 1), ("generation_tokens", 20)):
@@ -384,7 +384,7 @@ async def test_a_reply_whose_end_is_fetched_again_across_a_partition_is_counted_
     await asyncio.sleep(1)
     rig.cut_off = set()
     await other.counted()
-    assert sum(site.api_server._keyring.accounts["ada"].totals.completed for site in sites) == 1
+    assert sum(site.api_server._keyring.account_named("ada").totals.completed for site in sites) == 1
 
 
 async def test_a_first_connection_that_completes_after_its_resume_is_not_counted_again(rig):
@@ -396,7 +396,7 @@ async def test_a_first_connection_that_completes_after_its_resume_is_not_counted
     first.core.emit(10)
     await heard.until()
     await other.counted()
-    assert sum(site.api_server._keyring.accounts["ada"].totals.completed for site in sites) == 1
+    assert sum(site.api_server._keyring.account_named("ada").totals.completed for site in sites) == 1
 
 
 async def test_a_resume_is_counted_if_the_first_connections_scheduler_has_died(rig):
@@ -406,7 +406,7 @@ async def test_a_resume_is_counted_if_the_first_connections_scheduler_has_died(r
     rig.kill(first)
     await other.run(completion(), last_event_id=heard.marks[0][0])
     await other.counted()
-    assert other.api_server._keyring.accounts["ada"].totals.completed == 1
+    assert other.api_server._keyring.account_named("ada").totals.completed == 1
 
 
 async def test_of_two_resumes_that_complete_together_one_is_counted(rig):
@@ -422,7 +422,7 @@ async def test_of_two_resumes_that_complete_together_one_is_counted(rig):
     for twin, site in zip(twins, sites, strict=True):
         await twin.until()
         await site.counted()
-    assert sum(site.api_server._keyring.accounts["ada"].totals.completed for site in sites) == 1
+    assert sum(site.api_server._keyring.account_named("ada").totals.completed for site in sites) == 1
 
 
 async def test_of_two_resumes_that_complete_in_one_millisecond_at_one_scheduler_one_is_counted(
@@ -443,12 +443,12 @@ async def test_of_two_resumes_that_complete_in_one_millisecond_at_one_scheduler_
     for twin in twins:
         await twin.until()
     await site.counted()
-    assert site.api_server._keyring.accounts["ada"].totals.completed == 1
+    assert site.api_server._keyring.account_named("ada").totals.completed == 1
 
 
 async def test_a_stream_is_resumed_after_its_tenant_has_moved_to_another_cache_domain(site):
     whole = await site.run(completion(), "bob")
-    await site.api_server.reconfigure(with_fields(FLEET, tenants=(tenant("bob", cache_domain="company"),)))
+    site.core.reconfigure(with_fields(FLEET, tenants=(tenant("bob", cache_domain="company"),)))
     rest = await site.run(completion(), "bob", last_event_id=whole.marks[0][0])
     assert rest.tokens == whole.tokens
 

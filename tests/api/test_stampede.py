@@ -46,7 +46,7 @@ def test_a_tenant_is_not_slowed_while_the_event_loop_has_time_to_spare(monkeypat
 
 
 async def test_a_request_that_waits_for_cpu_time_halfway_through_its_body_gets_heartbeats(site):
-    site.api_server.quotas.of_tenant["ada"].cpu._credit_s = -1e9
+    site.api_server._keyring.account_named("ada").quota.cpu._credit_s = -1e9
     reader, writer = await asyncio.open_connection("127.0.0.1", httpx2.URL(site.url).port)
     writer.write(raw_request(b"Connection: keep-alive, heartbeat\r\n")[:-5])
     async with asyncio.timeout(20):

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from lanternfall.protocol.serving import Offer, Urgency
-from lanternfall.scheduler.admission.shares import QuotaStatus
+from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 
 SERVER = {"engine": "server", "lanes": 1, "memory_bytes": 516 * 10**9}
@@ -127,7 +127,7 @@ def dominant_tenant():
     for _ in range(12):
         rig.ask(20_000, 2)
     rig.run_for(0.3)
-    fair_share = rig.schedulers()[0].admission.fair_share
+    fair_share = rig.schedulers()[0].pool.fair_share
     assert fair_share.quota_status("large") is QuotaStatus.DOMINANT
     return rig, client, fair_share
 
@@ -162,7 +162,7 @@ def test_a_failover_is_not_charged_to_its_tenant():
     client = rig.ask(20_000, 200)
     rig.run_for(4)
     charges = []
-    rig.schedulers()[0].admission.fair_share.note_granted = lambda *charge: charges.append(charge)
+    rig.schedulers()[0].pool.fair_share.note_granted = lambda *charge: charges.append(charge)
     rig.cluster.kill(pod_of(client))
     rig.finish()
     assert (len(client.placements), charges) == (2, [])

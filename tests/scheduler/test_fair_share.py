@@ -3,7 +3,7 @@
 import pytest
 
 from lanternfall.protocol.serving import Offer, Urgency
-from lanternfall.scheduler.admission.shares import QuotaStatus
+from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall_lab.emulation.events import Kill
 from tests.scheduler.rig import Rig
 
@@ -66,7 +66,7 @@ def test_a_dominant_tenants_short_prefills_are_ordinary_work_until_they_alone_ex
             for _ in range(each_tick):
                 rig.ask(tokens, 2)
             rig.run_for(0.1)
-            remote = rig.cluster.hosts["r1-scheduler-0"].node.admission.fair_share
+            remote = rig.cluster.hosts["r1-scheduler-0"].node.pool.fair_share
             seen.add((remote.quota_status("large", prefill_s=0.1), remote.quota_status("large", prefill_s=2)))
         return seen
 
@@ -85,4 +85,4 @@ def test_a_scheduler_that_wakes_to_a_backlog_of_reports_finds_no_tenant_dominant
         rig.run_for(0.5)
     frozen.wake()
     rig.run_for(1.1)
-    assert frozen.node.admission.fair_share.quota_status("large") is QuotaStatus.WITHIN_SHARE
+    assert frozen.node.pool.fair_share.quota_status("large") is QuotaStatus.WITHIN_SHARE

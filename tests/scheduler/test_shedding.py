@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from lanternfall.config.cost_model import Profile
+from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.objectives import Objectives, TenantObjectives
 from lanternfall.config.tenants import Tenant
@@ -36,8 +37,9 @@ class Lanes:
             Fleet(name="any", regions=regions, tenants=TENANTS, objectives=Objectives(**objectives)), "r"
         )
         cluster_state.occupancy = occupancy
-        self._rng, self._queued_s, self._limit = Random(0), 0.0, cluster_state.fleet.max_shed
-        self._shedder = LoadShedder(cluster_state, SchedulerCounters(), self._rng)
+        tenants = TenantDirectory(cluster_state.fleet)
+        self._rng, self._queued_s, self._limit = Random(0), 0.0, tenants.max_shed
+        self._shedder = LoadShedder(cluster_state, SchedulerCounters(), self._rng, tenants)
 
     def run(self, load, seconds, tenant_of=lambda n: "usual"):
         """Counts requests by outcome, and by outcome and length or tenant."""

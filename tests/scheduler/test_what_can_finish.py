@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.scheduler.admission.shares import QuotaStatus
+from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall_lab.emulation.events import Slow
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 
@@ -181,7 +181,7 @@ def test_memory_that_is_reserved_for_long_replies_counts_against_their_tenants_s
     for _ in range(7):
         rig.ask(50, 30_000)
     rig.run_for(3)
-    fair_share = rig.schedulers()[0].admission.fair_share
+    fair_share = rig.schedulers()[0].pool.fair_share
     assert fair_share.quota_status("large") is QuotaStatus.DOMINANT
 
 

@@ -22,8 +22,10 @@ from lanternfall.api.http.sockets import reset_on_close
 from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.resume.ids import IdSigner
-from lanternfall.api.tenants.quotas import Keyring, Quota, Quotas
+from lanternfall.api.tenants.accounts import Keyring
+from lanternfall.api.tenants.quotas import Quota, Quotas
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.fleet import Fleet
 from lanternfall.engine.simulated import kv_chunks
 from lanternfall.protocol import reference
@@ -253,13 +255,14 @@ class VllmFrontend:
         """Takes a second or two, to load the tokenizer."""
         config = scheduler.pod.config
         self._scheduler, self._model = scheduler, config.fleet.model
-        self._tokenizer, self._quotas = load_tokenizer(config.fleet.tokenizer), Quotas(config.fleet.tenants)
-        self.keyring = Keyring(config.fleet, self._quotas)
+        self._tokenizer, self._quotas = load_tokenizer(config.fleet.tokenizer), Quotas()
+        self._tenants = TenantDirectory(config.fleet)
+        self.keyring = Keyring(self._tenants, self._quotas)
         self._preprocessor = Preprocessor(config, self._tokenizer, IdSigner(config.secret))
         self._open = 0
 
     async def reconfigure(self, fleet: Fleet) -> None:
-        self.keyring.set_tenants(fleet.tenants)
+        self._tenants.set_fleet(fleet)
 
     def routes(self) -> list[web.RouteDef]:
         return [

@@ -1,5 +1,6 @@
 """The API's errors, in OpenAI's format."""
 
+import math
 import random
 from dataclasses import dataclass, replace
 from http import HTTPStatus
@@ -25,6 +26,7 @@ class ApiError(Exception):
     move_to: str = ""  # A hint: the region, or `ANY_OTHER` scheduler, where the request would fare better.
     request_status: str = ""  # `unknown`, if this ends one connection and the request may have completed.
     ends_stream_of: str = ""  # The id of an accepted request. Its client takes only an event as an ending.
+    retry_after_s: float = 0.0  # If it is known when the same request will be allowed. It may be infinite.
 
     def for_a_resume(self) -> "ApiError":
         """The same error, in words that make no claim about the request.
@@ -45,6 +47,13 @@ class ApiError(Exception):
     @property
     def headers(self) -> bytes:
         match self.status:
+            case _ if self.retry_after_s == math.inf:
+                return b"X-Should-Retry: false\r\n"
+            case _ if self.retry_after_s:
+                wait_ms = math.ceil(1000 * self.retry_after_s * random.uniform(1, 1.1)) + random.randint(
+                    1, 100
+                )
+                return b"Retry-After: %d\r\nRetry-After-Ms: %d\r\n" % (math.ceil(wait_ms / 1000), wait_ms)
             case HTTPStatus.TOO_MANY_REQUESTS | HTTPStatus.SERVICE_UNAVAILABLE:
                 # SDKs add no jitter to a delay that the server names, so refused clients would return as one.
                 wait_ms = random.randint(*_RETRY_AFTER_MS)

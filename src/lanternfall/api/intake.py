@@ -29,7 +29,7 @@ from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.prompt.template import Moment, template_for, template_inputs
 from lanternfall.api.prompt.tokenizer import Tokenizer
 from lanternfall.api.resume.ids import IdSigner, ResumeToken
-from lanternfall.api.tenants.quotas import Account
+from lanternfall.api.tenants.accounts import Account
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, MAX_TOKENIZED_TOKENS
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import RenderedPrompt, Request, Resume, deadline_margin_s

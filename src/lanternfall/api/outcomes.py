@@ -12,7 +12,7 @@ from lanternfall.api.prompt.workers import TaskPool
 from lanternfall.api.reply.stream import ReplyServices
 from lanternfall.api.resume.ids import read_unverified
 from lanternfall.api.running import RunningLegs
-from lanternfall.api.tenants.quotas import Account
+from lanternfall.api.tenants.accounts import Account
 from lanternfall.records.lookups import Expired
 from lanternfall.runtime.store import StoreAway
 

@@ -9,7 +9,7 @@ import asyncio
 import hmac
 import logging
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Collection, Coroutine
 from dataclasses import replace
 from enum import Enum, auto
 from functools import partial
@@ -39,10 +39,11 @@ from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
 from lanternfall.api.reply.stream import ReplyServices
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.resume.kept import CompletedReplies
-from lanternfall.api.tenants.quotas import BAD_KEY, Account, Keyring, Quotas
+from lanternfall.api.tenants.accounts import BAD_KEY, Account, Keyring
+from lanternfall.api.tenants.quotas import Quotas
+from lanternfall.api.tenants.token_limits import TokenLimits
 from lanternfall.api.usage import read_query, usage_body
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
-from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.records.service import Records
 from lanternfall.runtime.process import allow_many_files
@@ -89,8 +90,9 @@ class ApiServer:
         tokenizer = load_tokenizer(fleet.tokenizer)
         tokenizer.warm(fleet)  # Otherwise the first request would, out of its deadline and on the event loop.
         self._id_signer = IdSigner(config.secret, config.model_digest)
-        quotas = self.quotas = Quotas(fleet.tenants, _connection_limit())
-        self._keyring, self._metrics = Keyring(fleet, quotas), Metrics(fleet.model)
+        quotas = self.quotas = Quotas(_connection_limit())
+        self._keyring = Keyring(scheduler.tenants, quotas)
+        self._metrics = Metrics(fleet.model)
         self._operator = f"Bearer {key_for('operator', config.secret)}".encode()
         self._scheduler, self._has_pods = scheduler, scheduler.has_pods
         self._records = records
@@ -107,8 +109,9 @@ class ApiServer:
         self.kept = CompletedReplies(scheduler)
         services = ReplyServices(scheduler, tokenizer, self._id_signer, records, self.kept)
         self.streams = scheduler.api_server = OutputProcessor(
-            scheduler, services, self._metrics, self._tracer
+            scheduler, services, self._metrics, self._tracer, TokenLimits(scheduler.token_buckets)
         )
+        scheduler.tenants.watchers.append(self._on_tenants_changed)
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.unlogged_records = lambda: records.writer.overdue_facts
         self._metrics.wal_bytes = lambda: records.recorder.unshipped_bytes if records.recorder else 0
@@ -175,16 +178,12 @@ class ApiServer:
 
         self._routes[f"/admin/{name}".encode()] = Route(b"POST", Access.OPERATOR, serve)
 
-    async def reconfigure(self, fleet: Fleet) -> None:
-        """Applies a new list of tenants. Keys are checked for each request, so a revoked one fails at its next."""
-        self._keyring.set_tenants(fleet.tenants)
-        self._refuse_revoked_waiters()
-        self.streams.limits.review()
-
-    def _refuse_revoked_waiters(self) -> None:
+    def _on_tenants_changed(self, names: Collection[str]) -> None:
+        """Keys are checked for each request, so only those that wait at admission need another look."""
         for stream in [stream for stream in self.streams.open.values() if not stream.accepted]:
             if self._keyring.find(stream.parsed.authorization) is not stream.parsed.account:
-                stream.fail(replace(BAD_KEY))  # It might wait at admission for another minute.
+                stream.fail(replace(BAD_KEY))
+        self.streams.limits.review()
 
     async def wait_until_connected(self) -> None:
         """Waits briefly for the fleet's time, so that even the first requests' deadlines are written in it."""
@@ -245,6 +244,8 @@ class ApiServer:
                 self._saturation.sweep(time.monotonic(), time.thread_time())
                 self._send_heartbeats(time.monotonic())
             self.listener.sweep(time.monotonic())
+            self._keyring.close_idle(time.monotonic())
+            self.streams.limits.tokens.charge_replies()
 
     def _send_heartbeats(self, now_s: float) -> None:
         self._heartbeats.sweep(now_s)
@@ -360,7 +361,7 @@ class ApiServer:
         """Only the tenants that cause most of the load are refused, so that one cannot shut the others out."""
         if not self._saturation.is_saturated(time.thread_time()):
             return
-        now_s, accounts = time.monotonic(), self._keyring.accounts.values()
+        now_s, accounts = time.monotonic(), [account, *self._keyring.busiest(8)]
         loads = {each: each.quota.cpu.recent_use(now_s) for each in accounts}
         if max(loads.values()) < _HEAVY_SHARE * self._saturation.recent_use():
             # The time goes on what nobody is charged for, stream by stream.

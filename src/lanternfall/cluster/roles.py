@@ -28,6 +28,8 @@ from lanternfall.cluster.pods import pod_health, vllm_pod
 from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
 from lanternfall.cluster.store.server import store_site
 from lanternfall.cluster.store.start import become_store
+from lanternfall.cluster.tenants.follower import follower_for
+from lanternfall.cluster.tenants.service import TenantService
 from lanternfall.config import plugins
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
@@ -240,11 +242,16 @@ async def _run_scheduler(
     scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
     records = live_records(scheduler, runtime.connection, site.disk)
     server = ApiServer(scheduler, records)
-    settings = _follow_settings(setup, runtime, scheduler, server.reconfigure, stopping)
+    settings = _follow_settings(setup, runtime, scheduler, None, stopping)
     _offer_operations(server, settings, stopping)
+    tenants = follower_for(setup, scheduler, runtime.connection)
+    TenantService(scheduler, scheduler.tenants, tenants).offer_on(server.offer)
 
     async def wait_until_connected() -> None:
         await server.wait_until_connected()
+        await asyncio.gather(catch_up_on_settings(), tenants.until_current())
+
+    async def catch_up_on_settings() -> None:
         settings.ask_peers()
         await settings.catch_up()  # Otherwise it would honour a key that was revoked while it was down.
         await settings.hear_peers_out()
@@ -256,7 +263,9 @@ async def _run_scheduler(
             return
         await server.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
         tune_garbage_collector()
-        async with _in_background(settings.follow(), _report_ready(runtime, scheduler, pipe)):
+        async with _in_background(
+            settings.follow(), tenants.follow(), _report_ready(runtime, scheduler, pipe)
+        ):
             within_s = await stopping
         await server.drain(within_s)
 

@@ -240,11 +240,6 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     def _tenant_objectives(self) -> dict[str, Objectives]:
         return {tenant.name: tenant.objectives.over(self.objectives) for tenant in self.tenants}
 
-    @cached_property
-    def max_shed(self) -> float:
-        """The highest limit on shedding that any tenant has."""
-        return max([each.shed for each in (self.objectives, *self._tenant_objectives.values())])
-
     def objectives_of(self, tenant: str) -> Objectives:
         return self._tenant_objectives.get(tenant, self.objectives)
 
@@ -252,9 +247,9 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
         """How long that tenant's request may wait for its first token."""
         return self.objectives_of(tenant).ttft_s((model or self.default_model).profile, prompt_tokens)
 
-    def admission_wait_s(self, tenant: str) -> float:
-        """How long that tenant's request may wait for a pod. Clients of real engines are used to being queued."""
-        if (wait_ms := self.objectives_of(tenant).admission_wait_ms) is not None:
+    def admission_wait_s(self, objectives: Objectives) -> float:
+        """How long a request may wait for a pod. Clients of real engines are used to being queued."""
+        if (wait_ms := objectives.admission_wait_ms) is not None:
             return wait_ms / 1000
         return _REAL_ENGINES_ADMISSION_WAIT_S if self.has_real_engines else 0.0
 

@@ -21,10 +21,12 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, STORE_COUNTS, Fleet
 from lanternfall.config.models import DEFAULT_MODEL, MAX_MODELS, Model
+from lanternfall.config.objectives import Objectives
 from lanternfall.config.quotas import LinkQuotas
 from lanternfall.config.settings import (
     FileVersion,
 )
+from lanternfall.config.tenants import Tenant
 
 BUILT_IN = {path.stem: path for path in sorted(Path(__file__).with_name("fleets").glob("*.toml"))}
 
@@ -188,17 +190,27 @@ def _unmeetable_objectives(fleet: Fleet) -> Iterator[str]:
                 f"`objectives.tpot_ms` must be above {profile.decode_d_ms:g}, "
                 f"the shortest decode step of the profile {name}"
             )
-    min_ms = usual.delivery_interval_ms + 2 * usual.tpot_ms
-    keys = {"objectives": usual} | {
-        f"tenants[{index}].objectives": fleet.objectives_of(tenant.name)
-        for index, tenant in enumerate(fleet.tenants)
-    }
-    for key, objectives in keys.items():
-        if objectives.ttft_base_ms <= min_ms:
-            yield (
-                f"`{key}.ttft_base_ms` must be above {min_ms:g}, to leave time for "
-                "one `delivery_interval_ms` and two steps of `tpot_ms`"
-            )
+    yield from _unmeetable_ttft(usual, "")
+    for index, tenant in enumerate(fleet.tenants):
+        yield from tenant_problems(tenant, fleet, f"tenants[{index}].")
+
+
+def tenant_problems(tenant: Tenant, fleet: Fleet, prefix: str) -> Iterator[str]:
+    """What is wrong with one tenant in that fleet. `prefix` goes before the names of its keys."""
+    if tenant.objectives.ttft_base_ms:
+        yield from _unmeetable_ttft(tenant.objectives.over(fleet.objectives), prefix)
+    for model, tokens in (tenant.model_tokens_per_min or {}).items():
+        if tokens and model not in fleet.model_named:
+            yield f"`{prefix}model_tokens_per_min` names {model}, which is not one of the fleet's models"
+
+
+def _unmeetable_ttft(objectives: Objectives, prefix: str) -> Iterator[str]:
+    min_ms = objectives.delivery_interval_ms + 2 * objectives.tpot_ms
+    if objectives.ttft_base_ms <= min_ms:
+        yield (
+            f"`{prefix}objectives.ttft_base_ms` must be above {min_ms:g}, to leave time for "
+            "one `delivery_interval_ms` and two steps of `tpot_ms`"
+        )
 
 
 def _engine_problems(fleet: Fleet) -> Iterator[str]:

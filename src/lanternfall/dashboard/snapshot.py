@@ -15,7 +15,7 @@ from msgspec import Struct
 from msgspec.structs import asdict
 
 from lanternfall.api.observe.stats import PodStats, RegionStats, RequestStats, StatsSnapshot, TenantStats
-from lanternfall.api.tenants.quotas import TenantTotals
+from lanternfall.api.tenants.accounts import TenantTotals
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
 from lanternfall.config.settings import SettingsStatus
@@ -142,7 +142,7 @@ def figures(windows: Iterable[RateWindow]) -> Figures:
 
 
 def tenant_figures(windows: Sequence[RateWindow]) -> list[TenantFigures]:
-    """The busiest first."""
+    """The busiest first. A tenant counts at a scheduler that lists it at both ends of the window."""
     rates: defaultdict[str, Counter[str]] = defaultdict(Counter)
     in_force: dict[str, TenantStats] = {}
     for window in windows:
@@ -151,7 +151,9 @@ def tenant_figures(windows: Sequence[RateWindow]) -> list[TenantFigures]:
         span_s = new.uptime_s - old.uptime_s
         for name, tenant in new.tenants.items():
             rates[name]["streams"] += tenant.streams
-            before = old.tenants[name].totals if name in old.tenants else TenantTotals()
+            before = (
+                TenantTotals() if tenant.opened_s > old.uptime_s else old.tenants.get(name, tenant).totals
+            )
             if span_s > 0 and before != tenant.totals:
                 rates[name].update(_per_s(asdict(before), asdict(tenant.totals), span_s))
 

@@ -7,7 +7,7 @@ one scheduler there.
 
 from typing import Annotated
 
-from msgspec import Meta, Struct, field
+from msgspec import Meta, Struct
 
 from lanternfall.config.models import DEFAULT_MODEL
 from lanternfall.protocol.identity import ServedModel
@@ -99,17 +99,6 @@ class Summary(Message, tag="Summary"):
     loads: list[Load]  # Every pod of that region that is reporting.
     changes: list[KeyChanges]
     links: list[LinkState]  # That region's outbound links.
-
-
-class TenantUsage(Message, tag="TenantUsage"):
-    """From each scheduler to every other, each second, in a fleet of several tenants."""
-
-    prefill_s: dict[str, Quantity]  # Lane time granted since the last report, to each tenant that has asked.
-    decode_lanes: dict[str, Quantity]  # What its running streams need, by the cost model.
-    short_prefill_s: dict[str, Quantity]  # The part of `prefill_s` that went to short prefills.
-    # The part that went to resumes, which counts as short too.
-    resumed_prefill_s: dict[str, Quantity] = field(default_factory=dict)
-    held_back: tuple[str, ...] = ()  # The tenants of resumes that have had to give way to other work.
 
 
 class Ping(Message, tag="Ping"):

@@ -39,6 +39,7 @@ DISK_SIZES = "replicas.disks"  # Each node's keeper answers under its rank.
 FOUNDING_TABLE = "control"  # Every store has it. Its configuration holds the store's id.
 UNOPENED = "unopened"  # The first word of the only subject of a stream that is still being made.
 _RETRY_S = 0.2
+_BATCH = 500
 _RETRY_NEAREST_S = 30.0
 _WRONG_LAST_SEQUENCE, NO_MESSAGE, _NO_STREAM = 10071, 10037, 10059
 # NATS has no empty write. This purge goes through a stream's Raft log, and its filter and its sequence each
@@ -445,6 +446,24 @@ class Table:
         if headers["Status"] != "404":
             raise StoreAway
         return None
+
+    async def read_after(self, revision: int) -> list[StoreEntry]:
+        """Returns the next few entries past that revision. Any replica answers, and may be behind."""
+        # Any filter but `>`, even one that matches as much, makes NATS walk all of the subjects for each batch.
+        query = {"seq": revision + 1, "next_by_subj": ">", "batch": _BATCH}
+        entries = []
+        try:
+            async with self.connection.ask_for_batch(
+                f"$JS.API.DIRECT.GET.{self.name}", query, TIMEOUT_S
+            ) as next_reply:
+                while "Status" not in (headers := (reply := await next_reply()).headers or {}):
+                    value = _unless_moved(reply.data, headers.get(_LENGTH))
+                    entries.append(StoreEntry(value, int(headers["Nats-Sequence"])))
+        except (NatsError, OSError):
+            raise StoreAway from None
+        if headers["Status"] not in ("204", "404"):  # The end of the batch, and nothing new.
+            raise StoreAway
+        return entries
 
     async def keys(self, pattern: str = "*") -> list[str]:
         await self.connection.confirm_leader(self.name)

@@ -1,6 +1,6 @@
 """What a scheduler measures about itself."""
 
-from collections import Counter
+from collections import Counter, OrderedDict
 from dataclasses import dataclass, field
 
 from lanternfall.protocol.placement import Placement
@@ -9,6 +9,7 @@ from lanternfall.protocol.serving import (
     DeclineReason,
 )
 
+_REMEMBERED_TENANTS = 10_000
 _FIRST_GUESS_TOKENS = 300.0
 _REPLY_WEIGHT = 0.01
 _LAG_DECAY = 0.98  # At each measurement.
@@ -34,7 +35,7 @@ class SchedulerCounters:
     declines: Counter[DeclineReason] = field(default_factory=Counter)
     mean_reply_tokens: float = _FIRST_GUESS_TOKENS
     # By tenant, of the replies that could end by themselves.
-    usual_reply_tokens: dict[str, float] = field(default_factory=dict)
+    usual_reply_tokens: OrderedDict[str, float] = field(default_factory=OrderedDict)
 
     def note_accepted(self, prompt_tokens: int, placement: Placement, is_forwarded: bool) -> None:
         self.prompt_tokens += prompt_tokens
@@ -44,7 +45,9 @@ class SchedulerCounters:
     def note_reply(self, request: Request, tokens: int) -> None:
         self.mean_reply_tokens += _REPLY_WEIGHT * (tokens - self.mean_reply_tokens)
         if not request.ignore_eos:
-            usual = self.usual_tokens_of(request.tenant)
+            usual = self.usual_reply_tokens.pop(request.tenant, _FIRST_GUESS_TOKENS)
+            if len(self.usual_reply_tokens) >= _REMEMBERED_TENANTS:
+                self.usual_reply_tokens.popitem(last=False)
             self.usual_reply_tokens[request.tenant] = usual + _REPLY_WEIGHT * (tokens - usual)
 
     def usual_tokens_of(self, tenant: str) -> float:

@@ -26,7 +26,7 @@ from lanternfall.protocol.tokens import (
     GOES_ON,
     HASH_BYTES,
 )
-from lanternfall.scheduler.admission.shares import QuotaStatus
+from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall.scheduler.admission.waiting import MAX_OFFERS, WAIT_S
 from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.constraints import size_failure
@@ -79,10 +79,10 @@ class Dispatcher:
         if not stream.hedge and self.fails_for_its_size(stream):
             return
         if urgency is Urgency.RECOVERY and request.resume and not stream.running.was_granted:
-            quota_status = self._admission.fair_share.quota_status(request.tenant, is_resume=True)
+            quota_status = stream.pool.fair_share.quota_status(request.tenant, is_resume=True)
             urgency, due_s = self._terms.of_resume(stream, quota_status, now_s)
             if urgency is not Urgency.RECOVERY and now_s > request.arrived_s + _RESUME_WAITS_S:
-                self._admission.fair_share.note_held_back(request.tenant)
+                stream.pool.fair_share.note_held_back(request.tenant)
             may_start &= quota_status is not QuotaStatus.FULL
         if not (may_start and self._offers.make(stream, urgency, due_s, now_s)):
             stream.avoid.clear()
@@ -161,7 +161,7 @@ class Dispatcher:
         if placement.is_hit_known:
             running.granted_hit = pending.attempt, granted.cached_tokens
         if not running.was_granted:  # A failover or a migration is not its tenant's doing.
-            self._admission.fair_share.note_granted(stream, pending.context_tokens, granted.cached_tokens)
+            stream.pool.fair_share.note_granted(stream, pending.context_tokens, granted.cached_tokens)
         running.was_granted = True
         if stream.hedge:
             stream.hedge.placement = placement

@@ -12,8 +12,10 @@ from lanternfall.protocol.node import Node
 from lanternfall.protocol.tokens import (
     memory_blocks,
 )
+from lanternfall.scheduler.admission.fair_share import FairShareLimiter
 from lanternfall.scheduler.admission.flex import FlexQueue
 from lanternfall.scheduler.admission.policy import Admission
+from lanternfall.scheduler.admission.shares import Fairness
 from lanternfall.scheduler.admission.shedding import LoadShedder
 from lanternfall.scheduler.admission.waiting import WaitingRoom
 from lanternfall.scheduler.counters import LoopLag, SchedulerCounters
@@ -64,10 +66,12 @@ class Pool:
         self.availability = Availability(node.io, state)
         self.reachability = shared.reachability
         self.replica_holders = self.replica_holders_kind(state, node.io)
-        self.shedder = LoadShedder(state, shared.counters, node.io.rng)
+        tenants = shared.admission.tenants
+        self.fairness = Fairness(tenants, node.io.rng)
+        self.fair_share = FairShareLimiter(node.io.now_s, state, tenants)
+        self.shedder = LoadShedder(state, shared.counters, node.io.rng, tenants)
         self.waiting_room = self.waiting_room_kind(self, shared, place)
-        fair_share = shared.admission.fair_share
-        self.flex = FlexQueue(node, state, shared.sequencer, fair_share, place, self.waiting_room.admit)
+        self.flex = FlexQueue(node, state, shared.sequencer, self.fair_share, place, self.waiting_room.admit)
         # A decode pod's memory, by region. External engines declare none, and report a context window instead.
         fleet = state.fleet
         declared = () if fleet.has_real_engines else state.regions
@@ -82,5 +86,6 @@ class Pool:
 
     def review(self) -> None:
         """Called each second."""
+        self.fairness.review()
         self.shedder.review()
         self.flex.review()

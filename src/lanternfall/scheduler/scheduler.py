@@ -7,6 +7,7 @@ This module only builds the parts, and gives each its messages and timers. The p
 from collections.abc import Callable
 from random import Random
 
+from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
 from lanternfall.protocol.control import (
@@ -18,7 +19,6 @@ from lanternfall.protocol.control import (
     Status,
     Summary,
     TellHealth,
-    TenantUsage,
 )
 from lanternfall.protocol.interfaces import ApiServerInterface
 from lanternfall.protocol.links import LinkReport
@@ -50,6 +50,7 @@ from lanternfall.protocol.tokens import (
     attempt_of,
 )
 from lanternfall.scheduler.admission.policy import Admission
+from lanternfall.scheduler.admission.token_buckets import TokenBuckets
 from lanternfall.scheduler.counters import LoopLag, SchedulerCounters
 from lanternfall.scheduler.demand import DemandReporter
 from lanternfall.scheduler.dispatcher import Dispatcher
@@ -93,10 +94,12 @@ class Scheduler(Node):
         self._planner = planner
         self.fleet_state = state = FleetState(config.fleet, io.me.region)
         self.reachability = Reachability(io, state)
+        self.tenants = TenantDirectory(config.fleet)
+        self.token_buckets = TokenBuckets(io.now_s)
         self.counters = SchedulerCounters()
         self.sequencer = self.sequencer_kind(self._on_ended)
         self.lifecycle = Lifecycle(io, self.sequencer)
-        self.admission = self.admission_kind(self, state, self.sequencer)
+        self.admission = self.admission_kind(self, self.sequencer, self.tenants, self.token_buckets)
         self.pools: dict[str, Pool] = {}
         self._shared = shared = Shared(
             self,
@@ -145,7 +148,7 @@ class Scheduler(Node):
             # From other schedulers.
             Follow: self.state_sync.on_follow,
             Summary: self.state_sync.on_summary,
-            TenantUsage: self.admission.fair_share.on_usage,
+            **self.admission.exchange.handlers,
             AskHealth: self.health.on_ask,
             TellHealth: self.health.on_tell,
             Ping: self.partitions.on_ping,
@@ -185,13 +188,13 @@ class Scheduler(Node):
 
     def reconfigure(self, fleet: Fleet) -> None:
         super().reconfigure(fleet)
+        self.tenants.set_fleet(fleet)
         self.fleet_state.fleet = fleet
         for model in fleet.model_named.values():
             if model.name not in self.pools:
                 self.add_pool(model)
         for pool in self.pools.values():
             pool.reconfigure(fleet)
-        self.admission.reconfigure(fleet)
         self.pod_health.set_objectives(fleet.objectives)
 
     def start(self) -> None:
@@ -212,11 +215,10 @@ class Scheduler(Node):
     def submit(self, request: Request) -> None:
         fleet = self.config.fleet
         pool = self.pools[request.model] if request.model else self.pool
-        limit_s = request.arrived_s + fleet.ttft_s(
-            request.tenant, len(request.tokens) // TOKEN_BYTES, pool.model
-        )
+        objectives = self.tenants.objectives_of(request.tenant)
+        limit_s = request.arrived_s + objectives.ttft_s(pool.profile, len(request.tokens) // TOKEN_BYTES)
         stream = Stream(
-            request, pool, limit_s, Waiting(request.arrived_s + fleet.admission_wait_s(request.tenant))
+            request, pool, limit_s, Waiting(request.arrived_s + fleet.admission_wait_s(objectives))
         )
         self.watch.add(stream)
         if request.resume:
@@ -321,7 +323,7 @@ class Scheduler(Node):
         self.watch.tick()
 
     def _each_second(self) -> None:
-        self.admission.review()
+        self.admission.review(self.pools)
         self._drop_unused_pools()
         for pool in self.pools.values():
             pool.review()

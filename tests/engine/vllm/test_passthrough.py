@@ -448,7 +448,7 @@ async def test_a_whole_answer_that_there_is_no_room_to_send_is_not_billed(rig, m
     monkeypatch.setattr(HttpConnection, "reserve_unread", lambda self, size_bytes: size_bytes < 500)
     response = (await site.open(AGENT | {"stream": False})).response
     assert response.json()["error"]["code"] == "reply_not_read"
-    assert site.api_server._keyring.accounts["ada"].totals.output_tokens == 0
+    assert site.api_server._keyring.account_named("ada").totals.output_tokens == 0
 
 
 async def test_one_event_with_megabytes_of_logprobs_is_relayed_in_pieces(rig):

@@ -134,7 +134,7 @@ async def test_a_text_that_would_hold_an_engine_for_seconds_is_refused_here(rig,
 async def test_a_tenants_long_texts_leave_an_engine_free_for_the_others(rig):
     site = await rig.start()
     await warm_up(rig)
-    site.api_server.quotas.of_tenant["ada"].cpu.set_share(0.5, 1)  # As if it had neighbours.
+    site.api_server._keyring.account_named("ada").quota.cpu.set_share(0.5, 1)  # As if it had neighbours.
     asked = overhear(rig, loses=lambda ask: len(ask.body) > 10_000)
     long = saying("words " * 300_000)
     # Its deadline does not withdraw what an engine has begun.
@@ -151,7 +151,7 @@ async def test_a_tenants_long_texts_leave_an_engine_free_for_the_others(rig):
 
 async def test_short_deadlines_buy_no_more_of_the_engines_time(rig):
     site = await rig.start()
-    site.api_server.quotas.of_tenant["ada"].renders = renders = asyncio.Semaphore(1)
+    site.api_server._keyring.account_named("ada").quota.renders = renders = asyncio.Semaphore(1)
     overhear(rig, loses=lambda ask: True)
     assert (await site.open(saying("a " * 500_000), x_deadline_ms="1500")).response.status_code == 429
     assert renders.locked()
@@ -163,7 +163,7 @@ async def test_a_tenants_long_texts_leave_an_engine_free_whichever_schedulers_it
     asked = overhear(rig, loses=lambda ask: True)
     waiting = []
     for site, pod in zip(rig.sites, rig.pods, strict=True):
-        site.api_server.quotas.of_tenant["ada"].cpu.set_share(0.5, 1)  # As if it had neighbours.
+        site.api_server._keyring.account_named("ada").quota.cpu.set_share(0.5, 1)  # As if it had neighbours.
         site.api_server._rendering._long_jobs = lambda others=set(rig.pods) - {pod}: [
             _Job(
                 rig.sites[0].api_server.quotas.operator, other.io.me.name, True, inf

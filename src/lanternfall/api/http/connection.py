@@ -86,6 +86,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._listener = listener
         self._parser = httptools.HttpRequestParser(self)
         self._routed: Routed | None = None  # Of the incoming request, once its headers are in.
+        self.limit_headers = b""  # Its tenant's `x-ratelimit-*`, for whatever answers that request.
         self._serving: Routed | None = None
         self._last_call_timer: asyncio.TimerHandle | None = None
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
@@ -211,7 +212,12 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._keep_alive &= not self._listener.draining
         name = request_id.encode() or b"%032x" % random.getrandbits(128)
         close = b"" if self._keep_alive else b"Connection: close\r\n"
-        return b"%bX-Request-Id: %b\r\n%b%b\r\n" % (STATUS_LINES[status], name, headers, close)
+        return b"%bX-Request-Id: %b\r\n%b%b\r\n" % (
+            STATUS_LINES[status],
+            name,
+            self.limit_headers + headers,
+            close,
+        )
 
     def _write(self, data: bytes) -> None:
         if not self.closing:
@@ -220,6 +226,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
     def _finish(self) -> None:
         self.is_unheard, self.congested = False, self._is_full
         self.busy, self.responder, self._serving = False, None, None
+        self.limit_headers = b""
         if self._unread and self.transport.get_write_buffer_size():
             self.transport.set_write_buffer_limits(0)  # All of it is held until its last byte has gone.
         else:
@@ -311,7 +318,10 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
 
     def _leave_quota(self) -> None:
         self.quota.cpu.waiting.pop(self._take_turn, None)
-        self._listener.served.get(self.quota, {}).pop(self, None)
+        served = self._listener.served.get(self.quota, {})
+        served.pop(self, None)
+        if not served:
+            self._listener.served.pop(self.quota, None)
         if held := self.quota.connections:
             held.add(-1)
         else:

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.reply.outcome import Outcome
-from lanternfall.api.tenants.quotas import Account, Keyring, TenantTotals
+from lanternfall.api.tenants.accounts import Account, Keyring, TenantTotals
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.placement import ReportedTransport
 from lanternfall.records.facts import Ending
@@ -19,6 +19,7 @@ from lanternfall.scheduler.state.pods import PodState
 if TYPE_CHECKING:
     from lanternfall.scheduler.scheduler import Scheduler
 
+_LISTED_TENANTS = 50
 _FIRST_WRITE_S = 10.0  # A new scheduler may take this long to find out whether the store takes writes.
 
 
@@ -64,6 +65,7 @@ class TenantStats(Struct, frozen=True, gc=False):
     weight: float
     max_requests_per_s: float | None  # At each scheduler.
     max_streams: int | None  # At each scheduler.
+    opened_s: float = 0.0  # The scheduler's uptime when these totals began.
 
 
 class StatsSnapshot(Struct, frozen=True):
@@ -80,7 +82,7 @@ class StatsSnapshot(Struct, frozen=True):
     store_writable: bool | None = None
     overdue_facts: int = 0  # Those that neither recorders nor the store have taken.
     token_times: dict[str, float] = {}  # The histogram of each reply's mean TPOT.
-    tenants: dict[str, TenantStats] = {}  # Removed tenants are left out.
+    tenants: dict[str, TenantStats] = {}  # Only the busiest, and none that has been removed.
     tpot_objective_ms: float | None = None
     unreached: list[str] = []  # The probed pods that have yet to answer.
 
@@ -123,16 +125,16 @@ def stats(
         metrics.store_writable() or (None if is_starting else False),
         metrics.unlogged_records(),
         metrics.token_s.buckets(),
-        {tenant.name: _tenant(keyring.accounts[tenant.name]) for tenant in fleet_state.fleet.tenants},
+        {each.name: _tenant(each, scheduler.started_s) for each in keyring.busiest(_LISTED_TENANTS)},
         fleet_state.fleet.objectives.tpot_ms,
         scheduler.reachability.probe(ask.probed),
     )
 
 
-def _tenant(account: Account) -> TenantStats:
+def _tenant(account: Account, started_s: float) -> TenantStats:
     tenant = account.tenant
     limits = tenant.weight, tenant.max_requests_per_s, tenant.max_streams
-    return TenantStats(account.totals, account.open_streams, *limits)
+    return TenantStats(account.totals, account.open_streams, *limits, account.opened_s - started_s)
 
 
 def _pod(pod: PodState) -> PodStats:

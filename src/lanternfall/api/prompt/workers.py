@@ -23,7 +23,8 @@ from lanternfall.api.errors import BUG, CROWDED, ApiError
 from lanternfall.api.http.connection import MAX_WAIT_FOR_CPU_S, HttpConnection
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.intake import ParsedRequest, Preprocessor
-from lanternfall.api.tenants.quotas import Account, PoolUsage, Quota
+from lanternfall.api.tenants.accounts import Account
+from lanternfall.api.tenants.quotas import PoolUsage, Quota
 from lanternfall.protocol.request import RenderedPrompt
 from lanternfall.protocol.serving import Render, Rendered
 

@@ -9,7 +9,7 @@ from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.resume.resolver import reading_cpu_s
 from lanternfall.api.running import RunningLegs
-from lanternfall.api.tenants.quotas import Account
+from lanternfall.api.tenants.accounts import Account
 from lanternfall.records.facts import Ending, Fact
 from lanternfall.records.outcome import legs_of, with_first_leg
 from lanternfall.records.service import Records

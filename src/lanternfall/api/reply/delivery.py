@@ -22,6 +22,7 @@ from lanternfall.api.reply.stream import ReplyServices, ResponseStream
 from lanternfall.api.reply.writer import escape_vocabulary
 from lanternfall.api.resume.resolver import Pace, Resolver
 from lanternfall.api.running import RunningLegs
+from lanternfall.api.tenants.token_limits import TokenLimits
 from lanternfall.native.events import SseEncoder, write_rows
 from lanternfall.protocol.interfaces import ANY_OTHER, SchedulerInterface
 from lanternfall.protocol.placement import Placement
@@ -61,13 +62,18 @@ class OutputProcessor:
     """
 
     def __init__(
-        self, scheduler: SchedulerInterface, services: ReplyServices, metrics: Metrics, tracer: Tracer
+        self,
+        scheduler: SchedulerInterface,
+        services: ReplyServices,
+        metrics: Metrics,
+        tracer: Tracer,
+        token_limits: TokenLimits,
     ) -> None:
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
         # Keyed by SSE encoder, since for most streams a sweep reads nothing else.
         self.open: dict[SseEncoder, ResponseStream] = {}
         self.recent: deque[Outcome] = deque(maxlen=_RECENT_REQUESTS)  # The last to be accepted.
-        self.limits = StreamLimits(scheduler)
+        self.limits = StreamLimits(scheduler, token_limits)
         self.running = RunningLegs(services.node, self._running_here)
         self.counter = ReplyCounter(metrics, services.records, self.running)
         self._scheduler = scheduler
@@ -99,11 +105,12 @@ class OutputProcessor:
         # A resume must not wait for its own earlier connection, which may be dead without our knowing.
         if earlier and (len(earlier) >= MAX_CONNECTIONS_PER_REQUEST or parsed.account.is_at_stream_limit):
             earlier[0].fail(errors.SUPERSEDED, "cancelled")
-        self.limits.open(parsed)
+        self.limits.open(connection, parsed)
         stream = request.client = connection.responder = ResponseStream(
             self, self._services, connection, parsed
         )
         self.open[stream.sse_encoder] = stream
+        self.limits.count_tokens_of(stream)
         if request.heartbeat_s == FAST_HEARTBEAT_S:
             self._fast_heartbeats.add(stream.sse_encoder)
         self._streams_by_request.setdefault(request.id, []).append(stream)

@@ -1,4 +1,4 @@
-"""Each tenant's limits on its open streams."""
+"""Each tenant's limits on its open streams, and on their tokens."""
 
 import asyncio
 import time
@@ -7,10 +7,13 @@ from dataclasses import replace
 from math import inf
 
 from lanternfall.api import errors
+from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.stream import ResponseStream
-from lanternfall.api.tenants.quotas import Account
+from lanternfall.api.tenants.accounts import Account
+from lanternfall.api.tenants.token_limits import TokenLimits, limits_of
 from lanternfall.protocol.interfaces import SchedulerInterface
+from lanternfall.protocol.tokens import TOKEN_BYTES
 
 
 class StreamLimits:
@@ -22,7 +25,8 @@ class StreamLimits:
     could hold its place for hours, and was promised nothing, so it is refused to make way for a resume.
     """
 
-    def __init__(self, scheduler: SchedulerInterface) -> None:
+    def __init__(self, scheduler: SchedulerInterface, tokens: TokenLimits) -> None:
+        self.tokens = tokens
         self._scheduler = scheduler
         self._waiting: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(
             dict
@@ -30,17 +34,42 @@ class StreamLimits:
         # New requests that may be deferred, oldest first.
         self._deferrable: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(dict)
 
-    def open(self, parsed: ParsedRequest) -> None:
+    def open(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
         """Counts a stream until `close`, or raises its refusal."""
         account, size_bytes = parsed.account, parsed.held_bytes
         if not parsed.resume_token:
             account.check_streams()  # Again, since others may have opened while it was being tokenised.
+            self._check_tokens(connection, parsed)
         if not account.quota.prompt_bytes.has_room(size_bytes):
             if parsed.resume_token:
                 raise errors.no_room_to_resume(parsed.request.id, parsed.request.give_up_s - time.monotonic())
             raise replace(errors.OVER_QUOTA)
         account.quota.prompt_bytes.add(size_bytes)
         account.open_streams += 1
+
+    def _check_tokens(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
+        if limits := limits_of(parsed.account.tenant, parsed.request.model):
+            try:
+                self.tokens.check(limits, len(parsed.request.tokens) // TOKEN_BYTES)
+            except errors.ApiError:
+                parsed.account.totals.rate_limited += 1
+                connection.limit_headers = self.tokens.headers(limits)
+                raise
+
+    def count_tokens_of(self, stream: ResponseStream) -> None:
+        """Charges its prompt now, and its reply from now on. A resume's prompt has been charged already."""
+        request = stream.parsed.request
+        if not (limits := limits_of(stream.parsed.account.tenant, request.model)):
+            return
+
+        def position() -> int:
+            unsent = b"" if stream.parsed.streamed else self._scheduler.reply_so_far(request)
+            return max(stream.sse_encoder.position, len(unsent) // TOKEN_BYTES)
+
+        self.tokens.open(
+            stream, limits, 0 if request.resume else len(request.tokens) // TOKEN_BYTES, position
+        )
+        stream.connection.limit_headers = self.tokens.headers(limits)
 
     def submit(self, stream: ResponseStream) -> None:
         account, request = stream.parsed.account, stream.parsed.request
@@ -57,8 +86,12 @@ class StreamLimits:
         account = stream.parsed.account
         account.quota.prompt_bytes.add(-stream.parsed.held_bytes)
         account.open_streams -= 1
+        self.tokens.close(stream, was_accepted=stream.accepted)
         self._deferrable[account].pop(stream, None)
-        if waiting := self._waiting.get(account):
+        if not account.open_streams:
+            del self._deferrable[account]
+            self._waiting.pop(account, None)
+        elif waiting := self._waiting.get(account):
             waiting.pop(stream, None)
             # Not at once: the caller may be in the middle of a delivery.
             asyncio.get_running_loop().call_soon(self._start_next, account)
@@ -82,7 +115,7 @@ class StreamLimits:
         return newest is not None
 
     def _start_next(self, account: Account) -> None:
-        waiting = self._waiting[account]
+        waiting = self._waiting.get(account)
         while waiting and account.open_streams - len(waiting) < (account.tenant.max_streams or inf):
             stream = next(iter(waiting))
             del waiting[stream]

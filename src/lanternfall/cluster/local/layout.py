@@ -263,6 +263,7 @@ class Setup:
     STATE/disks/NAME/     each node's own disk, which a `wipe` erases
     STATE/logs/NAME.log
     STATE/settings/NAME   the tenants and objectives that a node last took up
+    STATE/tenants/        each scheduler's copy of what `lanternfall tenants` has done
     STATE/tallies/NAME    the lab's counters for a node, which its faults cannot erase
     STATE/world/          the state of the emulation, which is new at each `up` that does not follow a crash
     """

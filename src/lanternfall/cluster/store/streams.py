@@ -9,6 +9,7 @@ import asyncio
 from contextlib import suppress
 from typing import Any
 
+from lanternfall.cluster.tenants.table import TENANTS_TABLE
 from lanternfall.records import jetstream
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process import rest
@@ -21,6 +22,7 @@ def stream_configs() -> list[dict[str, Any]]:
     return [
         table_config(CONTROL_TABLE),
         table_config(MEMBERS_TABLE),
+        table_config(TENANTS_TABLE),
         *jetstream.stream_configs(),
     ]
 

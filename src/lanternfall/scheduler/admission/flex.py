@@ -23,7 +23,7 @@ from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.sizing import FlexLoad
 from lanternfall.protocol.tokens import TOKEN_BYTES
-from lanternfall.scheduler.admission.shares import FairShareLimiter, QuotaStatus
+from lanternfall.scheduler.admission.fair_share import FairShareLimiter, QuotaStatus
 from lanternfall.scheduler.counters import SchedulerCounters
 from lanternfall.scheduler.state.pods import ClusterState, RegionState
 from lanternfall.scheduler.streams.sequencer import TokenSequencer

@@ -1,32 +1,36 @@
 """Admission control: gives each new request one verdict, which names the rule that decided it.
 
 Left alone, a full fleet serves whoever sends most, and refuses the short requests that have least slack. The rules
-in `shares` and `shedding` correct that, and are combined only here. None of them ends a stream that was accepted.
+in `shares`, `fair_share` and `shedding` correct that, and are combined only here. None ends an accepted stream.
 """
 
+from collections.abc import Mapping
 from enum import Enum, auto
+from itertools import islice
 from typing import TYPE_CHECKING
 
-from lanternfall.config.fleet import Fleet
+from lanternfall.config.directory import TenantDirectory
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.request import Request
+from lanternfall.protocol.tenants import Usage
 from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
 )
+from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall.scheduler.admission.shares import (
     SHORT_PROMPT_TOKENS,
-    Fairness,
-    FairShareLimiter,
-    QuotaStatus,
     RetryDebt,
 )
+from lanternfall.scheduler.admission.token_buckets import TokenBuckets
+from lanternfall.scheduler.admission.usage import UsageExchange
 from lanternfall.scheduler.routing.scoring import cached_tokens_of
-from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
 from lanternfall.scheduler.streams.stream import Stream
 
 if TYPE_CHECKING:
     from lanternfall.scheduler.pool import Pool
+
+_SAMPLED_STREAMS = 500  # To add up all of a busy scheduler's would stall it for milliseconds.
 
 
 class Verdict(Enum):
@@ -52,36 +56,49 @@ REFUSALS = tuple(Verdict)[3:]
 
 
 class Admission:
-    """Holds the tenants' shares, which all models' pools have in common."""
+    """Combines each model's rules, and exchanges what tenants use of all the models with the other schedulers."""
 
-    def __init__(self, node: Node, fleet_state: FleetState, sequencer: TokenSequencer) -> None:
-        self.fairness = Fairness(node.config.fleet, node.io.rng)
-        self.fair_share = FairShareLimiter(node, fleet_state, sequencer)
+    def __init__(
+        self, node: Node, sequencer: TokenSequencer, tenants: TenantDirectory, buckets: TokenBuckets
+    ) -> None:
+        self.tenants = tenants
+        self.exchange = UsageExchange(node, buckets)
         self.retry_debt = RetryDebt()
+        self._sequencer = sequencer
 
-    def reconfigure(self, fleet: Fleet) -> None:
-        self.fairness.reconfigure(fleet)
-        self.fair_share.reconfigure(fleet)
-
-    def review(self) -> None:
+    def review(self, pools: Mapping[str, "Pool"]) -> None:
         """Called each second."""
-        self.fairness.review()
-        self.fair_share.review()
         self.retry_debt.review()
+        streams = self._sequencer.by_request.values()
+        step = len(streams) // _SAMPLED_STREAMS + 1
+        for stream in islice(streams, 0, None, step):
+            if stream.live:
+                stream.pool.fair_share.note_running(stream, self._sequencer.position(stream), step)
+        own = {model: pool.fair_share.take_report() for model, pool in pools.items()}
+        others = self.exchange.exchange(own) if self._has_anything_to_share() else {}
+        for model, pool in pools.items():
+            pool.fair_share.review(own[model], others.get(model) or Usage())
+
+    def _has_anything_to_share(self) -> bool:
+        """Whether there are several tenants, or else the only one has a limit on tokens."""
+        return self.tenants.has_several or any(
+            tenant.max_tokens_per_min or tenant.model_tokens_per_min
+            for tenant in self.tenants.in_force.values()
+        )
 
     def decide(self, request: Request, pool: "Pool") -> Verdict:
         """Counts a new request against its tenant's share, and judges it. Call it once for each."""
         tenant = request.tenant
         tokens = len(request.tokens) // TOKEN_BYTES
-        is_over_share = self.fairness.note_asked(tenant, tokens)
-        self.fair_share.note_asked(tenant)
+        is_over_share = pool.fairness.note_asked(tenant, tokens)
+        pool.fair_share.note_asked(tenant)
         if pool.availability.has_pods() and pool.shedder.sheds(request):
             return Verdict.SHED
         is_throttled = is_over_share and self._throttles(request, pool)
         quota_status = self._quota_status(request, pool)
         if quota_status is QuotaStatus.FULL:
             return Verdict.TOO_MANY_STREAMS
-        if self.fair_share.is_holding_back(tenant):
+        if pool.fair_share.is_holding_back(tenant):
             return Verdict.RESUMES_FIRST
         # A short prefill commits no lane for long, so the finer choice of throttling or shedding stands.
         is_already_judged = (is_over_share or pool.shedder.is_coping) and tokens <= SHORT_PROMPT_TOKENS
@@ -91,19 +108,19 @@ class Admission:
 
     def _throttles(self, request: Request, pool: "Pool") -> bool:
         """Leaves all but a flood to the shedder while that is coping, since it knows more of costs."""
-        if pool.shedder.is_coping and not self.fairness.is_flooding(request.tenant):
+        if pool.shedder.is_coping and not pool.fairness.is_flooding(request.tenant):
             return False
         cold_tokens = len(request.tokens) // TOKEN_BYTES - cached_tokens_of(pool.cluster_state, request)
-        return self.fairness.throttles(request.tenant, cold_tokens)
+        return pool.fairness.throttles(request.tenant, cold_tokens)
 
     def _quota_status(self, request: Request, pool: "Pool") -> QuotaStatus:
         """Looks up the prompt only for a dominant tenant, whose short prefills may still be within its share."""
-        quota_status = self.fair_share.quota_status(request.tenant)
+        quota_status = pool.fair_share.quota_status(request.tenant)
         if quota_status is not QuotaStatus.DOMINANT:
             return quota_status
         cached_tokens = cached_tokens_of(pool.cluster_state, request)
         prefill_s = pool.profile.work_s(len(request.tokens) // TOKEN_BYTES - cached_tokens, cached_tokens)
-        return self.fair_share.quota_status(request.tenant, prefill_s)
+        return pool.fair_share.quota_status(request.tenant, prefill_s)
 
     def is_in_debt(self, stream: Stream) -> bool:
         """Whether it gets few retries. The part of a flood that is not throttled is bounded, and keeps them."""
@@ -111,5 +128,5 @@ class Admission:
         if not self.retry_debt.is_high(tenant) or stream.request.flex:
             return False
         return stream.throttled or not (
-            self.fairness.is_over_share(tenant) and self.fairness.is_flooding(tenant)
+            stream.pool.fairness.is_over_share(tenant) and stream.pool.fairness.is_flooding(tenant)
         )

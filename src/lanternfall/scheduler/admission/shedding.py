@@ -5,6 +5,7 @@ from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from random import Random
 
+from lanternfall.config.directory import TenantDirectory
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
@@ -93,7 +94,14 @@ class LoadShedder:
     It is asked before planning, so it treats every policy alike, and a refusal sends nothing to any pod.
     """
 
-    def __init__(self, cluster_state: ClusterState, counters: SchedulerCounters, rng: Random) -> None:
+    def __init__(
+        self,
+        cluster_state: ClusterState,
+        counters: SchedulerCounters,
+        rng: Random,
+        directory: TenantDirectory,
+    ) -> None:
+        self._directory = directory
         self._cluster_state, self._counters, self._rng = cluster_state, counters, rng
         self.is_coping = False  # It is shedding, and no limit keeps it from shedding as much as it should.
         self._pressure, self._calm_s = 0.0, 0
@@ -122,7 +130,7 @@ class LoadShedder:
         """
         cluster_state = self._cluster_state
         is_busy = max(cluster_state.occupancy, cluster_state.local.occupancy) > _BUSY_OCCUPANCY
-        if not is_busy or not cluster_state.fleet.max_shed:
+        if not is_busy or not self._directory.max_shed:
             return
         self._is_watching = self._has_refused = True
         cost_s, mean_s = self._cost_of(request)[0], self._totals.mean_served_s
@@ -137,9 +145,7 @@ class LoadShedder:
         self._calm_s = 0 if no_room > _TOLERATED_NO_ROOM / 2 else self._calm_s + 1
         change = _GAIN * (no_room - _TOLERATED_NO_ROOM) - _RELEASE * self._calm_s
         change -= _LEAK * self._excess()
-        self._pressure = min(
-            max(self._pressure + change, 0.0), self._cluster_state.fleet.max_shed + _MAX_EXCESS
-        )
+        self._pressure = min(max(self._pressure + change, 0.0), self._directory.max_shed + _MAX_EXCESS)
         self._is_watching, self._has_refused = self._has_refused or self._pressure > 0, False
         self._set_thresholds()
         self._totals.fade()
@@ -151,22 +157,22 @@ class LoadShedder:
 
     def _excess(self) -> float:
         """The pressure beyond where shedding starts: sooner if little may be shed, as a false start is cheap."""
-        return max(self._pressure - self._cluster_state.fleet.max_shed, 0.0)
+        return max(self._pressure - self._directory.max_shed, 0.0)
 
     def _set_thresholds(self) -> None:
-        fleet, totals = self._cluster_state.fleet, self._totals
+        totals = self._totals
         asked_s = {name: tenant.asked_s for name, tenant in self._tenants.items()}
         short: dict[str, float] = {}
         if self._excess() and totals.asked_s and asked_s:
             served = max(1 - totals.refused_s / totals.asked_s, 0.0)
-            weights = {tenant.name: tenant.weight for tenant in fleet.tenants}
+            weights = {name: self._directory.weight_of(name) for name in asked_s}
             short = shortfalls(asked_s, weights, math.exp(-self._excess()), served)
         self.is_coping = bool(short)
         starved = {length for length, spare in self._spare.items() if spare < 0}
         for name, tenant in self._tenants.items():
             tenant.threshold_s = math.inf
             if name in short and not tenant.set_threshold(
-                short[name], fleet.objectives_of(name).shed, starved
+                short[name], self._directory.objectives_of(name).shed, starved
             ):
                 self.is_coping = False
 
@@ -175,7 +181,7 @@ class LoadShedder:
         cost_s *= 1 + _TIE_BREAK * self._rng.random()
         tenant, objectives = (
             self._tenants[request.tenant],
-            self._cluster_state.fleet.objectives_of(request.tenant),
+            self._directory.objectives_of(request.tenant),
         )
         length = _length_of(request)
         tenant.recent.append((cost_s, length))

@@ -16,8 +16,8 @@ from lanternfall.protocol.reply import (
 from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
 )
+from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall.scheduler.admission.policy import REFUSALS, Verdict
-from lanternfall.scheduler.admission.shares import QuotaStatus
 from lanternfall.scheduler.routing.plan import LONG_CONTEXT_TOKENS
 from lanternfall.scheduler.routing.scoring import cached_tokens_of
 from lanternfall.scheduler.streams.stream import Stream, Wait, Waiting
@@ -120,7 +120,7 @@ class WaitingRoom:
     def refuse(self, stream: Stream, verdict: Verdict) -> None:
         pool = self._pool
         is_stranded = verdict is Verdict.NO_ROOM and not (stream.throttled or pool.shedder.is_coping)
-        self._admission.fairness.note_refused(is_stranded=is_stranded)
+        self._pool.fairness.note_refused(is_stranded=is_stranded)
         self._lifecycle.close(stream)
         self._counters.refused += 1
         pool.refused += 1
@@ -188,7 +188,7 @@ class WaitingRoom:
 
     def _max_waits(self, stream: Stream) -> int:
         """It is higher beside a flood, since what that has already queued at the pods must drain first."""
-        return _MAX_WAITS * (2 if self._admission.fairness.is_beside_a_flood(stream.request.tenant) else 1)
+        return _MAX_WAITS * (2 if self._pool.fairness.is_beside_a_flood(stream.request.tenant) else 1)
 
     def _max_offers(self, stream: Stream) -> int:
         return _FEW_OFFERS if self._has_few_retries(stream) else MAX_OFFERS + 2 * stream.missed_slo
@@ -200,7 +200,7 @@ class WaitingRoom:
         request = stream.request
         is_first_time = not stream.missed_slo
         stream.missed_slo = True
-        if is_first_time and not request.flex and self._admission.fairness.is_beside_a_flood(request.tenant):
+        if is_first_time and not request.flex and self._pool.fairness.is_beside_a_flood(request.tenant):
             # The flood will leave a gap soon.
             stream.waiting.until_s = max(stream.waiting.until_s, stream.limit_s)
         if is_first_time and not self._admission.is_in_debt(stream):
@@ -219,8 +219,7 @@ class WaitingRoom:
             self._expired_s = self._io.now_s()
         self._admission.retry_debt.note_no_room(request.tenant)
         is_dominant = (
-            stream.throttled
-            and self._admission.fair_share.quota_status(request.tenant) is QuotaStatus.DOMINANT
+            stream.throttled and self._pool.fair_share.quota_status(request.tenant) is QuotaStatus.DOMINANT
         )
         self._pool.shedder.note_no_room(request, was_best_effort=is_dominant or request.flex)
         self.refuse(stream, Verdict.NO_ROOM)

@@ -44,7 +44,7 @@ class Offers:
             stream.avoid.update(hedge.pods[:1] if is_on_its_engine else ())
         output_tokens = self._counters.expected_output_tokens(stream.request)
         routing = routing_for(stream, context, urgency, due_s, output_tokens, now_s)
-        if (plan := self._plan(routing, plans or stream.pool.planner.plan)) is None:
+        if (plan := self._plan(stream, routing, plans or stream.pool.planner.plan)) is None:
             return False
         if urgency <= Urgency.MIGRATE:
             # A prediction for a server that decodes may be minutes too long, so beyond this its own quote counts.
@@ -69,10 +69,10 @@ class Offers:
         hashes = self.hashes_with(request, given) if given else request.hashes
         return Context(so_far, continues, (len(request.tokens) + len(given)) // TOKEN_BYTES, hashes)
 
-    def _plan(self, routing: RoutingRequest, plans: Plans) -> Plan | None:
+    def _plan(self, stream: Stream, routing: RoutingRequest, plans: Plans) -> Plan | None:
         plan = plans(routing)
         is_short = routing.urgency is Urgency.NEW and routing.context_tokens <= SHORT_PROMPT_TOKENS
-        if plan is None and is_short and self._admission.fairness.is_outweighed(routing.request.tenant):
+        if plan is None and is_short and stream.pool.fairness.is_outweighed(routing.request.tenant):
             routing.is_hopeful = True  # It can overtake nearly all of a flood's long prefills.
             plan = plans(routing)
         return plan
@@ -141,7 +141,7 @@ class Offers:
             expected_tokens=round(min(self._counters.usual_tokens_of(request.tenant), request.max_tokens)),
             give_up_in_s=request.give_up_s - now_s - rtt_s,
             waited_s=now_s - request.arrived_s,
-            tenant=request.tenant if len(stream.pool.cluster_state.fleet.tenants) > 1 else "",
+            tenant=request.tenant if self._admission.tenants.has_several else "",
             recovery=request.recovery,
             attempt_number=stream.pending.attempt_number if stream.pending else None,
         )
@@ -156,7 +156,7 @@ class Offers:
             return
         if running.was_hung_up and not running.was_granted:
             tenant = stream.request.tenant
-            offer.may_claim_room = self._admission.fair_share.may_claim_room(tenant, offer.route[0].pod)
+            offer.may_claim_room = stream.pool.fair_share.may_claim_room(tenant, offer.route[0].pod)
         if stream.live:  # A pod allows itself a wide margin over a rival.
             offer.rival_in_s = routing.budget_s / 2
             offer.may_claim_room = False

@@ -1,9 +1,10 @@
 """Sets the terms of an offer: how urgent it is, and when its next token is due at this scheduler."""
 
+from lanternfall.config.objectives import Objectives
 from lanternfall.protocol.serving import (
     Urgency,
 )
-from lanternfall.scheduler.admission.shares import QuotaStatus
+from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.plan import NEAR_DEADLINE_S
 from lanternfall.scheduler.routing.scoring import cached_tokens_of
@@ -28,7 +29,7 @@ class Terms:
         self._sequencer = shared.sequencer
         self._counters = shared.counters
         self._lag = shared.lag
-        self._fairness = shared.admission.fairness
+        self._tenants = shared.admission.tenants
 
     def of(self, stream: Stream, now_s: float) -> tuple[Urgency, float]:
         request = stream.request
@@ -38,7 +39,7 @@ class Terms:
         if stream.pool.waiting_room.is_starving(stream, now_s):
             # A pod may not keep it waiting for longer than this scheduler would.
             return Urgency.NEW, min(due_s, stream.waiting.until_s + stream.limit_s - request.arrived_s)
-        if stream.missed_slo and not request.flex and self._fairness.is_beside_a_flood(request.tenant):
+        if stream.missed_slo and not request.flex and stream.pool.fairness.is_beside_a_flood(request.tenant):
             # As best effort it would come behind the flood that made it late, so it gets more time instead.
             return Urgency.NEW, min(due_s, now_s + _SECOND_CHANCE * (stream.limit_s - request.arrived_s))
         is_best_effort = stream.missed_slo or stream.throttled or stream.is_deferred
@@ -65,7 +66,10 @@ class Terms:
             due_s = stream.limit_s + stream.waiting.excused_s - margin_s
         due_s = min(due_s, request.give_up_s)
         if (queued_s := max(left_s - NEAR_DEADLINE_S, _MAX_QUEUED_SHARE * left_s)) < due_s - now_s:
-            due_s = min(due_s, now_s + queued_s + _prefill_allowance_s(stream))
+            due_s = min(
+                due_s,
+                now_s + queued_s + _prefill_allowance_s(stream, self._tenants.objectives_of(request.tenant)),
+            )
         return due_s
 
     def of_resume(self, stream: Stream, quota_status: QuotaStatus, now_s: float) -> tuple[Urgency, float]:
@@ -84,14 +88,15 @@ class Terms:
         return Urgency.RECOVERY, request.deadline_s
 
 
-def _prefill_allowance_s(stream: Stream) -> float:
+def _prefill_allowance_s(stream: Stream, objectives: Objectives) -> float:
     """Its TTFT SLO, less what that allows for the cached part of its prompt, which would be spent in a queue.
 
     Late work gets the whole SLO, so that an idle pod may compute it all if the holder has no room.
     """
     request = stream.request
     cluster_state = stream.pool.cluster_state
-    fleet = cluster_state.fleet
     cached_tokens = 0 if stream.missed_slo else cached_tokens_of(cluster_state, request)
-    saved_s = fleet.ttft_s(request.tenant, cached_tokens) - fleet.ttft_s(request.tenant, 0)
+    saved_s = objectives.ttft_s(stream.pool.profile, cached_tokens) - objectives.ttft_s(
+        stream.pool.profile, 0
+    )
     return stream.limit_s - request.arrived_s - saved_s

@@ -30,7 +30,6 @@ class Resumes:
         self._io = shared.node.io
         self._sequencer = shared.sequencer
         self._lifecycle = shared.lifecycle
-        self._fair_share = shared.admission.fair_share
         self._dispatcher = dispatcher
         self.left_running: dict[int, str] = {}  # Attempts whose clients have hung up, each with its pod.
         self._left_by_tenant = defaultdict[str, dict[int, None]](dict)  # The same, oldest first.
@@ -43,7 +42,7 @@ class Resumes:
         self._sequencer.api_server.accepted(request, stream.slot)
         if not self._sequencer.holds(stream):
             return
-        self._fair_share.note_asked(request.tenant)
+        stream.pool.fair_share.note_asked(request.tenant)
         self.claim(stream, resume.decode_pod, age_s=self._io.now_s() - request.arrived_s)
         if not stream.rules.attempts_may_differ:
             self._catch_up_later(stream, resume.decode_pod)

@@ -1,0 +1,106 @@
+"""Holds each tenant to its tokens a minute, and reports them in OpenAI's `x-ratelimit-*` headers.
+
+Only tokens that are really used count. A prompt is charged as its request begins, and is given back if no pod
+takes that. A reply is charged as it is sent. A reply is never cut, so a tenant can run into debt, which it then
+waits out.
+"""
+
+import math
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
+
+from lanternfall.api.errors import ApiError
+from lanternfall.config.tenants import Tenant
+from lanternfall.protocol.tenants import TokenLimit
+from lanternfall.scheduler.admission.token_buckets import BUCKET_S, TokenBuckets
+
+
+@dataclass(slots=True)
+class _Meter:
+    limits: list[TokenLimit]
+    position: Callable[[], int]  # How many tokens its reply has reached.
+    charged_position: int
+    prompt_tokens: int
+
+
+def limits_of(tenant: Tenant, model: str) -> list[TokenLimit]:
+    limits = [(tenant.name, "", tenant.max_tokens_per_min)] if tenant.max_tokens_per_min else []
+    if tenant.model_tokens_per_min and (tokens := tenant.model_tokens_per_min.get(model)):
+        limits.append((tenant.name, model, tokens))
+    return limits
+
+
+class TokenLimits:
+    def __init__(self, buckets: TokenBuckets) -> None:
+        self._buckets = buckets
+        self._meters: dict[Hashable, _Meter] = {}  # By stream, for those that have a limit.
+
+    def check(self, limits: list[TokenLimit], prompt_tokens: int) -> None:
+        """Raises a `429` unless every limit has room for that prompt."""
+        smallest = min(limits, key=lambda limit: limit[2])
+        if prompt_tokens > smallest[2]:
+            problem = f"{_rule_of(smallest)}, and this prompt alone has {prompt_tokens}."
+            raise ApiError(429, "rate_limit_exceeded", problem, retry_after_s=math.inf)
+        limit = max(limits, key=lambda limit: self._wait_s(limit, prompt_tokens))
+        if (wait_s := self._wait_s(limit, prompt_tokens)) > 0:
+            left = self._remaining(limit)
+            problem = f"{_rule_of(limit)}. It has {left} left, and this prompt has {prompt_tokens}."
+            raise ApiError(429, "rate_limit_exceeded", problem, retry_after_s=wait_s)
+
+    def headers(self, limits: list[TokenLimit]) -> bytes:
+        """Describes whichever limit has the fewest tokens left."""
+        limit = min(limits, key=self._remaining)
+        reset = _duration(self._buckets.used_s(limit))
+        return (
+            b"x-ratelimit-limit-tokens: %d\r\nx-ratelimit-remaining-tokens: %d\r\nx-ratelimit-reset-tokens: %b\r\n"
+            % (
+                limit[2],
+                self._remaining(limit),
+                reset.encode(),
+            )
+        )
+
+    def open(
+        self, stream: Hashable, limits: list[TokenLimit], prompt_tokens: int, position: Callable[[], int]
+    ) -> None:
+        meter = self._meters[stream] = _Meter(limits, position, position(), prompt_tokens)
+        self._spend(meter, prompt_tokens)
+
+    def close(self, stream: Hashable, *, was_accepted: bool) -> None:
+        if meter := self._meters.pop(stream, None):
+            self._charge_reply(meter)
+            if not was_accepted:
+                self._spend(meter, -meter.prompt_tokens)
+
+    def charge_replies(self) -> None:
+        """Called each second."""
+        for meter in self._meters.values():
+            self._charge_reply(meter)
+
+    def _charge_reply(self, meter: _Meter) -> None:
+        if (tokens := meter.position() - meter.charged_position) > 0:
+            meter.charged_position += tokens
+            self._spend(meter, tokens)
+
+    def _spend(self, meter: _Meter, tokens: int) -> None:
+        for limit in meter.limits:
+            self._buckets.spend(limit, tokens)
+
+    def _wait_s(self, limit: TokenLimit, tokens: int) -> float:
+        return self._buckets.used_s(limit) + BUCKET_S * (tokens / limit[2] - 1)
+
+    def _remaining(self, limit: TokenLimit) -> int:
+        return max(round(limit[2] * (1 - self._buckets.used_s(limit) / BUCKET_S) - 0.499), 0)
+
+
+def _rule_of(limit: TokenLimit) -> str:
+    _, model, tokens = limit
+    return f"This tenant may use {tokens} tokens a minute{f' of {model}' if model else ''}"
+
+
+def _duration(seconds: float) -> str:
+    """Writes a time as OpenAI does, such as `120ms`, `7.5s` or `6m0s`."""
+    minutes, ms = divmod(round(1000 * seconds), 60_000)
+    if minutes:
+        return f"{minutes}m{ms / 1000:g}s"
+    return f"{ms}ms" if 0 < ms < 1000 else f"{ms / 1000:g}s"

@@ -1,0 +1,98 @@
+"""Lets schedulers give each other the records that they lack, at a cost that does not grow with the tenants.
+
+Records fall into buckets by their names. A question holds a checksum of each bucket, and the answer holds the
+records of some buckets that differ.
+"""
+
+import zlib
+from array import array
+from collections.abc import Callable, Collection, Iterator
+from hashlib import blake2s
+from itertools import islice
+
+from lanternfall.config.directory import TenantDirectory
+from lanternfall.config.tenant_records import decode_record
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.tenants import AskTenants, TellTenants
+
+_BUCKETS = 512
+_PIECE_BYTES = 30_000  # Any node may send this much over any link.
+_MAX_PIECES = 4
+
+
+class Buckets:
+    """The directory's records by bucket, with checksums that are kept up to date."""
+
+    def __init__(self, directory: TenantDirectory) -> None:
+        self._directory = directory
+        self._records: list[dict[str, bytes]] = [{} for _ in range(_BUCKETS)]
+        self._checksums = array("I", [0] * _BUCKETS)
+        self._update(directory.encoded)
+        directory.watchers.append(self._update)
+
+    def checksums(self) -> bytes:
+        return self._checksums.tobytes()
+
+    def differing_from(self, checksums: bytes) -> list[dict[str, bytes]]:
+        if checksums == self.checksums():
+            return []
+        rows = zip(self._records, self._checksums, array("I", checksums), strict=True)
+        return [records for records, ours, theirs in rows if records and ours != theirs]
+
+    def _update(self, names: Collection[str]) -> None:
+        for name in names:
+            if content := self._directory.encoded.get(name):
+                bucket = zlib.crc32(name.encode()) % _BUCKETS
+                for version in filter(None, (self._records[bucket].get(name), content)):
+                    self._checksums[bucket] ^= int.from_bytes(blake2s(version, digest_size=4).digest())
+                self._records[bucket][name] = content
+
+
+class PeerExchange:
+    def __init__(self, core: Node, directory: TenantDirectory, is_current: Callable[[], bool]) -> None:
+        self._core = core
+        self._directory = directory
+        self._is_current = is_current
+        self._buckets = Buckets(directory)
+        self.has_heard_all = False  # From a scheduler that had caught up itself.
+        self.is_learning = False  # An answer to the latest question had news, and was not the whole of them.
+        core.handlers |= {AskTenants: self._on_ask, TellTenants: self._on_tell}
+
+    def ask(self) -> bool:
+        """Asks one scheduler of this region, and one of any. Returns whether there was one to ask."""
+        core, me = self._core, self._core.io.me
+        groups = [
+            [name for name in core.names_of("scheduler", region) if name != me.name]
+            for region in (me.region, None)
+        ]
+        asked = {core.io.rng.choice(names) for names in groups if names}
+        self.is_learning = False
+        core.io.broadcast(sorted(asked), AskTenants(self._buckets.checksums()))
+        return bool(asked)
+
+    def _on_ask(self, sender: str, ask: AskTenants) -> None:
+        io = self._core.io
+        buckets = self._buckets.differing_from(ask.checksums)
+        io.rng.shuffle(buckets)  # Otherwise buckets in which the asker is ahead could fill every answer.
+        pieces = list(islice(_in_pieces(buckets), _MAX_PIECES + 1))
+        for number, piece in enumerate(pieces[:_MAX_PIECES], start=1):
+            # An earlier piece may be lost, so only an answer of one piece shows that the asker has everything.
+            io.send(sender, TellTenants(piece, number < len(pieces), self._is_current() and len(pieces) == 1))
+
+    def _on_tell(self, sender: str, tell: TellTenants) -> None:
+        has_news = bool(self._directory.merge(map(decode_record, tell.records)))
+        self.is_learning |= has_news and tell.has_more
+        self.has_heard_all |= tell.is_all
+
+
+def _in_pieces(buckets: list[dict[str, bytes]]) -> Iterator[list[bytes]]:
+    piece: list[bytes] = []
+    size_bytes = 0
+    for content in (content for bucket in buckets for content in bucket.values()):
+        if piece and size_bytes + len(content) > _PIECE_BYTES:
+            yield piece
+            piece = []
+            size_bytes = 0
+        piece.append(content)
+        size_bytes += len(content)
+    yield piece

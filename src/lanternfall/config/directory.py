@@ -1,0 +1,98 @@
+"""The tenants that are in force at one scheduler: those of the fleet file, with the records of commands on top.
+
+Every look-up, and every change by command, takes the same time however many tenants there are.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.objectives import Objectives, TenantObjectives
+from lanternfall.config.tenant_records import TenantRecord, decode_record
+from lanternfall.config.tenants import Tenant
+
+_NO_OVERRIDES = TenantObjectives()
+
+
+class TenantDirectory:
+    def __init__(self, fleet: Fleet) -> None:
+        self.watchers: list[
+            Callable[[Collection[str]], None]
+        ] = []  # Each is told which tenants have changed.
+        self.listed: dict[str, Tenant] = {}  # As the fleet file has them.
+        self.in_force: dict[str, Tenant] = {}
+        self.encoded: dict[str, bytes] = {}  # The records, which take a fifth of the memory in this form.
+        self.revoked: set[str] = set()
+        self._owners: dict[str, tuple[str, ...]] = {}  # By a key's digest.
+        self._shed_limits: Counter[float] = Counter()  # How many tenants have each as their own.
+        self.set_fleet(fleet)
+
+    def owner_of(self, digest: str) -> Tenant | None:
+        """Returns the tenant that a key works for. A key that two tenants have works for neither."""
+        owners = self._owners.get(digest, ())
+        return self.in_force[owners[0]] if len(owners) == 1 and digest not in self.revoked else None
+
+    def record_of(self, name: str) -> TenantRecord:
+        content = self.encoded.get(name)
+        return decode_record(content) if content else TenantRecord(version=1, name=name)
+
+    def weight_of(self, name: str) -> float:
+        tenant = self.in_force.get(name)
+        return tenant.weight if tenant else 1.0
+
+    def objectives_of(self, name: str) -> Objectives:
+        tenant = self.in_force.get(name)
+        if tenant is None or tenant.objectives == _NO_OVERRIDES:
+            return self._objectives
+        return tenant.objectives.over(self._objectives)
+
+    @property
+    def max_shed(self) -> float:
+        """The highest limit on shedding that any tenant has."""
+        return max([self._objectives.shed, *self._shed_limits])
+
+    @property
+    def has_several(self) -> bool:
+        return len(self.in_force) > 1
+
+    def set_fleet(self, fleet: Fleet) -> None:
+        self._objectives = fleet.objectives
+        before = self.listed
+        self.listed = {tenant.name: tenant for tenant in fleet.tenants}
+        changed = [name for name in before | self.listed if before.get(name) != self.listed.get(name)]
+        for name in changed:
+            listed = self.listed.get(name)
+            self._put_in_force(name, self.record_of(name).over(listed) if name in self.encoded else listed)
+        self._tell_watchers(changed)
+
+    def merge(self, records: Iterable[TenantRecord]) -> list[str]:
+        """Takes up whatever is new in those records, and returns the names of the tenants that it concerns."""
+        changed = []
+        for record in records:
+            name = record.name
+            merged = self.record_of(name).merged_with(record) if name in self.encoded else record
+            if (content := merged.encode()) != self.encoded.get(name):
+                self._put_in_force(name, merged.over(self.listed.get(name)))
+                self.encoded[name] = content
+                self.revoked |= merged.revoked
+                changed.append(name)
+        self._tell_watchers(changed)
+        return changed
+
+    def _tell_watchers(self, changed: Collection[str]) -> None:
+        for watcher in self.watchers if changed else ():
+            watcher(changed)
+
+    def _put_in_force(self, name: str, tenant: Tenant | None) -> None:
+        if old := self.in_force.pop(name, None):
+            for digest in set(old.key_sha256):
+                if others := tuple(owner for owner in self._owners.pop(digest) if owner != name):
+                    self._owners[digest] = others
+            if old.objectives.shed is not None:
+                self._shed_limits -= Counter([old.objectives.shed])
+        if tenant:
+            self.in_force[name] = tenant
+            for digest in set(tenant.key_sha256):
+                self._owners[digest] = (*self._owners.get(digest, ()), name)
+            if tenant.objectives.shed is not None:
+                self._shed_limits[tenant.objectives.shed] += 1

@@ -1,0 +1,206 @@
+"""Notices a tenant that floods one model's pods, from what all the schedulers have granted to it."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from enum import Enum, auto
+
+from lanternfall.config.directory import TenantDirectory
+from lanternfall.protocol.tenants import EVERYONE, Usage, Work
+from lanternfall.protocol.tokens import TOKEN_BYTES
+from lanternfall.scheduler.admission.usage import plus, trimmed
+from lanternfall.scheduler.state.pods import ClusterState
+from lanternfall.scheduler.streams.stream import Stream
+
+# A tenant's prefill is a leaky bucket that drains at its share of the lanes. These are in seconds of draining.
+_BURST_S, _MAX_BACKLOG_S = 1.0, 30.0
+_SHORT_PREFILL_S = 0.6
+_ACTIVE_S = 60.0  # A tenant that asked for something this recently is expected back.
+_HELD_BACK_LASTS_S = 1.5  # From one report to the next.
+_CLAIMED_POD_KEPT_S = 2.0  # As long as the pod keeps the room.
+# A tenant may have this many times its weighted share against its heaviest rival. Between equals that is 70% of
+# the fleet: ordinary traffic is uneven, and a tenant with half of it is left to `Fairness`, which throttles no
+# more than it must.
+_TOLERANCE = 1.4
+_SCARCE = 0.7  # The share of all lanes that streams may fill before any tenant is refused more of them.
+
+
+class QuotaStatus(Enum):
+    UNCONTESTED = auto()  # No other tenant is active.
+    WITHIN_SHARE = auto()
+    DOMINANT = auto()
+    FULL = auto()  # It may start no more streams.
+
+
+class FairShareLimiter:
+    """Notices a tenant that is taking most of the fleet, before anybody else has been refused.
+
+    `Fairness` acts on refusals, and on those of one scheduler. That is too late and too narrow for a flood of long
+    prompts: a few seconds of them commit every lane for a minute, and they may all come through schedulers that the
+    other tenants do not use. So schedulers learn, once a second, what pods have granted to the heaviest tenants
+    (`usage.py`).
+
+    A tenant is *dominant* while it has most of the fleet's prefill time, or of the decode pods' room, and another
+    tenant is active. All its new work is then best effort, which pods take only where it delays nobody. That wastes
+    no capacity, and leaves the headroom to the others. A running stream cannot be asked to wait, though, so once
+    streams fill most of all the lanes, a tenant that has more than its share of them gets no more.
+
+    A tenant's share goes to its short prefills first: they are best effort only if they alone exceed it.
+    Otherwise a large tenant would lose turns of its conversations at random, and those would come back cold and
+    costlier. Its resumes go before even those, and while one is held back its new requests are refused.
+
+    Work is charged when it is granted, so disconnecting does not undo it. Lost reports only make the figures low.
+    """
+
+    def __init__(
+        self, now_s: Callable[[], float], cluster_state: ClusterState, tenants: TenantDirectory
+    ) -> None:
+        self._now_s = now_s
+        self._cluster_state = cluster_state
+        self._tenants = tenants
+        self._asked: dict[str, tuple[float, float]] = {}  # The two weightiest tenants here: weight, and when.
+        self._rivals: dict[str, float] = {}  # The same two of the whole fleet, by weight.
+        self._unreported: defaultdict[str, Work] = defaultdict(Work)
+        self._unreported_held_back: set[str] = set()
+        self._held_back_s: dict[str, float] = {}  # By tenant: when a resume last had to give way, anywhere.
+        self._claimed_pods: dict[str, tuple[str, float]] = {}  # By tenant, with when it was last asked.
+        # Fleet-wide as of the last review, with what has been granted here since. Prefill is in lane seconds.
+        self._granted: defaultdict[str, Work] = defaultdict(Work)
+        self._reviewed_s = now_s()
+        self._lanes = 1.0
+        self._prefill_lanes = 1.0
+        self._room_lanes = (
+            1.0  # How many lanes' worth of streams would fill the decode pods, or their memory.
+        )
+
+    def quota_status(
+        self, tenant: str, prefill_s: float = math.inf, *, is_resume: bool = False
+    ) -> QuotaStatus:
+        """The tenant's status, for a request with that much to prefill."""
+        share = self._share_of(tenant)
+        if share is None:
+            return QuotaStatus.UNCONTESTED
+        granted = self._granted[tenant]
+        if granted.decode > share * self._lanes and self._granted[EVERYONE].decode > _SCARCE * self._lanes:
+            return QuotaStatus.FULL
+        granted_s = granted.short_prefill if prefill_s <= _SHORT_PREFILL_S else granted.prefill
+        granted_s, lanes = (
+            (granted.resumed_prefill, self._lanes) if is_resume else (granted_s, self._prefill_lanes)
+        )
+        allowed_s = share * lanes * (_BURST_S + self._now_s() - self._reviewed_s)
+        if granted_s > allowed_s or granted.decode > share * self._room_lanes:
+            return QuotaStatus.DOMINANT
+        return QuotaStatus.WITHIN_SHARE
+
+    def _share_of(self, tenant: str) -> float | None:
+        """Returns None if it has no rival, or if no pod is in sight, since a refusal must give that reason."""
+        rival_weight = max([weight for rival, weight in self._rivals.items() if rival != tenant], default=0.0)
+        if not (rival_weight and self._lanes):
+            return None
+        weight = self._tenants.weight_of(tenant)
+        return _TOLERANCE * weight / (weight + rival_weight)
+
+    def note_asked(self, tenant: str) -> None:
+        self._asked[tenant] = self._tenants.weight_of(tenant), self._now_s()
+        if len(self._asked) > 2:
+            del self._asked[min(self._asked, key=self._asked.__getitem__)]
+
+    def note_held_back(self, tenant: str) -> None:
+        self._held_back_s[tenant] = self._now_s()
+        self._unreported_held_back.add(tenant)
+
+    def is_holding_back(self, tenant: str) -> bool:
+        return self._now_s() - self._held_back_s.get(tenant, -math.inf) < _HELD_BACK_LASTS_S
+
+    def may_claim_room(self, tenant: str, pod: str) -> bool:
+        """Resumes after hanging up keep new work off one pod at a time, or one of them could empty the fleet."""
+        if self._share_of(tenant) is None:
+            return True
+        now_s = self._now_s()
+        claimed, at_s = self._claimed_pods.get(tenant, (pod, -math.inf))
+        if is_allowed := claimed == pod or now_s - at_s > _CLAIMED_POD_KEPT_S:
+            self._claimed_pods[tenant] = pod, now_s
+        return is_allowed
+
+    def note_granted(self, stream: Stream, context_tokens: int, cached_tokens: int) -> None:
+        request = stream.request
+        prefill_s = stream.pool.profile.work_s(max(context_tokens - cached_tokens, 0), cached_tokens)
+        work = Work(prefill_s, prefill_s if prefill_s <= _SHORT_PREFILL_S or request.resume else 0.0)
+        if request.resume:
+            # Only a failure entitles it to a share of the lanes that decode, so a hang-up costs that much more.
+            factor = max(self._lanes / self._prefill_lanes, 1) if stream.running.was_hung_up else 1
+            work.resumed_prefill = factor * prefill_s
+        known_tokens = len(request.tokens) // TOKEN_BYTES + request.known_tokens
+        decode_lanes = self._lanes_for(max(context_tokens, known_tokens))
+        for tenant in request.tenant, EVERYONE:
+            self._unreported[tenant] = plus(self._unreported[tenant], work)
+            self._granted[tenant] = plus(self._granted[tenant], work)
+            self._granted[tenant].decode += decode_lanes
+
+    def note_running(self, stream: Stream, position: int, count: int) -> None:
+        """Counts that many streams like this one in the next report."""
+        request = stream.request
+        # A reply of known length holds all of its memory from the start.
+        lanes = count * self._lanes_for(
+            len(request.tokens) // TOKEN_BYTES + max(position, request.known_tokens)
+        )
+        self._unreported[request.tenant].decode += lanes
+        self._unreported[EVERYONE].decode += lanes
+
+    def take_report(self) -> Usage:
+        """Returns what this scheduler has granted since it was last asked."""
+        since_s = self._now_s() - _ACTIVE_S
+        self._asked = {tenant: asked for tenant, asked in self._asked.items() if asked[1] > since_s}
+        rivals = {tenant: weight for tenant, (weight, _) in self._asked.items()}
+        usage = trimmed(Usage(self._unreported, rivals, list(self._unreported_held_back)))
+        self._unreported.clear()
+        self._unreported_held_back.clear()
+        return usage
+
+    def review(self, own: Usage, others: Usage) -> None:
+        """Called each second, with this scheduler's report and the sum of all the other schedulers'."""
+        now_s = self._reviewed_s = self._now_s()
+        self._rivals = others.rivals | own.rivals
+        self._held_back_s = {t: at_s for t, at_s in self._held_back_s.items() if self.is_holding_back(t)}
+        self._held_back_s |= dict.fromkeys(others.held_back, now_s)
+        self._claimed_pods = {
+            t: c for t, c in self._claimed_pods.items() if now_s - c[1] < _CLAIMED_POD_KEPT_S
+        }
+        self._measure_pods(sum([usage.work.get(EVERYONE, Work()).decode for usage in (own, others)]))
+        backlogs = {tenant: self._drained(tenant, work) for tenant, work in self._granted.items()}
+        self._granted = defaultdict(
+            Work, {tenant: work for tenant, work in backlogs.items() if work != Work()}
+        )
+        for tenant, work in others.work.items():
+            self._granted[tenant] = plus(self._granted[tenant], work)
+        for tenant, work in own.work.items():
+            self._granted[tenant].decode += work.decode
+
+    def _drained(self, tenant: str, granted: Work) -> Work:
+        """Returns the tenant's backlog of prefill after another second of its share."""
+        share = self._share_of(tenant) or 1.0
+
+        def left_s(backlog_s: float, lanes: float) -> float:
+            return min(max(backlog_s - share * lanes, 0.0), share * lanes * _MAX_BACKLOG_S)
+
+        # A recovery may prefill on any lane, and after a failure there may be none that only prefills.
+        return Work(
+            left_s(granted.prefill, self._prefill_lanes),
+            left_s(granted.short_prefill, self._prefill_lanes),
+            left_s(granted.resumed_prefill, self._lanes),
+        )
+
+    def _lanes_for(self, context_tokens: int) -> float:
+        fleet = self._cluster_state.fleet
+        profile = fleet.default_profile
+        return profile.decode_load_s(1, context_tokens) / fleet.objectives.decode_room_s(profile)
+
+    def _measure_pods(self, decode_lanes: float) -> None:
+        pods = [pod for region in self._cluster_state.regions.values() for pod in region.pods]
+        decoders = [pod for pod in pods if pod.load.decodes]
+        self._lanes = sum([pod.profile.lanes for pod in pods])
+        self._prefill_lanes = max(sum([pod.load.prefill_lanes for pod in pods]), 1)
+        self._room_lanes = max(sum([pod.profile.lanes for pod in decoders]), 1)
+        memory_fill = sum([pod.load.memory_fill for pod in decoders]) / max(len(decoders), 1)
+        if memory_fill > 0 and decode_lanes:
+            self._room_lanes = min(self._room_lanes, decode_lanes / memory_fill)

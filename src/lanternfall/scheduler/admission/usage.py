@@ -1,0 +1,143 @@
+"""Tells every scheduler what the heavy tenants use of the whole fleet, through one aggregator in each region.
+
+Each second a scheduler sends its aggregator one message and gets one back, and aggregators send each other their
+regions' sums. A message names only a few tenants for each model, so its size does not depend on how many there are.
+
+Nobody is elected. A scheduler aggregates unless it has lately heard an older one of its region do so. So when an
+aggregator is lost, all the others take its place for a second, and then the oldest of them remains. Lost messages
+only make the figures low.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from heapq import nlargest
+from typing import Any, NamedTuple
+
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.tenants import EVERYONE, FleetUsage, RegionUsage, SchedulerUsage, Usage, Work
+from lanternfall.scheduler.admission.token_buckets import TokenBuckets
+
+REPORT_LASTS_S = 2.5
+_NAMED_TENANTS = 8  # For each model.
+
+ByModel = dict[str, Usage]
+
+
+class _Report(NamedTuple):
+    at_s: float
+    sender: str
+    usage: ByModel
+
+
+def summed(reports: Iterable[ByModel]) -> ByModel:
+    """Returns their sum, in which only the heaviest tenants are named."""
+    totals = defaultdict[str, Usage](Usage)
+    for model, usage in (each for report in reports for each in report.items()):
+        total = totals[model]
+        for tenant, work in usage.work.items():
+            total.work[tenant] = plus(total.work[tenant], work) if tenant in total.work else work
+        total.rivals |= usage.rivals
+        total.held_back += usage.held_back
+    return {model: trimmed(total) for model, total in totals.items()}
+
+
+def trimmed(usage: Usage) -> Usage:
+    rivals = {
+        tenant: usage.rivals[tenant] for tenant in nlargest(2, usage.rivals, key=usage.rivals.__getitem__)
+    }
+    return Usage(_heaviest(usage.work), rivals, sorted(set(usage.held_back))[:_NAMED_TENANTS])
+
+
+def _heaviest(work_of: dict[str, Work]) -> dict[str, Work]:
+    def size(tenant: str) -> tuple[bool, float]:
+        return tenant == EVERYONE, work_of[tenant].prefill + work_of[tenant].decode
+
+    return {tenant: work_of[tenant] for tenant in nlargest(_NAMED_TENANTS + 1, work_of, key=size)}
+
+
+def plus(one: Work, other: Work, sign: int = 1) -> Work:
+    return Work(
+        max(one.prefill + sign * other.prefill, 0.0),
+        max(one.short_prefill + sign * other.short_prefill, 0.0),
+        max(one.resumed_prefill + sign * other.resumed_prefill, 0.0),
+        max(one.decode + sign * other.decode, 0.0),
+    )
+
+
+def _without(total: ByModel, part: ByModel) -> ByModel:
+    rest = dict(total)
+    for model, own in part.items():
+        work = {
+            t: plus(each, own.work[t], -1) if t in own.work else each for t, each in total[model].work.items()
+        }
+        rest[model] = Usage(work, total[model].rivals, total[model].held_back)
+    return rest
+
+
+class UsageExchange:
+    def __init__(self, node: Node, buckets: TokenBuckets) -> None:
+        self._node = node
+        self._io = node.io
+        self._buckets = buckets
+        self._from_aggregators: dict[str, _Report] = {}  # Of this region, by name.
+        self._from_schedulers: dict[str, _Report] = {}
+        self._from_regions: dict[str, _Report] = {}
+        self.handlers: dict[type, Callable[[str, Any], None]] = {
+            SchedulerUsage: self._on_scheduler_usage,
+            RegionUsage: self._on_region_usage,
+            FleetUsage: self._on_fleet_usage,
+        }
+
+    def aggregator(self) -> str:
+        self._from_aggregators = self._fresh(self._from_aggregators)
+        members = [self._io.me, *filter(None, map(self._node.members.get, self._from_aggregators))]
+        return min(members, key=lambda member: (member.incarnation, member.name)).name
+
+    def exchange(self, own: ByModel) -> ByModel:
+        """Reports this scheduler's usage, and returns the sum of all the others'. Call it each second."""
+        self._buckets.forget_whole()
+        if (aggregator := self.aggregator()) == self._io.me.name:
+            return self._aggregate(own)
+        self._io.send(aggregator, SchedulerUsage(own, self._buckets.take_unreported_s()))
+        return self._from_aggregators[aggregator].usage
+
+    def _aggregate(self, own: ByModel) -> ByModel:
+        io, me = self._io, self._io.me
+        self._from_schedulers = self._fresh(self._from_schedulers)
+        self._from_regions = self._fresh(self._from_regions)
+        here = summed([own, *(report.usage for report in self._from_schedulers.values())])
+        everywhere = summed([here, *(report.usage for report in self._from_regions.values())])
+        to_regions = RegionUsage(me.region, me.name, here, self._buckets.take_unreported_s())
+        for region in self._node.config.fleet.region_named:
+            if report := self._from_regions.get(region):
+                io.send(report.sender, to_regions)
+            elif region != me.region and (names := self._node.names_of("scheduler", region)):
+                io.send(io.rng.choice(names), to_regions)
+        used_s = self._buckets.emptiest()
+        for name in self._node.names_of("scheduler", me.region):
+            if name != me.name:
+                report = self._from_schedulers.get(name)
+                io.send(
+                    name, FleetUsage(_without(everywhere, report.usage) if report else everywhere, used_s)
+                )
+        return _without(everywhere, own)
+
+    def _fresh(self, reports: dict[str, _Report]) -> dict[str, _Report]:
+        since_s = self._io.now_s() - REPORT_LASTS_S
+        return {key: report for key, report in reports.items() if report.at_s > since_s}
+
+    def _on_scheduler_usage(self, sender: str, message: SchedulerUsage) -> None:
+        self._from_schedulers[sender] = _Report(self._io.now_s(), sender, message.by_model)
+        self._buckets.add(message.spent_s, is_to_report=True)
+
+    def _on_region_usage(self, sender: str, message: RegionUsage) -> None:
+        if sender == message.aggregator and (aggregator := self.aggregator()) != self._io.me.name:
+            self._io.send(aggregator, message)
+            return
+        self._from_regions[message.region] = _Report(self._io.now_s(), message.aggregator, message.by_model)
+        self._buckets.add(message.spent_s, is_to_report=False)
+
+    def _on_fleet_usage(self, sender: str, message: FleetUsage) -> None:
+        self._from_aggregators[sender] = _Report(self._io.now_s(), sender, message.by_model)
+        if sender == self.aggregator():
+            self._buckets.adopt(message.used_s)

@@ -1,0 +1,60 @@
+"""`lanternfall tenants` on a real cluster, and what it refuses before it asks one."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+from urllib.error import HTTPError
+
+import pytest
+from msgspec.structs import replace
+from typer.testing import CliRunner
+
+from lanternfall.cli.main import app
+from lanternfall.config.errors import InputError
+from lanternfall_lab.emulation.live_cluster import Cluster
+from tests.api.rig import tenant
+from tests.cluster.live import eventually, fetch, small_fleet
+
+BAD = {
+    "add": "either a NAME",
+    "add Acme": "lower-case",
+    "add acme weight": "SETTING=VALUE",
+    "add acme --key-sha256 abc": "64 lower-case hex",
+    "add --from missing.txt": "No such file",
+    "revoke acme": "say which keys",
+    "revoke acme --all --key k": "say which keys",
+    "list": "no cluster is running",
+}
+
+
+@pytest.mark.parametrize(("words", "complaint"), BAD.items(), ids=BAD)
+def test_bad_input_is_refused_by_name(words, complaint, tmp_path):
+    error = CliRunner().invoke(app, ["tenants", *words.split(), f"--state={tmp_path}"]).exception
+    assert isinstance(error, InputError) and complaint in str(error)
+
+
+@pytest.mark.live
+def test_commands_outlast_a_restart_on_the_unchanged_fleet_file_with_only_the_stores_disk(tmp_path):
+    def run(*words):
+        command = [Path(sys.executable).with_name("lanternfall"), "tenants", *words, f"--state={tmp_path}"]
+        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+    def works(cluster, key):
+        try:
+            return bool(fetch(cluster, f"{cluster.nodes('scheduler')[0].url}/v1/models", key=key))
+        except HTTPError as error:
+            assert error.code == 401
+            return False
+
+    fleet = replace(small_fleet(1), stores=1, controllers=0, tenants=(tenant("first"), tenant("leaked")))
+    with Cluster.start(fleet, tmp_path) as cluster:
+        keys = "first", run("add", "acme", "weight=2"), "leaked"
+        run("revoke", "leaked", "--key", "leaked")
+        assert [works(cluster, key) for key in keys] == [True, True, False]
+    for copy in (tmp_path / "tenants").iterdir():
+        copy.unlink()
+    with Cluster.start(fleet, tmp_path) as cluster:
+        assert eventually(lambda: [works(cluster, key) for key in keys]) == [True, True, False]
+        listed = {row["name"]: (row.get("weight"), len(row["key_sha256"])) for row in json.loads(run("list", "--json"))}
+    assert listed == {"acme": (2, 1), "first": (None, 2), "leaked": (None, 0)}
