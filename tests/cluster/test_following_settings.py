@@ -135,13 +135,13 @@ async def test_a_pod_on_a_stale_replica_hears_of_a_revocation_from_a_scheduler(t
 
 
 async def test_a_list_of_tenants_that_no_message_can_hold_is_passed_on_all_the_same(tmp_path):
-    content = settings(2, "first", *(f"team-{number}" for number in range(3000)))
+    content = settings(2, "first", *(f"team-{number}" for number in range(7000)))
     assert len(content) > 2 * SMALLEST_BURST_BYTES
     gates = [Follower(tmp_path, FakeTable(content, 5), name, "link") for name in ("one", "other")]
     cut_off = Follower(tmp_path, FakeTable(is_away=True), peers=gates)
     async with gates[0].following(), gates[1].following(), cut_off.following():
         await until(lambda: not cut_off.takes("leaked"))
-    assert cut_off.takes("team-2999")
+    assert cut_off.takes("team-6999")
 
 
 async def test_settings_that_a_disk_kept_from_another_cluster_are_neither_used_nor_passed_on(tmp_path):

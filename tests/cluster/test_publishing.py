@@ -421,7 +421,7 @@ def test_a_dead_node_that_the_store_lists_is_named_or_passed_over(bare, monkeypa
 
 
 def test_a_fleet_that_is_too_large_for_the_store_is_refused_at_once_by_its_size():
-    fleet = replace(FLEET, tenants=tuple(tenant(f"team-{number}") for number in range(40_000)))
+    fleet = replace(FLEET, tenants=tuple(tenant(f"team-{number}") for number in range(100_000)))
     with pytest.raises(InputError, match="bytes to publish, and the store takes at most"):
         publishing.publish(fleet, StoreAccess([], SECRET, None))
 

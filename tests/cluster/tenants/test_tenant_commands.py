@@ -56,5 +56,8 @@ def test_commands_outlast_a_restart_on_the_unchanged_fleet_file_with_only_the_st
         copy.unlink()
     with Cluster.start(fleet, tmp_path) as cluster:
         assert eventually(lambda: [works(cluster, key) for key in keys]) == [True, True, False]
-        listed = {row["name"]: (row.get("weight"), len(row["key_sha256"])) for row in json.loads(run("list", "--json"))}
+        listed = {
+            row["name"]: (row.get("weight"), len(row["key_sha256"]))
+            for row in json.loads(run("list", "--json"))
+        }
     assert listed == {"acme": (2, 1), "first": (None, 2), "leaked": (None, 0)}

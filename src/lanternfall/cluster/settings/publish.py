@@ -268,7 +268,7 @@ def _require_room_for(value: Struct) -> None:
     if (size_bytes := len(msgspec.msgpack.encode(value))) > MAX_PUBLISHED_BYTES:
         raise InputError(
             f"this fleet takes {size_bytes:,} bytes to publish, and the store takes at most "
-            f"{MAX_PUBLISHED_BYTES:,}; it needs fewer `tenants` or keys"
+            f"{MAX_PUBLISHED_BYTES:,}; list fewer `tenants`, and add the rest with `lanternfall tenants add`"
         )
 
 
