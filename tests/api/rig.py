@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.resume.ids import read_unverified
 from lanternfall.api.server import ApiServer
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.loader import load_fleet
 from lanternfall.config.tenants import Tenant
@@ -148,6 +149,9 @@ class ScriptedCore(RigNode):
     def has_pods(self) -> bool:
         return self.refusal is not Refusal.NO_PODS
 
+    def engine_window_tokens(self, model: str) -> int:
+        return MAX_CONTEXT_TOKENS
+
     def probe_other_regions(self) -> None:
         self.probes += 1
 
@@ -161,7 +165,10 @@ class ScriptedCore(RigNode):
             return
         prompt = np.frombuffer(bytes(request.tokens), np.uint32)
         stops = {"ignore_eos": request.ignore_eos, "sim_output_tokens": request.sim_output_tokens or None}
-        reply, reason = reference.reply(prompt, self.config.alphabet, request.max_tokens, **stops)
+        model = request.client.parsed.model
+        reply, reason = reference.reply(
+            prompt, model.tokenizer.alphabet, request.max_tokens, salt=model.spec.salt, **stops
+        )
         position, taken = (
             request.resume.position if request.resume else 0,
             {j.slot for j in self.jobs.values()},
@@ -262,6 +269,12 @@ class Site:
 
     async def run(self, body: dict[str, Any], key: str = "ada", **headers: str) -> Heard:
         return await (await self.open(body, key, **headers)).until()
+
+    async def publish(self, **keys: Any) -> None:
+        """Changes those keys of the fleet, as a publication would."""
+        fleet = replace(self.core.config.fleet, **keys)
+        await self.api_server.offer_models_of(fleet)
+        self.core.reconfigure(fleet)
 
     async def counted(self) -> None:
         """Waits until the resumes that have completed here are in the metrics, or are known to be repeats."""

@@ -33,7 +33,7 @@ async def test_the_hit_is_that_of_the_attempt_that_ran(rig, story, usage_hit, pl
     assert told["usage"] == kept["usage"]
     assert told["usage"]["prompt_tokens_details"]["cached_tokens"] == usage_hit
     assert kept["plan"]["cached_tokens"] == plan_hit
-    assert site.api_server.streams._metrics.cache_hits == (usage_hit or 0)
+    assert site.api_server.streams._metrics.of_all_models().cache_hits == (usage_hit or 0)
 
 
 async def test_a_resume_keeps_the_hit_in_its_event_id_since_its_pod_may_be_running_a_later_attempt(rig):

@@ -93,7 +93,7 @@ async def test_a_scheduler_that_wakes_does_not_serve_clients_that_left_meanwhile
     time.sleep(0.3)  # This freezes the scheduler, which shares the event loop.
     await site.run(completion(7))
     await eventually(lambda: len(site.api_server.listener.connections) == 1)
-    assert site.api_server._metrics.prompt_tokens == 3
+    assert site.api_server._metrics.of_all_models().prompt_tokens == 3
 
 
 @pytest.mark.parametrize("read", [read_sync, read_async])

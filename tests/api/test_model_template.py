@@ -17,8 +17,8 @@ from lanternfall.api.dialects.openai import ChatMessage
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.intake import Preprocessor
+from lanternfall.api.models import ModelDirectory
 from lanternfall.api.prompt.template import DEFAULT_TEMPLATE, ChatTemplate, ModelTemplate, template_for
-from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.reply.writer import EventWriter
 from lanternfall.api.resume.ids import Dating, IdSigner, Outline, Stem
 from lanternfall.api.tenants.accounts import Keyring
@@ -110,7 +110,7 @@ class FurtherEast(datetime):
 
 def opening_id(id_signer, parsed):
     writer = EventWriter(None, parsed, id_signer)
-    writer.sign(Stem(0, 0, 0, None, Dating.WAITING, 0, "", "", Outline("", "", "", "")))
+    writer.sign(Stem(0, 0, 0, None, Dating.WAITING, 0, "", "", Outline("", "", "", ""), parsed.model.tag))
     return writer.event(Frame(b"", b""), array("I"), 0).split()[1]
 
 
@@ -118,7 +118,7 @@ def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(f
     id_signer, now_s = IdSigner(b"secret"), time.mktime((2026, 12, 31, 23, 59, 50, 0, 0, -1))
     preprocessor = Preprocessor(
         ClusterConfig(fleet, b"secret", TOKENIZER.alphabet),
-        load_tokenizer(fleet.tokenizer),
+        ModelDirectory(fleet),
         id_signer,
         lambda: now_s,
     )
@@ -153,7 +153,7 @@ def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(f
 def test_a_prompt_with_the_time_of_day_is_the_same_for_a_resume_in_another_zone(fleet, tmp_path, monkeypatch):
     (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%H') | int + 1) }}")
     id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
-    preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer)
+    preprocessor = Preprocessor(config, ModelDirectory(config.fleet), id_signer)
     account = Keyring(TenantDirectory(fleet), Quotas()).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
     first = preprocessor.parse(HttpRequest(time.monotonic(), body=body), account, dialect=CHAT)
@@ -177,7 +177,7 @@ def test_it_is_the_same_in_a_zone_whose_clocks_are_about_to_change(hours, fleet,
 
     (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%H') | int + 1) }}")
     id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
-    preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer)
+    preprocessor = Preprocessor(config, ModelDirectory(config.fleet), id_signer)
     preprocessor._wall_s = lambda: 1_804_983_900 + hours * 3600  # From 00:25 UTC on that day.
     account = Keyring(TenantDirectory(fleet), Quotas()).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
@@ -226,7 +226,7 @@ def test_a_prompt_that_an_engine_made_by_its_own_clock_is_the_same_for_a_resume(
     fleet = replace(fleet, regions=(replace(fleet.regions[0], engines=("http://engine",)),))
     (tmp_path / "chat_template.jinja").write_text("{{ 'hi ' * (strftime_now('%S') | int + 1) }}")
     id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
-    preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer, lambda: 60_000_000.5)
+    preprocessor = Preprocessor(config, ModelDirectory(config.fleet), id_signer, lambda: 60_000_000.5)
     account = Keyring(TenantDirectory(fleet), Quotas()).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
     later = RenderedPrompt(array("I", [1] * (1 + lag_s)).tobytes())
@@ -248,7 +248,7 @@ def test_what_else_an_engine_said_of_a_prompt_does_not_stop_a_resume_after_midni
     (tmp_path / "chat_template.jinja").write_text("{{ strftime_now('%Y') }}")
     id_signer, config = IdSigner(b"secret"), ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
     now_s = datetime(2026, 12, 31, 23, 59, 30).timestamp()
-    preprocessor = Preprocessor(config, load_tokenizer(fleet.tokenizer), id_signer, lambda: now_s)
+    preprocessor = Preprocessor(config, ModelDirectory(config.fleet), id_signer, lambda: now_s)
     account = Keyring(TenantDirectory(fleet), Quotas()).account_for(b"Bearer ada")
     body = bytearray(b'{"messages": [{"role": "user", "content": "hi"}], "stream": true}')
     old, new = [RenderedPrompt(array("I", [year]).tobytes(), limit, parses_reasoning) for year in (2, 3)]

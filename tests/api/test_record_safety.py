@@ -92,7 +92,7 @@ async def test_a_stream_gets_keep_alives_while_its_ending_is_held(rig, patient, 
 async def test_the_latency_that_is_reported_includes_the_wait_of_an_ending(rig, patient):
     site = await rig.start()
     thaw = stall(rig, HOME, FAR)
-    heard, latencies = await site.open(completion()), site.api_server._metrics.whole_s
+    heard, latencies = await site.open(completion()), site.api_server._metrics.of_model["lanternfall"].whole_s
     await eventually(lambda: site.records.writer.held_endings)
     assert not latencies.total_s
     thaw()

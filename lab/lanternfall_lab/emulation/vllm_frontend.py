@@ -20,11 +20,12 @@ from lanternfall.api.http.connection import MAX_HEAD_BYTES, REQUEST_S, TOO_SLOW
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.http.sockets import reset_on_close
 from lanternfall.api.intake import ParsedRequest, Preprocessor
+from lanternfall.api.models import ModelDirectory
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.resume.ids import IdSigner
 from lanternfall.api.tenants.accounts import Keyring
 from lanternfall.api.tenants.quotas import Quota, Quotas
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.fleet import Fleet
 from lanternfall.engine.simulated import kv_chunks
@@ -258,7 +259,7 @@ class VllmFrontend:
         self._tokenizer, self._quotas = load_tokenizer(config.fleet.tokenizer), Quotas()
         self._tenants = TenantDirectory(config.fleet)
         self.keyring = Keyring(self._tenants, self._quotas)
-        self._preprocessor = Preprocessor(config, self._tokenizer, IdSigner(config.secret))
+        self._preprocessor = Preprocessor(config, ModelDirectory(config.fleet), IdSigner(config.secret))
         self._open = 0
 
     async def reconfigure(self, fleet: Fleet) -> None:
@@ -283,7 +284,7 @@ class VllmFrontend:
             "id": self._model,
             "object": "model",
             "owned_by": "vllm",
-            "max_model_len": MAX_CONTEXT_TOKENS,
+            "max_model_len": DEFAULT_CONTEXT_TOKENS,
         }
         return _json(to_json({"object": "list", "data": [model]}))
 

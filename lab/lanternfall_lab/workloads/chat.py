@@ -15,7 +15,7 @@ from heapq import heappop, heappush
 from itertools import accumulate
 from math import ceil
 
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall_lab.limits import TPOT_LIMIT_S
 from lanternfall_lab.workloads.scenario import (
     KEY_BITS,
@@ -33,7 +33,7 @@ from lanternfall_lab.workloads.shapes import TABLE_BITS, Catalogue, LogNormal, Z
 
 Rates = Callable[[str, float], float]  # Requests a second from a region at a time, follow-ups included.
 
-_LONGEST_PROMPT_TOKENS = MAX_CONTEXT_TOKENS - MAX_TOKENS - 1000  # With room for the chat template.
+_LONGEST_PROMPT_TOKENS = DEFAULT_CONTEXT_TOKENS - MAX_TOKENS - 1000  # With room for the chat template.
 _BURST_S = 10.0
 _BURST_ODDS = 1 / 8
 
@@ -54,7 +54,7 @@ class Mix:
     burst_factor: float = 1.5  # On a region's new conversations, for ten seconds in about every eighty.
     flex: bool = False
     deadline_s: float | None = None  # By default, what the API allows.
-    kept_tokens: int = MAX_CONTEXT_TOKENS  # The most of a reply that later turns include.
+    kept_tokens: int = DEFAULT_CONTEXT_TOKENS  # The most of a reply that later turns include.
 
 
 def conversations(mix: Mix, rates: Rates, setting: Setting, shard: Shard) -> Iterator[Arrival]:

@@ -16,7 +16,7 @@ from itertools import accumulate, count
 from random import Random
 from typing import NamedTuple
 
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall_lab.workloads.chat import Rates, reply_time_s
 from lanternfall_lab.workloads.scenario import (
     KEY_BITS,
@@ -34,7 +34,7 @@ CONCLUSION_TOKENS = 500  # What stays in the context of a reply that reasoned.
 
 _PLANS = 2048
 _SYSTEM_PROMPTS, _SYSTEM_TOKENS = 4, 12_288
-_LONGEST_TOKENS = MAX_CONTEXT_TOKENS - 1500  # Of a prompt and its reply, with room for the chat template.
+_LONGEST_TOKENS = DEFAULT_CONTEXT_TOKENS - 1500  # Of a prompt and its reply, with room for the chat template.
 _ORDINARY_REPLY_TOKENS = 2000  # At most.
 _REASONS_ODDS, _WAITS_FOR_A_PERSON_ODDS = 0.03, 0.04
 _JOINING_SHARE = 0.75  # Of the warm-up.

@@ -12,7 +12,7 @@ from itertools import islice
 
 import numpy as np
 
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
 from lanternfall.native.mixing import sum_of_terms
 from lanternfall.protocol.reference import MASK, STAND_IN_ALPHABET, Tokens, continuation
@@ -71,7 +71,7 @@ class Call:
 
     @property
     def max_tokens(self) -> int:
-        return min(allowed_tokens(len(self.reply)), MAX_CONTEXT_TOKENS - self.prompt_tokens)
+        return min(allowed_tokens(len(self.reply)), DEFAULT_CONTEXT_TOKENS - self.prompt_tokens)
 
     @property
     def finish_reason(self) -> str:
@@ -100,7 +100,7 @@ class Composer:
             len(dialect.without_system + dialect.after_user) // TOKEN_BYTES if exact else 0
         )
         draws = np.random.default_rng(0).integers(
-            len(dialect.words), size=2**_OFFSET_BITS + MAX_CONTEXT_TOKENS
+            len(dialect.words), size=2**_OFFSET_BITS + DEFAULT_CONTEXT_TOKENS
         )
         self.corpus: Tokens = dialect.words[draws]
         self._corpus = self.corpus.data

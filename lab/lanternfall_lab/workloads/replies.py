@@ -8,7 +8,7 @@ from collections.abc import Generator, Sequence
 
 import numpy as np
 
-from lanternfall.native.mixing import POSITION_WORDS, write_steps
+from lanternfall.native.mixing import position_words, write_steps
 from lanternfall.protocol.reference import Tokens
 from lanternfall_lab.workloads.scenario import PastReply
 
@@ -23,7 +23,7 @@ def write_replies(
     sizes = lengths.astype(np.intp)
     ends = np.cumsum(sizes)
     order = np.argsort(-sizes, kind="stable")
-    states, words = states[order], POSITION_WORDS[positions[order]]
+    states, words = states[order], position_words(positions[order])
     cursors = (ends - sizes)[order].astype(np.uint64)
     running = np.searchsorted(-sizes[order], -np.arange(sizes.max())).tolist()
     written = np.empty(ends[-1], np.uint32)

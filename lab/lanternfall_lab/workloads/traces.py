@@ -11,7 +11,7 @@ from typing import Annotated, Any, Literal, get_args
 import msgspec
 from msgspec import Meta, Struct
 
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Count, Positive
+from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS, Count, Positive
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.reference import MASK, mix
@@ -72,8 +72,8 @@ def replay(
             line.session_id if line.session_id is not None else tuple(line.hash_ids[:2]) or (number, None)
         )
         home = homes.setdefault(session, line.region or (rng.choice(regions) if spread else regions[0]))
-        reply_tokens = min(max(line.output_length, 1), MAX_CONTEXT_TOKENS - _BLOCK_TOKENS)
-        prompt_tokens = min(line.input_length, MAX_CONTEXT_TOKENS - reply_tokens)
+        reply_tokens = min(max(line.output_length, 1), DEFAULT_CONTEXT_TOKENS - _BLOCK_TOKENS)
+        prompt_tokens = min(line.input_length, DEFAULT_CONTEXT_TOKENS - reply_tokens)
         label = _UNNAMED_TENANT if line.tenant is None else str(line.tenant)
         arrival = Arrival(
             at_s=((line.timestamp - origin_ms) / 1000 + rng.random() * smear_s) / speedup,

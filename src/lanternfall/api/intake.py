@@ -8,11 +8,10 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from hashlib import blake2s, sha256
-from typing import Annotated, Any, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 from jinja2 import TemplateError
-from msgspec import Meta
 
 from lanternfall.api.dialects.base import Dialect, ReplyOptions
 from lanternfall.api.dialects.openai import (
@@ -26,11 +25,10 @@ from lanternfall.api.dialects.openai import (
 )
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http.request import HttpRequest
-from lanternfall.api.prompt.template import Moment, template_for, template_inputs
-from lanternfall.api.prompt.tokenizer import Tokenizer
-from lanternfall.api.resume.ids import IdSigner, ResumeToken
+from lanternfall.api.models import ApiModel, ModelDirectory
+from lanternfall.api.prompt.template import Moment, template_inputs
+from lanternfall.api.resume.ids import IdSigner, ResumeToken, model_tag_in
 from lanternfall.api.tenants.accounts import Account
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, MAX_TOKENIZED_TOKENS
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import RenderedPrompt, Request, Resume, deadline_margin_s
 from lanternfall.protocol.tokens import TOKEN_BYTES, PrefixHasher
@@ -44,6 +42,7 @@ DEFAULT_DEADLINE_MS = 600_000
 MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000
 _MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
 _USUAL_EXTRA_BYTES = 1024
+_ALWAYS_TOKENIZED_TOKENS = 512_000
 _VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
 
 
@@ -52,6 +51,7 @@ class ParsedRequest:
     """A request that has passed every check, and how its reply is wanted."""
 
     request: Request
+    model: ApiModel
     account: Account
     authorization: bytes  # The key may be revoked before the request is accepted.
     signed_id: RequestRef
@@ -93,43 +93,44 @@ class Preprocessor:
     def __init__(
         self,
         config: ClusterConfig,
-        tokenizer: Tokenizer,
+        models: ModelDirectory,
         id_signer: IdSigner,
         wall_s: Callable[[], float] = time.time,
-        window_tokens: Callable[[], int] = lambda: MAX_CONTEXT_TOKENS,
     ) -> None:
-        self._wall_s, self._window_tokens = wall_s, window_tokens
+        self._models = models
+        self._id_signer = id_signer
+        self._wall_s = wall_s
         self._has_real_engines = config.fleet.has_real_engines
-        self._adapters, self._parses_reasoning = config.fleet.adapters, config.fleet.engines_parse_reasoning
-        self._model, self._tokenizer, self._id_signer = config.fleet.default_model.name, tokenizer, id_signer
-        self._models = config.fleet.model_named
-        self._encoder = tokenizer.encoder
-        self._template = template_for(config.fleet, tokenizer.encoder)
         self._hasher = PrefixHasher(config.secret)
         self._pages = Pages()
-        self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
 
-    def to_render(self, http: HttpRequest, chat: bool | None) -> bytes | None:
-        """What a real engine must render, if the prompt is text. Refuses what an engine should never be sent.
+    def to_render(
+        self, http: HttpRequest, account: Account | None, chat: bool | None
+    ) -> tuple[ApiModel, bytes | None]:
+        """Returns the request's model, and what one of its engines must render if the prompt is text.
 
-        `chat` is `None` for `/tokenize`, which takes both kinds.
+        It refuses what an engine should never be sent. `chat` is `None` for `/tokenize`, which takes both kinds.
         """
         options = read_options(http.body, has_real_engines=True)
-        self._check_model(options)
+        model = self._model_for(http, options, account)
         if chat is not None:
             _refuse_other_routes_fields(options, chat)
         if chat or options.messages is not None:
             _messages(options), template_inputs(options)
         elif not isinstance(_one_prompt(options.prompt), str):
-            return None
+            return model, None
         body = body_to_render(options)
         # An engine would spend seconds on finding that out, on the one thread that renders everybody's prompts.
-        if len(body) > MAX_TOKENIZED_TOKENS:
-            tokens = self._encoder.encode(body.decode())
-            if len(tokens) > MAX_TOKENIZED_TOKENS * TOKEN_BYTES:
+        if len(body) > (most_tokens := self._most_to_tokenize(model)):
+            tokens = model.tokenizer.encoder.encode(body.decode())
+            if len(tokens) > most_tokens * TOKEN_BYTES:
                 field = "prompt" if options.messages is None else "messages"
                 raise invalid(field, "is far too long", "context_length_exceeded")
-        return body
+        return model, body
+
+    def _most_to_tokenize(self, model: ApiModel) -> int:
+        """Well beyond the window, so that `/tokenize` can tell a caller how much to cut."""
+        return max(2 * self._models.window_tokens(model), _ALWAYS_TOKENIZED_TOKENS)
 
     def time_left_s(self, http: HttpRequest, account: Account) -> float:
         """Until the request would be given up."""
@@ -141,10 +142,9 @@ class Preprocessor:
 
     def most_renderings(self, http: HttpRequest, account: Account) -> int:
         """A resume may have to be tried in other time zones."""
-        if not (resumed := self.resumed_id(http, account)):
+        if not ((resumed := self.resumed_id(http, account)) and (model := self._resumed_model(http))):
             return 1
-        template = self._template
-        return 1 + len(template.clocks_elsewhere(resumed.arrived_ms / 1000))
+        return 1 + len(model.template.clocks_elsewhere(resumed.arrived_ms / 1000))
 
     def parse(
         self,
@@ -154,8 +154,10 @@ class Preprocessor:
         read_elsewhere: Collection[str] = (),
         rendered: RenderedPrompt | None = None,
         *,
+        model: ApiModel | None = None,
         is_guess: bool = False,
     ) -> ParsedRequest:
+        """`model` is the one that `rendered` was made for, since an alias may have moved meanwhile."""
         chat = dialect.is_chat
         options = dialect.read_options(
             http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
@@ -165,30 +167,31 @@ class Preprocessor:
         # A template may print the date, and a resume after midnight must still get the same prompt.
         resumed = self.resumed_id(http, account)
         first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
-        tokens = rendered.tokens if rendered else self._tokenize(options, chat, first_arrived_s)
+        model = model or self._model_for(http, options, account)
+        tokens = rendered.tokens if rendered else _tokenize(model, options, chat, first_arrived_s)
         _refuse_other_routes_fields(options, chat)
         max_tokens = self._token_limit(
-            options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
+            model, options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
         )
         if rendered and rendered.max_tokens:
             max_tokens = min(max_tokens, rendered.max_tokens)
         ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
-        adapter = options.model if options.model and options.model in self._adapters else ""
-        model = self._models.get(options.model or "") or self._models[self._model]
-        root = self._hasher.root(account.cache_domain, options.cache_salt, adapter, model.salt)
+        root = self._hasher.root(account.cache_domain, options.cache_salt, model.adapter, model.spec.salt)
         hashes = self._hasher.chain(root, tokens)
         ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
         asked = passthrough = None
         if self._has_real_engines:
-            parses_reasoning = self._parses_reasoning or bool(rendered and rendered.parses_reasoning)
-            options.needs_relay |= self._tokenizer.leaves_text_to_engine(tokens)
+            parses_reasoning = model.spec.engines_parse_reasoning or bool(
+                rendered and rendered.parses_reasoning
+            )
+            options.needs_relay |= model.tokenizer.leaves_text_to_engine(tokens)
             passthrough = passthrough_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
             asked = sampling_for(options, max_tokens, "", passthrough)
         # Not the block hashes: they depend on the tenant's cache domain, which may change while a stream is open.
         facts = (
             chat,
             options.cache_salt,
-            (model.name, adapter) if model.salt else adapter,
+            (options.model or model.name, model.name, model.digest),
             sha256(tokens).digest(),
             ending,
             asked,
@@ -208,10 +211,10 @@ class Preprocessor:
             except ApiError:
                 if chat and not is_guess:
                     with suppress(ApiError):  # Our template may not take this chat.
-                        for guess in self._other_prompts(options, account, first_arrived_s, tokens, rendered):
+                        for guess in self._other_prompts(options, model, first_arrived_s, tokens, rendered):
                             with suppress(ApiError):
                                 return self.parse(
-                                    http, account, dialect, read_elsewhere, guess, is_guess=True
+                                    http, account, dialect, read_elsewhere, guess, model=model, is_guess=True
                                 )
                 raise
             if not options.stream and (resume_token.position or resume_token.end):
@@ -229,7 +232,7 @@ class Preprocessor:
                 resume_token.stem.plan.decode_pod,
                 spent_s,
             )
-            delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, account)
+            delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, model)
             if resume.matches(delivered):
                 resume = replace(resume, tokens=delivered)
         elif b"x-is-resume" in http.headers or options.delivered_text:
@@ -243,7 +246,7 @@ class Preprocessor:
             tokens=tokens,
             root=root,
             hashes=hashes,
-            max_tokens=min(max_tokens * options.n, MAX_CONTEXT_TOKENS - len(tokens) // TOKEN_BYTES),
+            max_tokens=min(max_tokens * options.n, model.spec.window_tokens - len(tokens) // TOKEN_BYTES),
             arrived_s=http.arrived_s,
             deadline_s=http.arrived_s + allowed_ms / 1000,
             ignore_eos=ignore_eos,
@@ -256,9 +259,9 @@ class Preprocessor:
             # such a client's first try, as the shipped one does. See journal/leaving-a-bad-scheduler.md.
             follows_hints=b"x-follows-hints" in http.headers,
             sampling=asked and sampling_for(options, max_tokens, signed_id.id, passthrough),
-            adapter=adapter,
-            model=model.name,
-            recovery=model.recovery,
+            adapter=model.adapter,
+            model=model.spec.name,
+            recovery=model.spec.recovery,
             identity=resume_token.stem.identity if resume_token else 0,
             may_resume=is_resumable,
             names_a_sample=options.has_seed,
@@ -269,7 +272,7 @@ class Preprocessor:
         reply_options = ReplyOptions(
             request_id=signed_id.id,
             created_s=signed_id.arrived_ms // 1000,
-            model=adapter or model.name,
+            model=model.name,
             streamed=options.stream,
             with_token_ids=options.return_token_ids,
             with_usage=with_usage,
@@ -280,6 +283,7 @@ class Preprocessor:
         )
         return ParsedRequest(
             request=request,
+            model=model,
             account=account,
             authorization=http.headers.get(b"authorization", b""),
             signed_id=signed_id,
@@ -303,7 +307,7 @@ class Preprocessor:
     def _other_prompts(
         self,
         options: RequestOptions,
-        account: Account,
+        model: ApiModel,
         arrived_s: float,
         tried: bytes,
         rendered: RenderedPrompt | None,
@@ -315,51 +319,59 @@ class Preprocessor:
         said = [rendered or RenderedPrompt(b"")]
         if self._has_real_engines and not rendered:
             said.append(RenderedPrompt(b"", parses_reasoning=True))
-        template = self._template
-        clocks: list[Moment] = [arrived_s, *template.clocks_elsewhere(arrived_s)]
+        clocks: list[Moment] = [arrived_s, *model.template.clocks_elsewhere(arrived_s)]
         for clock in clocks:
             is_tried = clock == arrived_s and not rendered
-            tokens = tried if is_tried else self._conversation(options, clock)
+            tokens = tried if is_tried else _conversation(model, options, clock)
             for each in said[is_tried:]:
                 yield msgspec.structs.replace(each, tokens=tokens)
 
-    def _delivered(self, header: bytes, options: RequestOptions, account: Account) -> bytes:
+    def _delivered(self, header: bytes, options: RequestOptions, model: ApiModel) -> bytes:
         """The tokens of the text that the client says it has. They only save time, so a bad header is no error."""
         if not (header or options.delivered_text):
             return b""
         try:
             packed = zlib.decompressobj().decompress(b64decode(header), _MAX_DELIVERED_TEXT_BYTES)
-            return self._encoder.encode(options.delivered_text or packed.decode())
+            return model.tokenizer.encoder.encode(options.delivered_text or packed.decode())
         except (ValueError, zlib.error):
             return b""
 
-    def preview(self, http: HttpRequest, rendered: RenderedPrompt | None = None) -> bytes:
+    def preview(
+        self,
+        http: HttpRequest,
+        account: Account | None = None,
+        rendered: RenderedPrompt | None = None,
+        model: ApiModel | None = None,
+    ) -> bytes:
         """The answer to `/tokenize`."""
         options = read_options(http.body, has_real_engines=self._has_real_engines)
         chat = options.messages is not None
-        packed = rendered.tokens if rendered else self._tokenize(options, chat, self._wall_s())
+        model = model or self._model_for(http, options, account)
+        packed = rendered.tokens if rendered else _tokenize(model, options, chat, self._wall_s())
         tokens = memoryview(packed).cast("I")
         if chat and options.prompt is not None:
             raise invalid("prompt", "cannot be given with `messages`", "unsupported_parameter")
-        if len(tokens) > MAX_TOKENIZED_TOKENS:
+        if len(tokens) > self._most_to_tokenize(model):
             raise invalid("messages" if chat else "prompt", "is far too long", "context_length_exceeded")
-        texts = [self._tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
-        sizes = {"count": len(tokens), "max_model_len": self._window_tokens()}
+        texts = [model.tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
+        sizes = {"count": len(tokens), "max_model_len": self._models.window_tokens(model)}
         return msgspec.json.encode({**sizes, "tokens": tokens.tolist(), "token_strs": texts})
 
-    def _token_limit(self, options: RequestOptions, prompt_tokens: int, chat: bool, is_resume: bool) -> int:
+    def _token_limit(
+        self, model: ApiModel, options: RequestOptions, prompt_tokens: int, chat: bool, is_resume: bool
+    ) -> int:
         """The same at every scheduler, whatever each has heard of the engines, because a resume depends on it."""
         field = "messages" if chat else "prompt"
         if not self._has_real_engines:
-            return _max_tokens(options, prompt_tokens, field)
+            return _max_tokens(options, prompt_tokens, field, model.spec.window_tokens)
         asked = options.max_completion_tokens or options.max_tokens
-        window_tokens = MAX_CONTEXT_TOKENS if is_resume else self._window_tokens()
+        window_tokens = model.spec.window_tokens if is_resume else self._models.window_tokens(model)
         _check_prompt_length(prompt_tokens, field, window_tokens)
         if asked and asked > window_tokens:
             problem = f"is above the model's context window of {window_tokens} tokens"
             raise invalid(_limit_field(options), problem, "context_length_exceeded")
         # As in vLLM, a smaller limit is allowed even if the window will end the reply first.
-        room = MAX_CONTEXT_TOKENS - prompt_tokens
+        room = model.spec.window_tokens - prompt_tokens
         return min(asked or (room if chat else _VLLM_COMPLETION_TOKENS), room)
 
     def resumed_id(self, http: HttpRequest, account: Account) -> RequestRef | None:
@@ -370,34 +382,37 @@ class Preprocessor:
             else None
         )
 
-    def _check_model(self, options: RequestOptions) -> None:
-        if options.model not in (None, *self._models, *self._adapters):
-            names = " or ".join((*self._models, *self._adapters))
-            raise ApiError(404, "model_not_found", f"`model` must be {names}.", "model")
+    def _model_for(self, http: HttpRequest, options: RequestOptions, account: Account | None) -> ApiModel:
+        return self._resumed_model(http) or self._models.for_request(options, account.name if account else "")
 
-    def _tokenize(self, options: RequestOptions, chat: bool, now: Moment) -> bytes:
-        self._check_model(options)
-        if chat:
-            return self._conversation(options, now)
-        return self._prompt(options.prompt, options.add_special_tokens is not False)
+    def _resumed_model(self, http: HttpRequest) -> ApiModel | None:
+        event_id = http.headers.get(b"last-event-id")
+        tag = model_tag_in(event_id) if event_id else None
+        return None if tag is None else self._models.for_resume(tag)
 
-    def _conversation(self, options: RequestOptions, now: Moment) -> bytes:
-        try:
-            return self._template.encode_chat(
-                _messages(options),
-                options.add_generation_prompt,
-                bool(options.add_special_tokens),
-                now,
-                template_inputs(options),
-            )
-        except TemplateError as error:
-            raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None
 
-    def _prompt(self, prompt: Any, add_special_tokens: bool) -> bytes:
-        prompt = _one_prompt(prompt)
-        if isinstance(prompt, str):
-            return self._encoder.encode(prompt, add_special_tokens=add_special_tokens)
-        return array("I", convert(prompt, self._token_ids, "prompt")).tobytes()
+def _tokenize(model: ApiModel, options: RequestOptions, chat: bool, now: Moment) -> bytes:
+    if chat:
+        return _conversation(model, options, now)
+    prompt = _one_prompt(options.prompt)
+    if isinstance(prompt, str):
+        return model.tokenizer.encoder.encode(
+            prompt, add_special_tokens=options.add_special_tokens is not False
+        )
+    return array("I", convert(prompt, model.token_ids, "prompt")).tobytes()
+
+
+def _conversation(model: ApiModel, options: RequestOptions, now: Moment) -> bytes:
+    try:
+        return model.template.encode_chat(
+            _messages(options),
+            options.add_generation_prompt,
+            bool(options.add_special_tokens),
+            now,
+            template_inputs(options),
+        )
+    except TemplateError as error:
+        raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None
 
 
 def _messages(options: RequestOptions) -> list[ChatMessage]:
@@ -463,12 +478,12 @@ def _refuse_other_routes_fields(options: RequestOptions, chat: bool) -> None:
             raise invalid(field, f"belongs to {route}, and would do nothing here", "unsupported_parameter")
 
 
-def _max_tokens(options: RequestOptions, prompt_tokens: int, prompt_field: str) -> int:
-    _check_prompt_length(prompt_tokens, prompt_field, MAX_CONTEXT_TOKENS)
-    room = MAX_CONTEXT_TOKENS - prompt_tokens
+def _max_tokens(options: RequestOptions, prompt_tokens: int, prompt_field: str, window_tokens: int) -> int:
+    _check_prompt_length(prompt_tokens, prompt_field, window_tokens)
+    room = window_tokens - prompt_tokens
     limit = options.max_completion_tokens or options.max_tokens or room
     if limit > room:
-        problem = f"is too large for this `{prompt_field}`: {_window_rule(prompt_tokens, MAX_CONTEXT_TOKENS)}"
+        problem = f"is too large for this `{prompt_field}`: {_window_rule(prompt_tokens, window_tokens)}"
         raise invalid(_limit_field(options), problem, "context_length_exceeded")
     return limit
 

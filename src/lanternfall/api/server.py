@@ -15,7 +15,7 @@ from enum import Enum, auto
 from functools import partial
 from ssl import SSLContext
 from typing import TYPE_CHECKING, Any, NamedTuple
-from urllib.parse import unquote_to_bytes
+from urllib.parse import unquote
 
 import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
@@ -30,10 +30,10 @@ from lanternfall.api.http.listener import Listener
 from lanternfall.api.http.request import HttpRequest, LastCall, Routed
 from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.liveness import LATE_SWEEP_S, EarlyHeartbeats, LoopSaturation, asks_for_heartbeats
+from lanternfall.api.models import ModelDirectory, load_offering
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.observe.stats import StatsQuery, stats
 from lanternfall.api.observe.tracing import Tracer, collector_from
-from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.prompt.workers import EngineRendering, TaskPool, weigh_body
 from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
 from lanternfall.api.reply.stream import ReplyServices
@@ -43,7 +43,8 @@ from lanternfall.api.tenants.accounts import BAD_KEY, Account, Keyring
 from lanternfall.api.tenants.quotas import Quotas
 from lanternfall.api.tenants.token_limits import TokenLimits
 from lanternfall.api.usage import read_query, usage_body
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.catalog import catalog_of
+from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.records.service import Records
 from lanternfall.runtime.process import allow_many_files
@@ -62,6 +63,7 @@ _DIALECTS = (CHAT, COMPLETIONS)
 _HEAVY_SHARE = 0.2  # Of the CPU time that the event loop gets.
 _LAST_CALL_S = 0.4  # Before the deadline, for the ending to arrive in.
 _REUSE_METRICS_S = 1.0
+_MODEL_PATH = b"/v1/models/"
 _OTHER_APIS = (b"/v1/responses", b"/v1/messages")
 
 
@@ -85,29 +87,21 @@ class ApiServer:
     """Serves OpenAI's API, the probes and the operator's routes for one `Scheduler`."""
 
     def __init__(self, scheduler: "Scheduler", records: Records) -> None:
-        """Takes a second or two, to load the tokenizer."""
+        """Takes a second or two, to load each tokenizer."""
         config, fleet = scheduler.config, scheduler.config.fleet
-        tokenizer = load_tokenizer(fleet.tokenizer)
-        tokenizer.warm(fleet)  # Otherwise the first request would, out of its deadline and on the event loop.
+        self._models = ModelDirectory(fleet, scheduler.engine_window_tokens)
         self._id_signer = IdSigner(config.secret, config.model_digest)
         quotas = self.quotas = Quotas(_connection_limit())
         self._keyring = Keyring(scheduler.tenants, quotas)
-        self._metrics = Metrics(fleet.model)
+        self._metrics = Metrics(list(fleet.model_named))
         self._operator = f"Bearer {key_for('operator', config.secret)}".encode()
         self._scheduler, self._has_pods = scheduler, scheduler.has_pods
         self._records = records
         self._clock = records.clock
-        self._window_tokens = (
-            scheduler.pool.cluster_state.window_tokens
-            if fleet.has_real_engines
-            else lambda: MAX_CONTEXT_TOKENS
-        )
-        self._preprocessor = Preprocessor(
-            config, tokenizer, self._id_signer, self._clock.now_s, self._window_tokens
-        )
-        self._tracer = Tracer(scheduler.io.me, fleet.model, self._metrics, collector_from())
+        self._preprocessor = Preprocessor(config, self._models, self._id_signer, self._clock.now_s)
+        self._tracer = Tracer(scheduler.io.me, self._metrics, collector_from())
         self.kept = CompletedReplies(scheduler)
-        services = ReplyServices(scheduler, tokenizer, self._id_signer, records, self.kept)
+        services = ReplyServices(scheduler, self._id_signer, records, self.kept)
         self.streams = scheduler.api_server = OutputProcessor(
             scheduler, services, self._metrics, self._tracer, TokenLimits(scheduler.token_buckets)
         )
@@ -133,17 +127,10 @@ class ApiServer:
             else None
         )
         self._rendered_metrics, self._rendered_s = b"", float("-inf")
-        self._model = {
-            "id": fleet.model,
-            "object": "model",
-            "created": int(time.time()),
-            "owned_by": "lanternfall",
-        }
-        self._adapters = fleet.adapters
         self._routes = {
             **{each.path: Route(b"POST", Access.TENANT, partial(self._complete, each)) for each in _DIALECTS},
             b"/v1/models": Route(b"GET", Access.TENANT, self._list_models),
-            b"/v1/models/" + fleet.model.encode(): Route(b"GET", Access.TENANT, self._show_model),
+            _MODEL_PATH: Route(b"GET", Access.TENANT, self._show_model),
             outcomes.PATH: Route(b"GET", Access.TENANT_OR_OPERATOR, outcome_route.serve),
             b"/v1/usage": Route(b"GET", Access.TENANT_OR_OPERATOR, self._show_usage),
             b"/tokenize": Route(b"POST", Access.ANYONE, self._tokenize),
@@ -151,8 +138,6 @@ class ApiServer:
             b"/live": Route(b"GET", Access.PROBE, self._live),
             b"/metrics": Route(b"GET", Access.PROBE, self._show_metrics),
         }
-        for adapter in fleet.adapters:
-            self._routes[b"/v1/models/" + adapter.encode()] = Route(b"GET", Access.TENANT, self._show_model)
         self.offer(
             "glance", partial(stats, scheduler, self._metrics, self.streams.recent, self._keyring), StatsQuery
         )
@@ -177,6 +162,13 @@ class ApiServer:
                 answer(connection, result)
 
         self._routes[f"/admin/{name}".encode()] = Route(b"POST", Access.OPERATOR, serve)
+
+    async def offer_models_of(self, fleet: Fleet) -> None:
+        """The caller must give the core the same fleet before it yields, since requests can now name new models."""
+        if catalog_of(fleet) != catalog_of(self._scheduler.config.fleet):
+            self._scheduler.tenants.set_fleet(fleet)  # A revoked key must not wait for a tokenizer.
+            self._models.offer(await asyncio.to_thread(load_offering, fleet))
+            self._metrics.add_models(fleet.model_named)
 
     def _on_tenants_changed(self, names: Collection[str]) -> None:
         """Keys are checked for each request, so only those that wait at admission need another look."""
@@ -269,9 +261,9 @@ class ApiServer:
         """Decides all that the headers can, so that no body is kept for a request that must be refused."""
         path, _, http.query = http.target.partition(b"?")
         http.target = path
-        if path.startswith(b"/v1/models/"):  # SDKs escape the slash in a model's name.
-            path = http.target = unquote_to_bytes(path)
-        route = self._routes.get(outcomes.PATH if path.startswith(outcomes.PATH) else path)
+        if not (route := self._routes.get(path)):
+            prefixes = [prefix for prefix in (outcomes.PATH, _MODEL_PATH) if path.startswith(prefix)]
+            route = self._routes[prefixes[0]] if prefixes else None
         authorization = http.headers.get(b"authorization", b"")
         account = self._keyring.find(authorization)
         is_operator = not account and hmac.compare_digest(authorization, self._operator)
@@ -370,17 +362,11 @@ class ApiServer:
             raise replace(errors.SATURATED)
 
     def _list_models(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
-        cards = [self._model_card(name) for name in ("", *self._adapters)]
-        connection.respond(200, msgspec.json.encode({"object": "list", "data": cards}))
+        connection.respond(200, msgspec.json.encode({"object": "list", "data": self._models.cards()}))
 
     def _show_model(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
-        connection.respond(
-            200, msgspec.json.encode(self._model_card(http.target.removeprefix(b"/v1/models/").decode()))
-        )
-
-    def _model_card(self, name: str) -> dict[str, object]:
-        adapter = {"id": name, "parent": self._model["id"]} if name in self._adapters else {}
-        return self._model | adapter | {"max_model_len": self._window_tokens()}
+        name = unquote(http.target.removeprefix(_MODEL_PATH))  # SDKs escape the slash in a model's name.
+        connection.respond(200, msgspec.json.encode(self._models.card(name)))
 
     def _tokenize(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         if account:
@@ -390,7 +376,7 @@ class ApiServer:
             ask = partial(self._rendering.preview, connection, http, account)
             self._task_pool.finish(connection, len(http.body), ask, respond)
         else:
-            preview = partial(self._preprocessor.preview, http)
+            preview = partial(self._preprocessor.preview, http, account)
             self._task_pool.read(connection, len(http.body), preview, respond)
 
     def _health(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:

@@ -242,7 +242,7 @@ async def _run_scheduler(
     scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
     records = live_records(scheduler, runtime.connection, site.disk)
     server = ApiServer(scheduler, records)
-    settings = _follow_settings(setup, runtime, scheduler, None, stopping)
+    settings = _follow_settings(setup, runtime, scheduler, server.offer_models_of, stopping)
     _offer_operations(server, settings, stopping)
     tenants = follower_for(setup, scheduler, runtime.connection)
     TenantService(scheduler, scheduler.tenants, tenants).offer_on(server.offer)

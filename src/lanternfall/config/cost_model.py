@@ -21,8 +21,9 @@ _Bandwidth = Annotated[float, Meta(ge=1, le=1e18)]
 _Cost = Annotated[float, Meta(ge=0, le=1e6)]
 _PositiveCost = Annotated[float, Meta(ge=1e-9, le=1e6)]
 
-MAX_CONTEXT_TOKENS = 128_000
-MAX_TOKENIZED_TOKENS = 4 * MAX_CONTEXT_TOKENS  # Enough for `/tokenize` to tell a caller how much to cut.
+DEFAULT_CONTEXT_TOKENS = 128_000  # The context window of a simulated model that declares none.
+MAX_CONTEXT_TOKENS = 2**20  # The largest context window of any model.
+MAX_TOKENIZED_TOKENS = 2 * MAX_CONTEXT_TOKENS  # Enough for `/tokenize` to tell a caller how much to cut.
 
 
 class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

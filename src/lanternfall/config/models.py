@@ -6,7 +6,13 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, field
 
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, NotNegative, Positive, Profile
+from lanternfall.config.cost_model import (
+    DEFAULT_CONTEXT_TOKENS,
+    MAX_CONTEXT_TOKENS,
+    NotNegative,
+    Positive,
+    Profile,
+)
 from lanternfall.config.fields import Sha256, Size
 
 DEFAULT_MODEL = "lanternfall"
@@ -73,6 +79,12 @@ class ModelSpec(Model, frozen=True, kw_only=True):
     profile: Profile = field(name="cost_profile")
     recovery: Recovery
     salt: int  # The reference state of an empty context, which makes each simulated model's replies its own.
+
+    @property
+    def window_tokens(self) -> int:
+        """The most tokens in a prompt and its reply. Real engines may report a smaller window."""
+        is_simulated = self.recovery is Recovery.CONTINUE
+        return self.max_context_tokens or (DEFAULT_CONTEXT_TOKENS if is_simulated else MAX_CONTEXT_TOKENS)
 
 
 def salt_of(name: str, first_model: str) -> int:

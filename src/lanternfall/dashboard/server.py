@@ -32,7 +32,7 @@ from lanternfall.cluster.admin import AdminServer, json_response
 from lanternfall.cluster.local.layout import DASHBOARD_NODE, LOOPBACK, FreePorts, Setup
 from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.cluster.manifest import MANIFEST_FILE, StoreAccess, fetch
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
 from lanternfall.dashboard.poller import NoAnswer, Poller, Where, open_poller
 from lanternfall.dashboard.snapshot import ClusterSnapshot
@@ -64,7 +64,7 @@ class ChatTurn(Struct, frozen=True):
 class ChatRequest(Struct, frozen=True):
     messages: list[ChatTurn]
     region: str | None = None  # Where the user is.
-    max_tokens: Annotated[int, Meta(ge=1, le=MAX_CONTEXT_TOKENS)] = 256
+    max_tokens: Annotated[int, Meta(ge=1, le=DEFAULT_CONTEXT_TOKENS)] = 256
     ignore_eos: bool = False
 
 

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanternfall.native import compiled
-from lanternfall.native.mixing import POSITION_STEP, POSITION_WORDS, mix_words
+from lanternfall.native.mixing import POSITION_STEP, mix_words, position_words
 
 Table = NDArray[np.int64]  # One row for each slot, with these columns. An owner of 0 marks a free slot.
 ATTEMPT, OWNER, CONTEXT, MADE, LAST, ENDING, NATURAL, STEP, ROOM, STATE = range(COLUMNS := 10)
@@ -71,7 +71,7 @@ def _generate(
     """Fills in the tokens. Where a reply stops naturally it cuts the count short, and says so."""
     natural, size = moved[:, NATURAL] != 0, np.array(len(alphabet), np.uint64)
     any_natural, stopped = natural.any(), np.zeros(len(moved), np.bool_)
-    state, position = moved[:, STATE].view(np.uint64), POSITION_WORDS[moved[:, CONTEXT]]
+    state, position = moved[:, STATE].view(np.uint64), position_words(moved[:, CONTEXT])
     for column in range(int(counts.max())):
         draw, live = mix_words(state), counts > column
         tokens = alphabet.take((draw - draw // size * size).view(np.int64))

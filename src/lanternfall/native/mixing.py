@@ -4,6 +4,7 @@ See `protocol.reference` and `engine.simulated.kv_chunks`. All arithmetic is mod
 """
 
 import struct
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,7 +15,6 @@ Words = NDArray[np.uint64]
 
 MASK = 2**64 - 1
 POSITION_STEP = 0x9E3779B97F4A7C15
-POSITION_WORDS: Words = np.arange(1, 2**17 + 1, dtype=np.uint64) * np.uint64(POSITION_STEP)
 BLOCK_TOKENS = 128
 LAYER_GROUPS = 4  # A block travels whole, or in this many parts.
 
@@ -27,6 +27,11 @@ def mix(x: int) -> int:
     x = (x ^ x >> 30) * _FIRST_FACTOR & MASK
     x = (x ^ x >> 27) * _SECOND_FACTOR & MASK
     return x ^ x >> 31
+
+
+def position_words(positions: NDArray[np.integer[Any]]) -> Words:
+    """What is added to the token at each of those positions, before it is mixed."""
+    return (positions + 1).astype(np.uint64) * np.uint64(POSITION_STEP)
 
 
 def mix_words(words: Words) -> Words:
@@ -44,7 +49,6 @@ _ROW = struct.Struct(f"<{1 + LAYER_GROUPS}Q")
 _SOME = [mix(group) | 1 for group in range(1, LAYER_GROUPS)]
 _WEIGHTS = np.array([0, *_SOME, 1 - sum(_SOME) & MASK], np.uint64)  # They add up to 1.
 _ADD_SHARES = np.array([0] + [1] * LAYER_GROUPS, np.uint64)
-_BLOCK_STARTS = np.arange(0, 2**17 + BLOCK_TOKENS, BLOCK_TOKENS)
 
 
 @compiled
@@ -63,7 +67,7 @@ def compute(tokens: bytes, position: int, earlier: bytes) -> bytes:
     before, *shares = _ROW.unpack(earlier[-_ROW.size :] or bytes(_ROW.size))
     parts = _terms(tokens, position)
     filled = position % BLOCK_TOKENS
-    starts = _BLOCK_STARTS[: (filled + len(parts) - 1) // BLOCK_TOKENS + 1]
+    starts = np.arange(0, filled + len(parts), BLOCK_TOKENS)
     if filled:
         starts = starts - filled
         starts[0] = 0
@@ -97,7 +101,7 @@ def write_steps(
 ) -> None:
     """For each count, that many leading replies write a token at their cursors in `out`, and move on.
 
-    `words` are the `POSITION_WORDS` of their next tokens.
+    `words` are the `position_words` of their next tokens.
     """
     size = np.array(len(alphabet), np.uint64)
     for count in counts:
@@ -112,5 +116,5 @@ def write_steps(
 
 def _terms(tokens: bytes, position: int) -> Words:
     return mix_words(
-        POSITION_WORDS[position : position + len(tokens) // 4] + np.frombuffer(tokens, np.uint32)
+        position_words(np.arange(position, position + len(tokens) // 4)) + np.frombuffer(tokens, np.uint32)
     )

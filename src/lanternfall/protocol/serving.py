@@ -303,6 +303,7 @@ class Render(Message, tag="Render"):
     id: Id
     body: bytes
     is_for_chat_route: bool  # If not, it is a completion or a call to `/tokenize`.
+    model: str = DEFAULT_MODEL  # A pod that runs another does not answer.
 
 
 class Rendered(Message, tag="Rendered"):

@@ -17,6 +17,7 @@ from lanternfall.scheduler.admission.flex import FlexQueue
 from lanternfall.scheduler.admission.policy import Admission
 from lanternfall.scheduler.admission.shares import Fairness
 from lanternfall.scheduler.admission.shedding import LoadShedder
+from lanternfall.scheduler.admission.unserved import UnservedQueue
 from lanternfall.scheduler.admission.waiting import WaitingRoom
 from lanternfall.scheduler.counters import LoopLag, SchedulerCounters
 from lanternfall.scheduler.routing.plan import Planner
@@ -64,6 +65,7 @@ class Pool:
         self.planner = planner
         self.cluster_state = state = planner.cluster_state
         self.availability = Availability(node.io, state)
+        self.unserved = UnservedQueue(node.io, self.availability)
         self.reachability = shared.reachability
         self.replica_holders = self.replica_holders_kind(state, node.io)
         tenants = shared.admission.tenants

@@ -7,6 +7,7 @@ This module only builds the parts, and gives each its messages and timers. The p
 from collections.abc import Callable
 from random import Random
 
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
@@ -101,6 +102,7 @@ class Scheduler(Node):
         self.lifecycle = Lifecycle(io, self.sequencer)
         self.admission = self.admission_kind(self, self.sequencer, self.tenants, self.token_buckets)
         self.pools: dict[str, Pool] = {}
+        self._dropped: dict[str, ModelSpec] = {}
         self._shared = shared = Shared(
             self,
             self.sequencer,
@@ -178,12 +180,22 @@ class Scheduler(Node):
         self.partitions.isolations[model.name] = Isolation(self, self.sequencer, self.fleet_state, pool)
         return pool
 
+    def _pool_of(self, model: str) -> Pool:
+        """A resume may come for a model that was removed, and whose pool has been dropped."""
+        return self.pools.get(model) or self.add_pool(self._dropped[model])
+
+    def engine_window_tokens(self, model: str) -> int:
+        """The smallest context window that the model's engines report. Other threads may call this."""
+        pool = self.pools.get(model)
+        return pool.cluster_state.window_tokens() if pool else MAX_CONTEXT_TOKENS
+
     def _drop_unused_pools(self) -> None:
         """Forgets each model that was removed from the fleet, once it has neither pods nor streams."""
         for name in sorted(self.pools.keys() - self.config.fleet.model_named.keys()):
             pool = self.pools[name]
             streams = self.sequencer.by_request.values()
             if not (pool.cluster_state.pods or any(stream.pool is pool for stream in streams)):
+                self._dropped[name] = pool.model
                 del self.pools[name], self.fleet_state.of_model[name], self.partitions.isolations[name]
 
     def reconfigure(self, fleet: Fleet) -> None:
@@ -214,7 +226,7 @@ class Scheduler(Node):
 
     def submit(self, request: Request) -> None:
         fleet = self.config.fleet
-        pool = self.pools[request.model] if request.model else self.pool
+        pool = self._pool_of(request.model) if request.model else self.pool
         objectives = self.tenants.objectives_of(request.tenant)
         limit_s = request.arrived_s + objectives.ttft_s(pool.profile, len(request.tokens) // TOKEN_BYTES)
         stream = Stream(

@@ -247,10 +247,10 @@ async def test_the_engines_window_is_known_before_any_engine_is_called(rig):
 
     assert await refusal_of(completion(prompt=long)) == (400, "context_length_exceeded", "prompt")
     assert await refusal_of(completion(WINDOW_TOKENS + 1)) == (400, "context_length_exceeded", "max_tokens")
-    # As if it had not heard from the pods yet.
-    site.api_server._preprocessor._window_tokens = lambda: 128_000
-    assert await refusal_of(completion(prompt=long)) == (400, "context_length_exceeded", "prompt")
     models = await site.http.get(f"{site.url}/v1/models", headers={"Authorization": "Bearer ada"})
+    # As if it had not heard from the pods yet.
+    site.api_server._models._engine_window_tokens = lambda model: 128_000
+    assert await refusal_of(completion(prompt=long)) == (400, "context_length_exceeded", "prompt")
     assert (models.json()["data"][0]["max_model_len"], rig.calls) == (WINDOW_TOKENS, [])
     to_the_brim = await site.run(completion(prompt=long[3:]))
     assert (len(to_the_brim.tokens), to_the_brim.ending) == (3, "length")

@@ -132,7 +132,12 @@ async def test_what_is_not_served_is_refused_in_plain_words_and_never_reaches_an
         ("chat/completions", {"echo": True}, 400, "`echo` is not supported"),
         ("chat/completions", {"prompt_logprobs": 0}, 400, "`prompt_logprobs` is not supported"),
         ("completions", {"use_beam_search": True, "n": 2}, 400, "`use_beam_search` is not supported"),
-        ("chat/completions", {"model": "another"}, 404, "must be lanternfall. A fleet serves one base model"),
+        (
+            "chat/completions",
+            {"model": "another"},
+            404,
+            "must be lanternfall. A fleet serves must be lanternfall",
+        ),
         ("chat/completions", {"messages": [{"role": "user", "content": [PICTURE]}]}, 400, "images, audio"),
         ("responses", {"input": "Hello"}, 404, "The Responses and Messages APIs are not served"),
         ("messages", {}, 404, "The Responses and Messages APIs are not served"),

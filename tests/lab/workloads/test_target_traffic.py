@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.reference import reply
 from lanternfall_lab.emulation.events import Partition
@@ -100,7 +100,7 @@ def test_only_the_start_of_a_long_reply_stays_in_the_conversation(workload):
     arrivals = prepare(options(workload, load=0.01, seconds=3000)).arrivals(Shard())
     for call in filter(None, composer.calls(islice(arrivals, 500))):
         arrival, prompt = call.arrival, composer.prompt(call)
-        assert call.prompt_tokens + len(call.reply) <= MAX_CONTEXT_TOKENS
+        assert call.prompt_tokens + len(call.reply) <= DEFAULT_CONTEXT_TOKENS
         assert arrival.deadline_s > 60 + 0.05 * len(call.reply)
         if earlier := said.pop(arrival.conversation, None):
             assert prompt.startswith(earlier) and composer.prompt_again(call) == prompt

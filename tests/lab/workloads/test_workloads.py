@@ -4,7 +4,7 @@ from itertools import islice, pairwise
 import numpy as np
 import pytest
 
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.reference import reply
 from lanternfall_lab.options import Options, prepare
@@ -70,7 +70,7 @@ def test_every_workload_expects_the_reference_reply(workload):
     assert len(arrivals) > 20 and all(a.at_s <= b.at_s for a, b in pairwise(arrivals))
     for call in filter(None, composer.calls(arrivals)):
         prompt = np.frombuffer(composer.prompt(call), np.uint32)
-        assert call.prompt_tokens == len(prompt) <= MAX_CONTEXT_TOKENS - call.max_tokens
+        assert call.prompt_tokens == len(prompt) <= DEFAULT_CONTEXT_TOKENS - call.max_tokens
         assert composer.prompt_again(call) == prompt.tobytes()
         expected = reply(prompt, STAND_IN.alphabet, call.max_tokens, sim_output_tokens=len(call.reply))
         assert (call.reply.tolist(), call.finish_reason) == expected

@@ -5,9 +5,10 @@ and look up labels at each use, which a single thread does not need and which wa
 """
 
 from bisect import bisect_left
-from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
+from operator import add
 from typing import Any, get_args
 
 from prometheus_client import REGISTRY, generate_latest
@@ -21,14 +22,16 @@ _SECONDS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 20.0,
 _TOKEN_SECONDS = (0.005, 0.01, 0.015, 0.02, 0.025, 0.03, 0.035, 0.04, 0.045, 0.05, 0.055, 0.06, 0.075, 0.1)
 _TOKEN_SECONDS_BEYOND = (0.15, 0.25, 0.5, 1.0, 2.5, 10.0)
 
-# Each table gives an attribute of `Metrics`, its series' name, and what it means.
-_COUNTERS = (
+# Each table gives an attribute of `ModelMetrics` or of `Metrics`, its series' name, and what it means.
+_MODEL_COUNTERS = (
     ("prompt_tokens", "vllm:prompt_tokens", "Prompt tokens of accepted requests"),
     ("cache_queries", "vllm:prefix_cache_queries", "Prompt tokens of requests whose hit is known"),
     ("cache_hits", "vllm:prefix_cache_hits", "Prompt tokens found in the prefix cache"),
     ("host_queries", "lanternfall_host_cache_queries", "Prompt tokens of requests whose hit's tier is known"),
     ("host_hits", "lanternfall_host_cache_hits", "Prompt tokens that pods loaded from host memory"),
     ("generation_tokens", "vllm:generation_tokens", "Tokens delivered by pods"),
+)
+_COUNTERS = (
     ("deliveries", "lanternfall_deliveries", "Batches of tokens handed to a stream"),
     ("resumes", "lanternfall_resumes", "Streams resumed here"),
     (
@@ -41,9 +44,11 @@ _COUNTERS = (
     ("lost_traces", "lanternfall_traces_lost", "Traces in an export that failed"),
     ("skipped_traces", "lanternfall_traces_skipped", "Sampled traces dropped by the rate limit"),
 )
-_GAUGES = (
+_MODEL_GAUGES = (
     ("running", "vllm:num_requests_running", "Accepted requests that have not ended"),
     ("waiting", "vllm:num_requests_waiting", "Requests that wait for admission"),
+)
+_GAUGES = (
     ("connections", "lanternfall_http_connections", "Open client connections"),
     ("wal_bytes", "lanternfall_request_log_wal_bytes", "Bytes in its recorder that are not yet in the store"),
     (
@@ -63,6 +68,16 @@ _HISTOGRAMS = (
     ("token_s", "gen_ai_server_time_per_output_token_seconds", "Each reply's mean TPOT"),
     ("whole_s", "gen_ai_server_request_duration_seconds", "Time from arrival to completion"),
 )
+_LABELLED_COUNTERS = (
+    ("completed", "vllm:request_success", "Completed requests", "finished_reason"),
+    (
+        "unfinished",
+        "lanternfall_unfinished",
+        "Accepted requests that failed or were cancelled",
+        "finished_reason",
+    ),
+    ("transports", "lanternfall_plans", "Accepted requests, by KV transport", "transport"),
+)
 
 
 class Durations:
@@ -74,90 +89,127 @@ class Durations:
         self.total_s += seconds
         self._counts[bisect_left(self._bounds_s, seconds)] += 1
 
+    def __iadd__(self, other: "Durations") -> "Durations":
+        self.total_s += other.total_s
+        self._counts = list(map(add, self._counts, other._counts))
+        return self
+
     def buckets(self) -> dict[str, float]:
         """How many took no longer than each bound."""
         return dict(zip((*map(str, self._bounds_s), "+Inf"), accumulate(self._counts), strict=True))
 
 
+class ModelMetrics:
+    """The figures of one model's requests, those for its adapters included."""
+
+    def __init__(self) -> None:
+        self.prompt_tokens = self.generation_tokens = 0
+        self.cache_queries = self.cache_hits = self.host_queries = self.host_hits = 0
+        self.running = self.waiting = 0
+        self.queue_s, self.first_token_s, self.whole_s = (Durations() for _ in range(3))
+        self.token_s = Durations(_TOKEN_SECONDS + _TOKEN_SECONDS_BEYOND)
+        # An alert on an increase cannot see the first one unless the series began at 0.
+        self.transports = Counter[str](dict.fromkeys(get_args(Transport), 0))
+        self.completed = Counter(stop=0, length=0)
+        self.unfinished = Counter(deadline_exceeded=0, resume_mismatch=0, engine_error=0, internal_error=0)
+
+    def count_ending(self, completed: bool, reason: str) -> None:
+        (self.completed if completed else self.unfinished)[reason] += 1
+
+
 class Metrics(Collector):
     # Set by whoever owns the thing measured.
-    running: Callable[[], int]
-    waiting: Callable[[], int]
+    count_open_streams: Callable[[], None]  # Brings each model's gauges and tokens up to date.
     connections: Callable[[], int]
     wal_bytes: Callable[[], int]
     unlogged_records: Callable[[], int]
     store_writable: Callable[[], bool]
     lost_facts: Callable[[], int]
 
-    def __init__(self, model: str) -> None:
-        self.prompt_tokens = self.cache_hits = self.generation_tokens = self.deliveries = self.resumes = 0
-        self.cache_queries = self.host_queries = self.host_hits = 0
-        self.dropped_lines = 0
+    def __init__(self, models: Sequence[str]) -> None:
+        self.deliveries = self.resumes = self.dropped_lines = 0
         self.exported_traces = self.lost_traces = self.skipped_traces = 0
-        self.queue_s, self.first_token_s, self.whole_s = (Durations() for _ in range(3))
-        self.token_s = Durations(_TOKEN_SECONDS + _TOKEN_SECONDS_BEYOND)
-        self.transports = defaultdict[str, int](int, dict.fromkeys(get_args(Transport), 0))
-        self._model = model
-        # An alert on an increase cannot see the first one unless the series began at 0.
-        self._completed = defaultdict(int, stop=0, length=0)
-        self._unfinished = defaultdict(
-            int, deadline_exceeded=0, resume_mismatch=0, engine_error=0, internal_error=0
-        )
-        self._responses = defaultdict(int, dict.fromkeys((200, 429, 500, 503), 0))
+        self.of_model: dict[
+            str, ModelMetrics
+        ] = {}  # A model that is removed stays, since counters cannot fall.
+        self.add_models(models)
+        self._label = models[0]  # The `model_name` of the series that are about the whole server.
+        self._responses = Counter(dict.fromkeys((200, 429, 500, 503), 0))
+
+    def add_models(self, names: Iterable[str]) -> None:
+        self.of_model |= {name: ModelMetrics() for name in names if name not in self.of_model}
+
+    def of_all_models(self) -> ModelMetrics:
+        total = ModelMetrics()
+        for model in self.of_model.values():
+            for name, figure in vars(model).items():
+                if isinstance(figure, Counter):
+                    vars(total)[name].update(figure)  # Adding would drop the zeros.
+                else:
+                    vars(total)[name] += figure
+        return total
 
     @property
     def dropped_records(self) -> int:
         return self.lost_facts()
 
-    def count_ending(self, completed: bool, reason: str) -> None:
-        (self._completed if completed else self._unfinished)[reason] += 1
-
     def count_response(self, status: int) -> None:
         self._responses[status] += 1
-
-    def endings(self) -> tuple[int, int]:
-        """How many accepted requests have completed, and how many have not."""
-        return sum(self._completed.values()), sum(self._unfinished.values())
 
     def render(self) -> bytes:
         return generate_latest(REGISTRY) + generate_latest(self)
 
     def collect(self) -> Iterator[Metric]:
-        model = [self._model]
+        self.count_open_streams()
+        models = self.of_model.items()
+        for attribute, name, meaning in _MODEL_COUNTERS:
+            yield _family(
+                CounterMetricFamily,
+                name,
+                meaning,
+                {model: getattr(each, attribute) for model, each in models},
+            )
         for attribute, name, meaning in _COUNTERS:
-            count = CounterMetricFamily(name, meaning, labels=["model_name"])
-            count.add_metric(model, getattr(self, attribute))
-            yield count
+            yield _family(CounterMetricFamily, name, meaning, {self._label: getattr(self, attribute)})
+        for attribute, name, meaning in _MODEL_GAUGES:
+            yield _family(
+                GaugeMetricFamily, name, meaning, {model: getattr(each, attribute) for model, each in models}
+            )
         for attribute, name, meaning in _GAUGES:
-            gauge = GaugeMetricFamily(name, meaning, labels=["model_name"])
-            gauge.add_metric(model, getattr(self, attribute)())
-            yield gauge
+            yield _family(GaugeMetricFamily, name, meaning, {self._label: getattr(self, attribute)()})
         for attribute, name, meaning in _HISTOGRAMS:
             label = "gen_ai_request_model" if name.startswith("gen_ai") else "model_name"
-            histogram, durations = (
-                HistogramMetricFamily(name, meaning, labels=[label]),
-                getattr(self, attribute),
-            )
-            histogram.add_metric(model, list(durations.buckets().items()), durations.total_s)
+            histogram = HistogramMetricFamily(name, meaning, labels=[label])
+            for model, each in models:
+                durations = getattr(each, attribute)
+                histogram.add_metric([model], list(durations.buckets().items()), durations.total_s)
             yield histogram
-        yield self._labelled_counter(
-            "vllm:request_success", "Completed requests", "finished_reason", self._completed
-        )
-        yield self._labelled_counter(
-            "lanternfall_unfinished",
-            "Accepted requests that failed or were cancelled",
-            "finished_reason",
-            self._unfinished,
-        )
-        yield self._labelled_counter(
-            "lanternfall_http_responses", "HTTP responses", "status", self._responses
-        )
-        yield self._labelled_counter(
-            "lanternfall_plans", "Accepted requests, by KV transport", "transport", self.transports
+        for attribute, name, meaning, label in _LABELLED_COUNTERS:
+            yield _labelled_counter(
+                name, meaning, label, {model: getattr(each, attribute) for model, each in models}
+            )
+        yield _labelled_counter(
+            "lanternfall_http_responses", "HTTP responses", "status", {self._label: self._responses}
         )
 
-    def _labelled_counter(self, name: str, meaning: str, label: str, counts: Mapping[Any, int]) -> Metric:
-        family = CounterMetricFamily(name, meaning, labels=["model_name", label])
+
+def _family(
+    kind: type[CounterMetricFamily | GaugeMetricFamily],
+    name: str,
+    meaning: str,
+    by_model: Mapping[str, float],
+) -> Metric:
+    family = kind(name, meaning, labels=["model_name"])
+    for model, value in by_model.items():
+        family.add_metric([model], value)
+    return family
+
+
+def _labelled_counter(
+    name: str, meaning: str, label: str, by_model: Mapping[str, Mapping[Any, int]]
+) -> Metric:
+    family = CounterMetricFamily(name, meaning, labels=["model_name", label])
+    for model, counts in by_model.items():
         for key, count in counts.items():
-            family.add_metric([self._model, str(key)], count)
-        return family
+            family.add_metric([model, str(key)], count)
+    return family

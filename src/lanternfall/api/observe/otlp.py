@@ -41,7 +41,7 @@ _SCOPE = InstrumentationScope("lanternfall")
 _MAX_PLANS = 32  # If a stream had more plans, its last span covers the rest.
 
 
-def spans_of(trace: RequestTrace, model: str, resource: Resource, epoch_s: float) -> list[ReadableSpan]:
+def spans_of(trace: RequestTrace, resource: Resource, epoch_s: float) -> list[ReadableSpan]:
     """`epoch_s` is the Unix time at which the monotonic clock read 0."""
     trace_id, parent_id = context_of(trace.request_id, trace.traceparent)
 
@@ -68,8 +68,12 @@ def spans_of(trace: RequestTrace, model: str, resource: Resource, epoch_s: float
         )
 
     operation = trace.operation
-    attributes = {"gen_ai.operation.name": operation, "gen_ai.request.model": model, **_of_request(trace)}
-    whole = span(f"{operation} {model}", trace.arrived_s, trace.ended_s, attributes, is_root=True)
+    attributes = {
+        "gen_ai.operation.name": operation,
+        "gen_ai.request.model": trace.model,
+        **_of_request(trace),
+    }
+    whole = span(f"{operation} {trace.model}", trace.arrived_s, trace.ended_s, attributes, is_root=True)
     return [whole, *(span(*phase) for phase in _phases(trace))]
 
 
@@ -132,14 +136,14 @@ class Collector:
     service: str
     ratio: float  # The share that is sampled of the requests that bring no `traceparent`.
 
-    async def post(self, traces: list[RequestTrace], me: Member, model: str) -> bool:
+    async def post(self, traces: list[RequestTrace], me: Member) -> bool:
         """Whether the collector took them."""
         spans, epoch_s = [], time.time() - time.monotonic()
         resource = Resource(
             {"service.name": self.service, "service.instance.id": me.name, "cloud.region": me.region}
         )
         for trace in traces:
-            spans += spans_of(trace, model, resource, epoch_s)
+            spans += spans_of(trace, resource, epoch_s)
             await asyncio.sleep(0)  # Lets tokens be delivered between traces.
         exporter, result = self._exporter, Future[SpanExportResult]()
         result.set_running_or_notify_cancel()  # A drain may stop waiting, but it cannot stop the thread.

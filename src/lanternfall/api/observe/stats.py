@@ -92,19 +92,21 @@ def stats(
 ) -> StatsSnapshot:
     counters, fleet_state = scheduler.counters, scheduler.fleet_state
     is_starting = scheduler.io.now_s() < scheduler.started_s + _FIRST_WRITE_S
+    totals = metrics.of_all_models()
     counts: dict[str, float] = {
         "offered": counters.offered,
         "refused": counters.refused,
         "forwarded": counters.forwarded,
         "failovers": counters.failovers,
-        "prompt_tokens": metrics.cache_queries,  # Of the requests whose cache hit is known.
-        "cached_tokens": metrics.cache_hits,
-        "host_queries": metrics.host_queries,
-        "host_tokens": metrics.host_hits,
+        "prompt_tokens": totals.cache_queries,  # Of the requests whose cache hit is known.
+        "cached_tokens": totals.cache_hits,
+        "host_queries": totals.host_queries,
+        "host_tokens": totals.host_hits,
         "late": scheduler.sequencer.late,
         "output_tokens": scheduler.sequencer.output_tokens,
+        "completed": totals.completed.total(),
+        "unfinished": totals.unfinished.total(),
     }
-    counts["completed"], counts["unfinished"] = metrics.endings()
     regions = {
         name: RegionStats(
             [_pod(pod) for pod in fleet_state.pods.values() if pod.region.spec.name == name],
@@ -118,13 +120,13 @@ def stats(
         scheduler.io.now_s() - scheduler.started_s,
         scheduler.open_streams,
         counts,
-        {**metrics.transports},
-        metrics.first_token_s.buckets(),
+        {**totals.transports},
+        totals.first_token_s.buckets(),
         regions,
         [_request(outcome) for outcome in reversed(recent)],
         metrics.store_writable() or (None if is_starting else False),
         metrics.unlogged_records(),
-        metrics.token_s.buckets(),
+        totals.token_s.buckets(),
         {each.name: _tenant(each, scheduler.started_s) for each in keyring.busiest(_LISTED_TENANTS)},
         fleet_state.fleet.objectives.tpot_ms,
         scheduler.reachability.probe(ask.probed),

@@ -29,6 +29,7 @@ class RequestTrace:
     first_token_s: float
     ended_s: float
     plans: list[tuple[float, Placement]]  # The first, and one for each failover or migration.
+    model: str
 
     @property
     def status(self) -> str:

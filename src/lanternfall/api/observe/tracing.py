@@ -63,8 +63,8 @@ class Tracer:
     fails or every caller asks for a trace, which is when a scheduler has least time to spare.
     """
 
-    def __init__(self, me: Member, model: str, metrics: Metrics, collector: "Collector | None") -> None:
-        self._me, self._model, self._metrics, self._collector = me, model, metrics, collector
+    def __init__(self, me: Member, metrics: Metrics, collector: "Collector | None") -> None:
+        self._me, self._metrics, self._collector = me, metrics, collector
         self._to_log: list[RequestTrace] = []
         self._to_trace: list[RequestTrace] = []
 
@@ -119,7 +119,7 @@ class Tracer:
         traces, self._to_trace = self._to_trace, []
         if not (traces and self._collector):
             return
-        if await self._collector.post(traces, self._me, self._model):
+        if await self._collector.post(traces, self._me):
             self._metrics.exported_traces += len(traces)
         else:
             self._metrics.lost_traces += len(traces)
@@ -143,6 +143,7 @@ def _trace(stream: ResponseStream, event: Ending, reason: str) -> RequestTrace:
         first_token_s=stream.outcome.first_token_s,
         ended_s=time.monotonic(),
         plans=stream.outcome.plans,
+        model=stream.parsed.model.name,
     )
 
 

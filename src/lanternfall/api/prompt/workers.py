@@ -221,8 +221,8 @@ class EngineRendering:
     ) -> ParsedRequest:
         chat = dialect.is_chat
         work = self._worker(connection, http, self._preprocessor.most_renderings(http, account))
-        parsed = partial(self._preprocessor.parse, http, account, dialect)
-        body = await work(partial(self._preprocessor.to_render, http, chat))
+        model, body = await work(partial(self._preprocessor.to_render, http, account, chat))
+        parsed = partial(self._preprocessor.parse, http, account, dialect, model=model)
         if body is None:
             return await work(parsed)
         if resumed := self._preprocessor.resumed_id(http, account):
@@ -230,11 +230,21 @@ class EngineRendering:
             # to be alive, and keeps the date that a template printed before midnight.
             with suppress(ApiError):
                 return await work(parsed)
+        else:
+            await self._await_server(
+                connection, model.spec.name, self._preprocessor.time_left_s(http, account)
+            )
         left_s = self._preprocessor.time_left_s(http, account)
         wait_s = max(left_s, _MIN_RESUME_WAIT_S) if resumed else min(left_s, _MAX_WAIT_S)
         resumed_id = resumed.id if resumed else ""
         rendered = await self._render(
-            connection, account.name, body, wait_s, is_for_chat_route=chat, resumed_id=resumed_id
+            connection,
+            account.name,
+            model.spec.name,
+            body,
+            wait_s,
+            is_for_chat_route=chat,
+            resumed_id=resumed_id,
         )
         return await work(partial(parsed, rendered=rendered))
 
@@ -242,13 +252,28 @@ class EngineRendering:
         work, rendered = self._worker(connection, http), None
         if not account and len(http.body) > MAX_UNAUTHENTICATED_RENDER_BYTES:
             raise replace(_NEEDS_KEY)
-        if body := await work(partial(self._preprocessor.to_render, http, None)):
-            render = partial(self._render, connection, account.name if account else "", body, _MAX_WAIT_S)
+        model, body = await work(partial(self._preprocessor.to_render, http, account, None))
+        if body:
+            render = partial(
+                self._render, connection, account.name if account else "", model.spec.name, body, _MAX_WAIT_S
+            )
             # A caller with no key may keep only a small share of one engine's renderer busy.
             rendered = await (
                 render() if account else self._task_pool.in_turn(connection, render, time.monotonic)
             )
-        return await work(partial(self._preprocessor.preview, http, rendered))
+        return await work(partial(self._preprocessor.preview, http, account, rendered, model))
+
+    async def _await_server(self, connection: HttpConnection, model: str, within_s: float) -> None:
+        """Waits in the model's queue for a server, if it has none and one is promised."""
+        is_over = asyncio.Event()
+        pool = self._scheduler.pools.get(model)
+        if pool and pool.unserved.join(is_over.set, lambda: not (connection.closing or is_over.is_set())):
+            try:
+                await asyncio.wait_for(is_over.wait(), within_s)
+            except TimeoutError:
+                raise replace(errors.NO_PODS) from None
+            finally:
+                is_over.set()
 
     def _worker(
         self, connection: HttpConnection, http: HttpRequest, renderings: int = 1
@@ -259,13 +284,14 @@ class EngineRendering:
         self,
         connection: HttpConnection,
         tenant: str,
+        model: str,
         body: bytes,
         wait_s: float,
         *,
         is_for_chat_route: bool = False,
         resumed_id: str = "",
     ) -> RenderedPrompt:
-        ask = Render(self._scheduler.io.rng.getrandbits(63), body, is_for_chat_route)
+        ask = Render(self._scheduler.io.rng.getrandbits(63), body, is_for_chat_route, model)
         self._answers[ask.id] = asyncio.Queue()
         try:
             async with asyncio.timeout(wait_s):
@@ -292,9 +318,9 @@ class EngineRendering:
         self._jobs = {key: job for key, job in self._jobs.items() if job.until_s > now_s}
         return [job for job in self._jobs.values() if job.is_long]
 
-    def _has_half_of_pods(self, quota: Quota) -> bool:
+    def _has_half_of_pods(self, quota: Quota, model: str) -> bool:
         held = sum([job.quota is quota for job in self._long_jobs()])
-        return held > 0 and quota.cpu.share < 1 and 2 * (held + 1) > len(self._usable_pods())
+        return held > 0 and quota.cpu.share < 1 and 2 * (held + 1) > len(self._usable_pods(model))
 
     async def _ask_pods(
         self, connection: HttpConnection, tenant: str, ask: Render, is_resume: bool
@@ -303,10 +329,10 @@ class EngineRendering:
         timeout_s, failures, had_pod_s = _FIRST_TIMEOUT_S, 0, time.monotonic()
         quota, is_long = connection.quota, len(ask.body) > _LONG_BODY_BYTES
         while not connection.closing:
-            if is_long and self._has_half_of_pods(quota):
+            if is_long and self._has_half_of_pods(quota, ask.model):
                 await asyncio.sleep(_LONG_POLL_S)
                 continue
-            pods = self._usable_pods()
+            pods = self._usable_pods(ask.model)
             if is_long and quota.cpu.share < 1:
                 pods.sort(key=lambda each: blake2s(f"{tenant}\0{each.name}".encode()).digest())
                 del pods[max(len(pods) // 2, 1) :]
@@ -333,9 +359,10 @@ class EngineRendering:
             had_pod_s = time.monotonic()
         raise replace(errors.HUNG_UP)
 
-    def _usable_pods(self) -> list["PodState"]:
+    def _usable_pods(self, model: str) -> list["PodState"]:
         """A draining pod will do."""
-        return [pod for pod in self._scheduler.fleet_state.pods.values() if pod.up and not pod.load.fault]
+        state = self._scheduler.fleet_state.of_model.get(model)
+        return [pod for pod in state.pods.values() if pod.up and not pod.load.fault] if state else []
 
     def _choose_pod(self, pods: list["PodState"], asked: list[str]) -> str | None:
         """One of the nearest, among those that have been asked least and are not busy."""

@@ -5,7 +5,7 @@ import time
 from contextlib import suppress
 
 from lanternfall.api import errors
-from lanternfall.api.observe.metrics import Metrics
+from lanternfall.api.observe.metrics import Metrics, ModelMetrics
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.resume.resolver import reading_cpu_s
 from lanternfall.api.running import RunningLegs
@@ -28,22 +28,25 @@ class ReplyCounter:
         self._records = records
         self._uncounted: set[asyncio.Task[None]] = set()
 
+    def _of(self, stream: ResponseStream) -> ModelMetrics:
+        return self._metrics.of_model[stream.parsed.request.model]
+
     def count_acceptance(self, stream: ResponseStream) -> None:
-        self._metrics.queue_s.observe(stream.accepted_s - stream.parsed.request.arrived_s)
-        self._metrics.prompt_tokens += stream.outcome.prompt_tokens
+        self._of(stream).queue_s.observe(stream.accepted_s - stream.parsed.request.arrived_s)
+        self._of(stream).prompt_tokens += stream.outcome.prompt_tokens
         stream.parsed.account.totals.prompt_tokens += stream.outcome.prompt_tokens
 
     def count_first_token(self, stream: ResponseStream) -> None:
         if not stream.parsed.resume_token:
             self.count_cache_hit(stream)
             ttft_s = stream.outcome.first_token_s - stream.parsed.request.arrived_s
-            self._metrics.first_token_s.observe(ttft_s)
+            self._of(stream).first_token_s.observe(ttft_s)
             stream.parsed.account.totals.first_tokens += 1
             stream.parsed.account.totals.ttft_s += ttft_s
 
     def count_cache_hit(self, stream: ResponseStream) -> None:
         """Counters cannot fall, so this waits for the prefill. An unknown hit adds to neither hits nor queries."""
-        outcome, metrics = stream.outcome, self._metrics
+        outcome, metrics = stream.outcome, self._of(stream)
         if (cached_tokens := outcome.cached_tokens) is None or stream.is_hit_counted:
             return
         stream.is_hit_counted = True
@@ -61,33 +64,42 @@ class ReplyCounter:
             account.totals.refused += 1
         elif stream.parsed.resume_token:
             if ending != "completed":  # A completion is counted once its ending is on record.
-                self._count(account, ending, reason, position - outcome.leg.start_position, is_resume=True)
+                self._count(
+                    self._of(stream),
+                    account,
+                    ending,
+                    reason,
+                    position - outcome.leg.start_position,
+                    is_resume=True,
+                )
             if reason in _LEFT_BY_CLIENT or not outcome.is_recorded:
                 _charge_for_resume(account)
         else:
             self.count_cache_hit(stream)
-            self._count(account, ending, reason, position, is_resume=False)
+            self._count(self._of(stream), account, ending, reason, position, is_resume=False)
             if outcome.cached_tokens is None:
-                self._metrics.transports[outcome.plans[0][1].transport] += 1
+                self._of(stream).transports[outcome.plans[0][1].transport] += 1
             if ending == "completed" and position > 1:
-                self._metrics.token_s.observe((time.monotonic() - outcome.first_token_s) / (position - 1))
+                self._of(stream).token_s.observe((time.monotonic() - outcome.first_token_s) / (position - 1))
 
     def count_completion_sent(self, stream: ResponseStream) -> None:
         account, token = stream.parsed.account, stream.parsed.resume_token
         if not token:
-            self._metrics.whole_s.observe(time.monotonic() - stream.parsed.request.arrived_s)
+            self._of(stream).whole_s.observe(time.monotonic() - stream.parsed.request.arrived_s)
         elif len(self._uncounted) < _MAX_UNCOUNTED:
-            task = asyncio.create_task(self._count_if_first(account, stream.outcome.last_fact))
+            task = asyncio.create_task(
+                self._count_if_first(self._of(stream), account, stream.outcome.last_fact)
+            )
             self._uncounted.add(task)
             task.add_done_callback(self._uncounted.discard)
         else:
-            self._count_completion(account, stream.outcome.last_fact)
+            self._count_completion(self._of(stream), account, stream.outcome.last_fact)
 
     def close(self) -> None:
         for task in self._uncounted:
             task.cancel()
 
-    async def _count_if_first(self, account: Account, own: Fact) -> None:
+    async def _count_if_first(self, metrics: ModelMetrics, account: Account, own: Fact) -> None:
         """Of a request's connections that complete, the one that was opened first counts.
 
         So this waits until each earlier one has ended, or its scheduler no longer serves it.
@@ -119,16 +131,27 @@ class ReplyCounter:
         if has_completed(facts):
             _charge_for_resume(account)
         else:
-            self._count_completion(account, own)
+            self._count_completion(metrics, account, own)
 
-    def _count_completion(self, account: Account, own: Fact) -> None:
-        self._count(account, "completed", own.reason, own.position - own.start_position, is_resume=True)
+    def _count_completion(self, metrics: ModelMetrics, account: Account, own: Fact) -> None:
+        self._count(
+            metrics, account, "completed", own.reason, own.position - own.start_position, is_resume=True
+        )
 
-    def _count(self, account: Account, ending: Ending, reason: str, tokens: int, *, is_resume: bool) -> None:
+    def _count(
+        self,
+        metrics: ModelMetrics,
+        account: Account,
+        ending: Ending,
+        reason: str,
+        tokens: int,
+        *,
+        is_resume: bool,
+    ) -> None:
         account.totals.completed += ending == "completed"
         account.totals.output_tokens += tokens
-        self._metrics.generation_tokens += tokens if is_resume else 0
-        self._metrics.count_ending(ending == "completed", reason)
+        metrics.generation_tokens += tokens if is_resume else 0
+        metrics.count_ending(ending == "completed", reason)
 
 
 def _charge_for_resume(account: Account) -> None:

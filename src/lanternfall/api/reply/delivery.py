@@ -9,17 +9,20 @@ import time
 from collections import deque
 from dataclasses import replace
 from random import random
+from typing import NamedTuple
+
+import numpy as np
 
 from lanternfall.api import errors
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.observe.tracing import Tracer
+from lanternfall.api.prompt.tokenizer import Tokenizer
 from lanternfall.api.reply.counting import ReplyCounter
 from lanternfall.api.reply.limits import StreamLimits
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.stream import ReplyServices, ResponseStream
-from lanternfall.api.reply.writer import escape_vocabulary
 from lanternfall.api.resume.resolver import Pace, Resolver
 from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.token_limits import TokenLimits
@@ -28,7 +31,7 @@ from lanternfall.protocol.interfaces import ANY_OTHER, SchedulerInterface
 from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.reply import CUT_OFF, TAKEN_OVER, Delta, Ending, EngineFailure, Refusal
 from lanternfall.protocol.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S, Request
-from lanternfall.protocol.tokens import AT_LENGTH, COUNT, SLOT, STOPPED, PackedPrompt, Rows
+from lanternfall.protocol.tokens import AT_LENGTH, COUNT, SLOT, STOPPED, PackedPrompt, Rows, grown
 from lanternfall.records import facts
 from lanternfall.records.facts import Fact, Resumes
 
@@ -51,6 +54,13 @@ def _keeps_proxy_waiting(stream: ResponseStream, now_s: float) -> bool:
     connection, parsed = stream.connection, stream.parsed
     is_silent = stream.accepted and not (parsed.has_events or connection.chunked or connection.congested)
     return is_silent and now_s - parsed.request.arrived_s > MAX_PROXIED_WAIT_S
+
+
+class _Vocabulary(NamedTuple):
+    """What the native writer needs for the streams of one tokenizer."""
+
+    texts: list[bytes | None]
+    sse_encoders: dict[int, SseEncoder]  # By slot.
 
 
 class OutputProcessor:
@@ -80,20 +90,18 @@ class OutputProcessor:
         self._services = services
         self._metrics = metrics
         self._tracer = tracer
-        self._texts = escape_vocabulary(services.tokenizer.detokenizer)
         self._nearly_quiet: list[SseEncoder] = []
         self._unchecked: list[SseEncoder] = []
         self._scan_at_s = 0.0
         self._check_at_s = 0.0
         self._fast_heartbeats: set[SseEncoder] = set()  # The streams that were promised the fast heartbeat.
         self._slots: dict[int, ResponseStream] = {}
-        self._sse_encoders: dict[int, SseEncoder] = {}  # By slot, for the native writer.
+        self._vocabularies: dict[Tokenizer, _Vocabulary] = {}  # Those of the streams that have slots.
         self._streams_by_request: dict[str, list[ResponseStream]] = {}
-        self._resumed_slots: set[int] = set()  # Their tokens are counted when they end.
+        self._uncounted_tokens = np.zeros(0, np.uint32)  # By slot: delivered, and not yet in the metrics.
         self._resolvers: dict[ResponseStream, Resolver] = {}
         self._pace = Pace()
-        metrics.running = lambda: sum(stream.accepted for stream in self.open.values())
-        metrics.waiting = lambda: sum(not stream.accepted for stream in self.open.values())
+        metrics.count_open_streams = self._count_open_streams
 
     def begin(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
         request = parsed.request
@@ -247,10 +255,8 @@ class OutputProcessor:
 
     def accepted(self, request: Request, slot: int) -> None:
         stream: ResponseStream = request.client
-        stream.slot, self._slots[slot], self._sse_encoders[slot] = slot, stream, stream.sse_encoder
-        if request.resume:  # It has had its `200`.
-            self._resumed_slots.add(slot)
-        else:
+        self._take_slot(stream, slot)
+        if not request.resume:  # A resume has had its `200`.
             resumes = Resumes.SAME_REPLY if self._repeats(request) else Resumes.ANY_REPLY
             stream.accept(resumes if stream.parsed.is_resumable else Resumes.NEVER)
             self.recent.append(stream.outcome)
@@ -264,20 +270,17 @@ class OutputProcessor:
     def deliver(self, rows: Rows) -> None:
         now_s = time.monotonic()
         try:
-            count, unwritten = write_rows(self._sse_encoders, rows, self._texts, now_s)
+            unwritten = self._write_natively(rows, now_s)
         except Exception:  # Which of the rows were written is not known.
             for affected in filter(None, map(self._slots.get, rows[:, SLOT].tolist())):
                 affected.fail_for_a_bug()
             return
-        if resumed := self._resumed_slots:
-            count -= sum([tokens for slot, tokens in rows[:, [SLOT, COUNT]].tolist() if slot in resumed])
         self._metrics.deliveries += len(rows)
-        self._metrics.generation_tokens += count
+        self._uncounted_tokens[rows[:, SLOT]] += rows[:, COUNT]
         # Rows cost alike, so charging them all to the tenant of one, taken at random, is right on average.
         if len(rows) and (stream := self._slots.get(rows.item(int(random() * len(rows)), SLOT))):
             stream.parsed.account.quota.cpu.charge_delivery(now_s)
-        for index in unwritten:
-            slot, _, _, count, end, *tokens = rows[index].tolist()
+        for slot, _, _, count, end, *tokens in unwritten:
             if stream := self._slots.get(slot):
                 if not stream.outcome.first_token_s:
                     self._first_token(stream, now_s)
@@ -287,6 +290,15 @@ class OutputProcessor:
                 except Exception:  # The other streams must still get their rows.
                     stream.fail_for_a_bug()
                 stream.parsed.account.quota.cpu.charge_delivery(started_s)
+
+    def _write_natively(self, rows: Rows, now_s: float) -> list[list[int]]:
+        """Returns the rows that are left. Each vocabulary's call passes over the rows of the others."""
+        for vocabulary in list(self._vocabularies.values()):
+            _, left = write_rows(vocabulary.sse_encoders, rows, vocabulary.texts, now_s)
+            if not left:
+                return []
+            rows = rows.take(left, axis=0)
+        return list(rows.tolist())
 
     def ended(self, request: Request, ending: Ending) -> None:
         if not (stream := request.client):
@@ -349,8 +361,40 @@ class OutputProcessor:
             stream.renew_id()  # Only now may ids carry the plan's cache hit.
         self.counter.count_first_token(stream)
 
+    def _count_open_streams(self) -> None:
+        models = self._metrics.of_model
+        for model in models.values():
+            model.running = model.waiting = 0
+        for stream in self.open.values():
+            model = models[stream.parsed.request.model]
+            model.running += stream.accepted
+            model.waiting += not stream.accepted
+        for slot, stream in self._slots.items():
+            self._count_tokens(stream, slot)
+
+    def _count_tokens(self, stream: ResponseStream, slot: int) -> None:
+        if not stream.parsed.resume_token:  # A resume's tokens are counted when it ends.
+            self._metrics.of_model[
+                stream.parsed.request.model
+            ].generation_tokens += self._uncounted_tokens.item(slot)
+        self._uncounted_tokens[slot] = 0
+
+    def _take_slot(self, stream: ResponseStream, slot: int) -> None:
+        stream.slot = slot
+        self._slots[slot] = stream
+        if slot >= len(self._uncounted_tokens):
+            self._uncounted_tokens = grown(self._uncounted_tokens, 2 * slot + 1)
+        self._uncounted_tokens[slot] = 0
+        model = stream.parsed.model
+        if model.tokenizer not in self._vocabularies:
+            self._vocabularies[model.tokenizer] = _Vocabulary(model.escaped_texts, {})
+        self._vocabularies[model.tokenizer].sse_encoders[slot] = stream.sse_encoder
+
     def _free_slot(self, stream: ResponseStream) -> None:
         if stream.slot is not None and self._slots.get(stream.slot) is stream:
-            del self._slots[stream.slot], self._sse_encoders[stream.slot]
-            self._resumed_slots.discard(stream.slot)
+            self._count_tokens(stream, stream.slot)
+            sse_encoders = self._vocabularies[stream.parsed.model.tokenizer].sse_encoders
+            del self._slots[stream.slot], sse_encoders[stream.slot]
+            if not sse_encoders:
+                del self._vocabularies[stream.parsed.model.tokenizer]
         stream.slot = None

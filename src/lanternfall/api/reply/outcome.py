@@ -59,6 +59,7 @@ class Outcome:
         self._hit = Hit.FIXED if token else Hit.MEASURED
         self._inherited = self._outline_plans() if token else ()
         self._dating = Dating.WAITING
+        self._model_tag = parsed.model.tag
         self._token_ms = 0
         rank = 0
         if token:
@@ -99,6 +100,7 @@ class Outcome:
             source_mark,
             dialect_mark,
             self.outline,
+            self._model_tag,
         )
 
     # What happens to the leg.

@@ -4,7 +4,6 @@ from collections.abc import Callable
 from typing import Protocol
 
 from lanternfall.api.intake import ParsedRequest
-from lanternfall.api.prompt.tokenizer import Tokenizer
 from lanternfall.api.reply.text import TextSource
 from lanternfall.api.reply.transcript import DeltaSource
 from lanternfall.protocol.reply import Delta, Finish, ReplyEvent, WholeReply
@@ -63,10 +62,12 @@ class Source(Protocol):
         """Gives back the room that it holds."""
 
 
-def source_for(parsed: ParsedRequest, tokenizer: Tokenizer) -> Source:
+def source_for(parsed: ParsedRequest) -> Source:
     token, sampling = parsed.resume_token, parsed.request.sampling
     end, mark = (token.end, token.stem.source_mark) if token else (GOES_ON, "")
     if sampling and sampling.passthrough:
         quota = parsed.account.quota
         return DeltaSource(quota, sampling.choices, is_resumable=parsed.is_resumable, end=end, mark=mark)
-    return TextSource(tokenizer, parsed.stops, has_real_engine=sampling is not None, end=end, mark=mark)
+    return TextSource(
+        parsed.model.tokenizer, parsed.stops, has_real_engine=sampling is not None, end=end, mark=mark
+    )

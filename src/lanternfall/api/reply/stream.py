@@ -19,7 +19,6 @@ from lanternfall.api.dialects.base import Frame
 from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, MISMATCH, UNREAD, ApiError
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
-from lanternfall.api.prompt.tokenizer import Tokenizer
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.source import source_for
 from lanternfall.api.reply.transcript import Diverged
@@ -49,7 +48,6 @@ class ReplyServices:
     """What all the streams of one API server share."""
 
     node: Node
-    tokenizer: Tokenizer
     id_signer: IdSigner
     records: Records
     kept: CompletedReplies
@@ -86,7 +84,7 @@ class ResponseStream:
             parsed.resume_token is not None
         )  # In the metrics, here or at an earlier scheduler.
         self.move_to = ""  # The hint that goes with its refusal, if it is refused.
-        self.source = source_for(parsed, services.tokenizer)
+        self.source = source_for(parsed)
         self.writer = EventWriter(connection, parsed, services.id_signer)
         self.sse_encoder = self.writer.sse_encoder
         self.outcome = Outcome(services.node, services.records, parsed, self.sse_encoder)

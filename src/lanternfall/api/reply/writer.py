@@ -3,12 +3,9 @@
 import time
 from array import array
 
-import msgspec
-
 from lanternfall.api.dialects.base import Frame
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
-from lanternfall.api.prompt.tokenizer import IncrementalDetokenizer
 from lanternfall.api.resume.ids import IdSigner, Stem
 from lanternfall.native.events import HOLE, SseEncoder, digest_of
 from lanternfall.protocol.tokens import TOKEN_BYTES
@@ -18,15 +15,6 @@ KEEP_ALIVE = b": keep-alive\n"
 # vLLM's benchmark strips the line ends from each read, and so would read all that follows a comment as part of
 # it. So where there are no ids, the next event is written together with this, which ends the comment.
 END_OF_COMMENT = b":\n\n"
-
-
-def escape_vocabulary(detokenizer: IncrementalDetokenizer) -> list[bytes | None]:
-    """Returns each token's text as a piece of JSON, or `None` if it holds only part of a character."""
-    fragments = detokenizer.fragments
-    return [
-        None if token in fragments else msgspec.json.encode(text)[1:-1]
-        for token, text in enumerate(detokenizer.texts)
-    ]
 
 
 class EventWriter:

@@ -18,6 +18,7 @@ from enum import StrEnum
 from hashlib import blake2s
 from hmac import compare_digest
 from typing import NamedTuple
+from zlib import crc32
 
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.native.events import unseal
@@ -32,7 +33,7 @@ _REQUEST_ID_PATTERN = "req-[A-Za-z0-9_-]{48}"
 _EVENT_ID_VERSION = 2
 _EVENT_ID = re.compile(
     rf"(?P<stem>(?P<request>{_REQUEST_ID_PATTERN})\.{_EVENT_ID_VERSION}\.(?P<rank>[0-9]{{1,9}})"
-    r"\.(?P<cached>[0-9]{0,9})\.(?P<identity>[0-9a-f]{1,16})"
+    r"\.(?P<cached>[0-9]{0,9})\.(?P<identity>[0-9a-f]{1,16})-(?P<model>[0-9a-f]{1,12})"
     r"\.(?P<attempt>(?:[0-9a-f]{1,8}-){2}[0-9a-f]{1,8})?\.(?P<dating>[wsc])(?P<token_ms>[0-9a-f]{1,12})"
     r"\.(?P<source>[A-Za-z0-9_-]*)~(?P<dialect>[A-Za-z0-9_-]*)"
     r"\.(?P<plan_number>[0-9a-f]{1,4})/(?P<plan>(?:[^/]*/){3}.*)\.)"
@@ -79,6 +80,7 @@ class Stem(NamedTuple):
     source_mark: str  # What the position leaves unsaid: why the reply stopped, or a passthrough's transcript.
     dialect_mark: str
     plan: Outline
+    model_tag: int  # `ApiModel.tag`.
 
     def spell(self, request_id: str) -> bytes:
         cached = "" if self.cached_tokens is None else self.cached_tokens
@@ -86,8 +88,8 @@ class Stem(NamedTuple):
         # Clients treat an id as one word.
         plan = "/".join((f"{self.plan.number:x}", *self.plan[:4])).replace(" ", "_")
         return (
-            f"{request_id}.{_EVENT_ID_VERSION}.{self.rank}.{cached}.{self.identity:x}.{attempt}"
-            f".{self.dating}{self.token_ms:x}.{self.source_mark}~{self.dialect_mark}.{plan}."
+            f"{request_id}.{_EVENT_ID_VERSION}.{self.rank}.{cached}.{self.identity:x}-{self.model_tag:x}"
+            f".{attempt}.{self.dating}{self.token_ms:x}.{self.source_mark}~{self.dialect_mark}.{plan}."
         ).encode("ascii", "replace")
 
 
@@ -137,7 +139,24 @@ def _read_stem(parts: re.Match[str]) -> Stem:
         plan=Outline(
             prefill_pod, decode_pod, transport, reason.replace("_", " "), int(parts["plan_number"], 16)
         ),
+        model_tag=int(parts["model"], 16),
     )
+
+
+def model_tag_in(event_id: bytes) -> int | None:
+    """Which model an event id claims to be of. Its signature can be checked only with that model's tokenizer."""
+    parts = _EVENT_ID.fullmatch(event_id.decode(errors="replace").strip())
+    tag = int(parts["model"], 16) if parts else 0
+    return tag if tag == _with_checksum(tag >> 16) else None
+
+
+def model_tag_of(name: str) -> int:
+    return _with_checksum(crc32(name.encode()))
+
+
+def _with_checksum(number: int) -> int:
+    """So that a damaged tag is not taken for that of a model which this scheduler has yet to hear of."""
+    return number << 16 | crc32(number.to_bytes(4)) & 0xFFFF
 
 
 def read_unverified(request_id: str) -> RequestRef | None:

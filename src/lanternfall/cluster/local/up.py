@@ -27,6 +27,7 @@ import trustme
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lanternfall.api.models import load_offering
 from lanternfall.api.observe.tracing import collector_from
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
@@ -290,7 +291,7 @@ class Machine:
         async with self._publishing(region):
             if any(spec.role == "scheduler" for spec in mine):
                 # Built while the store holds its election, and then shared by every scheduler that is forked.
-                load_tokenizer(setup.layout.fleet.tokenizer).warm(setup.layout.fleet)
+                load_offering(setup.layout.fleet)
         for spec in mine:
             if spec.name not in supervisor.children:
                 supervisor.start(spec)

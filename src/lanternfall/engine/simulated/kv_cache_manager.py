@@ -7,7 +7,7 @@ first. Making room may offload blocks to host memory, and the room cannot be fil
 
 from dataclasses import dataclass
 
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Profile
+from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS, Profile
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated.executor import CopyChannel
 from lanternfall.engine.simulated.prefix_cache import Lru, PrefixCache, RadixNode
@@ -116,7 +116,7 @@ class KvCacheManager:
         cache = self.cache
         self.capacity_blocks = profile.memory_bytes // self.block_bytes
         read_s = profile.kv_bytes_per_token / profile.host_read_bytes_per_s
-        can_pay = read_s < profile.work_s(1, MAX_CONTEXT_TOKENS)  # Or computing is always quicker.
+        can_pay = read_s < profile.work_s(1, DEFAULT_CONTEXT_TOKENS)  # Or computing is always quicker.
         cache.host_capacity_blocks = can_pay * profile.host_memory_bytes // self.block_bytes
         self._host_read = CopyChannel(profile.host_read_bytes_per_s)
         self.host_write = CopyChannel(profile.host_write_bytes_per_s)

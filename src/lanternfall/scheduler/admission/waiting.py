@@ -35,6 +35,7 @@ _NEWS_WAIT_S = 0.2
 _LATE_TRIES = 8
 _LATE_RETRY_S = 0.03
 _AWAIT_ADAPTER_S = 8.0  # How long a new request waits while every pod with its adapter is out of service.
+_AWAIT_NEW_SERVER_S = 60.0  # How long those that waited for a server may then queue for room on it.
 _ADAPTER_AWAY = EngineFailure(502, "engine_error", "Every engine that has that adapter is out of service.")
 
 
@@ -64,6 +65,8 @@ class WaitingRoom:
         self._place(stream)
 
     def on_no_plan(self, stream: Stream, due_s: float, now_s: float) -> None:
+        if not stream.is_deferred and self._waits_for_server(stream):
+            return
         match self._reason_to_wait(stream, due_s - now_s):
             case Wait.IDLE_PODS:
                 pass  # The flex queue asks again.
@@ -139,7 +142,19 @@ class WaitingRoom:
                 stream.request, Refusal.BUSY if pool.availability.has_pods() else Refusal.NO_PODS
             )
 
-    # Waiting for a pod with the request's KV cache, or with its adapter.
+    # Waiting for a pod with the request's model, its KV cache or its adapter.
+
+    def _waits_for_server(self, stream: Stream) -> bool:
+        def release() -> None:
+            if self._sequencer.holds(stream) and not stream.accepted:
+                waiting = stream.waiting
+                waiting.until_s = max(waiting.until_s, self._io.now_s() + _AWAIT_NEW_SERVER_S)
+                stream.avoid.clear()
+                self._place(stream)
+
+        if has_joined := self._pool.unserved.join(release, lambda: self._sequencer.holds(stream)):
+            self._late_queue.pop(stream, None)
+        return has_joined
 
     def _wait_for_holder_s(self, stream: Stream) -> float:
         """How long a long context that is mostly cached on a server may wait for room near there.

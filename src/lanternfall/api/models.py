@@ -1,0 +1,178 @@
+"""The models that an API server offers: each one's tokenizer and template, and which one a request's name means.
+
+A name is an alias, a model or a LoRA adapter, and is looked up in that order. So an alias can take over a name that
+clients already use. Every scheduler resolves an alias alike from the request alone, and none keeps any state for
+a conversation.
+"""
+
+import math
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
+from functools import cache
+from hashlib import blake2s
+from typing import Annotated, Any, NamedTuple
+
+import msgspec
+from msgspec import Meta
+
+from lanternfall.api.dialects.openai import RequestOptions
+from lanternfall.api.errors import NO_PODS, ApiError
+from lanternfall.api.prompt.template import ChatEncoder, template_for
+from lanternfall.api.prompt.tokenizer import Tokenizer, load_tokenizer, text_digest
+from lanternfall.api.resume.ids import model_tag_of
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.models import Aliases, ModelSpec
+
+# A plain prompt has no turns, so this much of its start stands for its conversation.
+_OPENING_CHARACTERS = 2048
+_OPENING_TOKENS = 512
+_MAX_NAMES_IN_ERROR = 8
+
+
+@dataclass(frozen=True, slots=True)
+class ApiModel:
+    """A model, or one of its adapters, with all that turns its requests into tokens and back."""
+
+    spec: ModelSpec
+    tokenizer: Tokenizer  # Models that name the same file share one.
+    template: ChatEncoder
+    escaped_texts: list[bytes | None]
+    token_ids: Any  # The type of a prompt that is given as ids.
+    digest: str
+    adapter: str = ""
+
+    @property
+    def name(self) -> str:
+        return self.adapter or self.spec.name
+
+    @property
+    def tag(self) -> int:
+        """Names it in an event id, so that a resume finds it whatever an alias means by then."""
+        return model_tag_of(self.name)
+
+
+class Offering(NamedTuple):
+    """The names that one publication of the fleet offers to clients."""
+
+    named: dict[str, ApiModel]  # The default model is first.
+    aliases: Aliases
+
+
+def meaning_digest(fleet: Fleet, model: ModelSpec) -> str:
+    """Covers all that decides a model's tokens, text and KV cache. It reads this machine's copy of its files."""
+    profile = model.profile
+    cache_shape = profile.kv_bytes_per_token, profile.layers
+    facts = model.declaration, model.engines_parse_reasoning, model.max_context_tokens, cache_shape
+    content = msgspec.json.encode([facts, text_digest(fleet.for_model(model))])
+    return blake2s(content, digest_size=8).hexdigest()
+
+
+def load_offering(fleet: Fleet) -> Offering:
+    """Takes a second or two for each tokenizer that is new to this process. Raises `InputError` for a bad file."""
+    named = {}
+    for spec in fleet.model_named.values():
+        tokenizer = load_tokenizer(spec.tokenizer)
+        tokenizer.warm(fleet)
+        model = named[spec.name] = ApiModel(
+            spec,
+            tokenizer,
+            template_for(fleet.for_model(spec), tokenizer.encoder),
+            _escape_vocabulary(tokenizer),
+            list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]],
+            meaning_digest(fleet, spec),
+        )
+        named |= {adapter: replace(model, adapter=adapter) for adapter in spec.adapters}
+    return Offering(named, fleet.aliases)
+
+
+@cache
+def _escape_vocabulary(tokenizer: Tokenizer) -> list[bytes | None]:
+    """Returns each token's text as a piece of JSON, or `None` if it holds only part of a character."""
+    fragments = tokenizer.detokenizer.fragments
+    return [
+        None if token in fragments else msgspec.json.encode(text)[1:-1]
+        for token, text in enumerate(tokenizer.detokenizer.texts)
+    ]
+
+
+class ModelDirectory:
+    """Finds each request's model. Other threads read it, so its tables are only ever replaced."""
+
+    def __init__(
+        self, fleet: Fleet, engine_window_tokens: Callable[[str], int] = lambda model: MAX_CONTEXT_TOKENS
+    ) -> None:
+        self._engine_window_tokens = engine_window_tokens
+        self._created_s = int(time.time())
+        self._tagged: dict[int, ApiModel] = {}  # Removed models stay, for the resumes of their last streams.
+        self.offer(load_offering(fleet))
+
+    def offer(self, offering: Offering) -> None:
+        self._tagged = self._tagged | {model.tag: model for model in offering.named.values()}
+        self._offering = offering
+
+    def for_request(self, options: RequestOptions, tenant: str) -> ApiModel:
+        named, aliases = self._offering
+        name = next(iter(named)) if options.model is None else options.model
+        if weights := aliases.get(name):
+            name = _draw(weights, msgspec.msgpack.encode([name, tenant, _opening_of(options)]))
+        if name not in named:
+            raise self._not_found()
+        return named[name]
+
+    def for_resume(self, tag: int) -> ApiModel:
+        """A model that is unknown here may have just been published, so its client is told to try again."""
+        if tag not in self._tagged:
+            raise replace(NO_PODS)
+        return self._tagged[tag]
+
+    def window_tokens(self, model: ApiModel) -> int:
+        return min(model.spec.window_tokens, self._engine_window_tokens(model.spec.name))
+
+    def cards(self) -> list[dict[str, object]]:
+        """Returns the entries of `/v1/models`."""
+        return [self.card(name) for name in {**self._offering.named, **self._offering.aliases}]
+
+    def card(self, name: str) -> dict[str, object]:
+        named, aliases = self._offering
+        card = {"id": name, "object": "model", "created": self._created_s, "owned_by": "lanternfall"}
+        if weights := aliases.get(name):
+            shares = {target: weight / sum(weights.values()) for target, weight in weights.items() if weight}
+            window_tokens = min([self.window_tokens(named[target]) for target in shares])
+            return card | {"max_model_len": window_tokens, "alias_for": shares}
+        if not (model := named.get(name)):
+            raise self._not_found()
+        parent = {"parent": model.spec.name} if model.adapter else {}
+        return card | parent | {"max_model_len": self.window_tokens(model)}
+
+    def _not_found(self) -> ApiError:
+        names = list({**self._offering.named, **self._offering.aliases})
+        choices = " or ".join(names) if len(names) <= _MAX_NAMES_IN_ERROR else "one that /v1/models lists"
+        return ApiError(404, "model_not_found", f"`model` must be {choices}.", "model")
+
+
+def _opening_of(options: RequestOptions) -> object:
+    """Returns what all turns of a conversation have in common.
+
+    For a chat that is its first user message. A system message is left out, since many hold the time of day.
+    """
+    if options.messages is not None:
+        return next((message.text for message in options.messages if message.role == "user"), "")
+    prompt = options.prompt
+    if isinstance(prompt, list) and prompt and isinstance(prompt[0], str | list):
+        prompt = prompt[0]
+    if isinstance(prompt, list):
+        return repr(prompt[:_OPENING_TOKENS])  # The ids have not been validated yet.
+    return prompt[:_OPENING_CHARACTERS] if isinstance(prompt, str) else ""
+
+
+def _draw(weights: Mapping[str, float], conversation: bytes) -> str:
+    """Chooses by weighted rendezvous hashing, so raising a weight moves conversations only to that model."""
+    key = blake2s(conversation).digest()
+
+    def distance(name: str) -> float:
+        draw = int.from_bytes(blake2s(name.encode(), key=key, digest_size=6).digest())
+        return -math.log((draw + 0.5) / 2**48) / weights[name]
+
+    return min([name for name, weight in weights.items() if weight], key=distance)

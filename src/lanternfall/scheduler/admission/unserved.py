@@ -1,0 +1,53 @@
+"""Holds the new requests of a model that has no server, while the controller starts one.
+
+The queue's length is part of the demand that the controller hears. The controller's answers renew a promise that
+servers are being dealt out. Without that promise nothing waits here, and a request gets its `503`.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from math import inf
+
+from lanternfall.protocol.node import NodeIO
+from lanternfall.scheduler.state.availability import Availability
+
+MAX_WAITING = 1000  # For each model, at each scheduler. Any more are refused.
+_POLL_S = 0.2
+_RELEASED_AT_ONCE = 20
+
+
+class UnservedQueue:
+    def __init__(self, io: NodeIO, availability: Availability) -> None:
+        self.promised_until_s = -inf
+        self._io = io
+        self._availability = availability
+        self._waiters: deque[tuple[Callable[[], None], Callable[[], bool]]] = deque()
+
+    def __len__(self) -> int:
+        return len(self._waiters)
+
+    def join(self, release: Callable[[], None], is_wanted: Callable[[], bool]) -> bool:
+        """Returns whether the request may wait. If so, `release` is called once, when it has no more reason to."""
+        if len(self._waiters) >= MAX_WAITING or not self._is_server_coming():
+            return False
+        if not self._waiters:
+            self._io.call_at(self._io.now_s() + _POLL_S, self._poll)
+        self._waiters.append((release, is_wanted))
+        return True
+
+    def _is_server_coming(self) -> bool:
+        return self._io.now_s() < self.promised_until_s and not self._availability.has_pods()
+
+    def _poll(self) -> None:
+        """Releases the oldest first, and only a few at a time, so that a new server can report in between."""
+        now_s = self._io.now_s()
+        places = 0 if self._is_server_coming() else _RELEASED_AT_ONCE
+        for _ in range(len(self._waiters)):
+            release, is_wanted = waiter = self._waiters.popleft()
+            if places or not is_wanted():
+                places -= is_wanted()
+                self._io.call_at(now_s, release)
+            else:
+                self._waiters.append(waiter)
+        if self._waiters:
+            self._io.call_at(now_s + _POLL_S, self._poll)

@@ -1,0 +1,123 @@
+"""Several models behind one API server, and aliases that move between them."""
+
+import json
+from collections import Counter
+from hashlib import sha256
+from itertools import product
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.api.dialects.openai import read_options
+from lanternfall.api.models import ModelDirectory
+from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.config.errors import InputError
+from lanternfall.config.models import Model
+from lanternfall.protocol import reference
+from tests.api.rig import FLEET, TOKENIZER, completion
+
+OLD, NEW = Model(name="lanternfall"), Model(name="maker/v2")
+
+
+def reply_of(name, prompt=(1, 2, 3), tokens=20, tokenizer=TOKENIZER):
+    salt = 0 if name == OLD.name else int.from_bytes(sha256(name.encode()).digest()[:8], "little")
+    return reference.reply(prompt, tokenizer.alphabet, tokens, ignore_eos=True, salt=salt)[0]
+
+
+async def get(site, path):
+    return await site.http.get(site.url + path, headers={"Authorization": "Bearer ada"})
+
+
+@pytest.fixture
+def small(tmp_path):
+    """A model with a tokenizer, a template and a window of its own."""
+    pairs, triples = (["".join(letters) for letters in product("abc", repeat=n)] for n in (2, 3))
+    words = ["▁" + letters for letters in (*"abc", *pairs, *triples)]
+    vocabulary = {piece: n for n, piece in enumerate(["!", "▁", *"abc", *words])}
+    spaces = {"type": "Metaspace", "replacement": "▁", "prepend_scheme": "always", "split": True}
+    model = {"type": "BPE", "vocab": vocabulary, "merges": [[word[:-1], word[-1]] for word in words]}
+    (tmp_path / "tokenizer.json").write_text(
+        json.dumps({"version": "1.0", "model": model, "pre_tokenizer": spaces, "decoder": spaces})
+    )
+    (tmp_path / "chat_template.jinja").write_text("{{ messages[0].content }}!")
+    return Model(name="small", tokenizer=str(tmp_path / "tokenizer.json"), max_context_tokens=64)
+
+
+async def test_streams_of_two_tokenizers_in_one_table_are_each_spelled_by_their_own(rig, small):
+    site = await rig.start(stepping=True)
+    await site.publish(models=(OLD, small))
+    streams = [await site.open(completion(model=model.name)) for model in (OLD, small, OLD, small)]
+    while site.core.jobs:
+        site.core.emit(3)
+    for heard, model in zip(streams, (OLD, small) * 2, strict=True):
+        await heard.until()
+        tokenizer = load_tokenizer(model.tokenizer)
+        assert heard.tokens == reply_of(model.name, tokenizer=tokenizer)
+        assert (heard.text, heard.events[0]["model"]) == (tokenizer.decode(heard.tokens), model.name)
+    page = (await get(site, "/metrics")).text
+    for name in (OLD.name, small.name):
+        assert f'vllm:generation_tokens_total{{model_name="{name}"}} 40.0' in page
+        assert f'vllm:request_success_total{{finished_reason="length",model_name="{name}"}} 2.0' in page
+
+
+async def test_each_model_has_its_own_template_vocabulary_and_window(site, small):
+    await site.publish(models=(OLD, small, replace(NEW, max_context_tokens=256_000)))
+    chat = {"model": "small", "messages": [{"role": "user", "content": "aaa aab"}]}
+    answer = (await site.http.post(f"{site.url}/tokenize", json=chat)).json()
+    assert (answer["tokens"], answer["max_model_len"]) == ([17, 18, 0], 64)
+    long = [5] * 255_980
+    for model, prompt in (("small", [5] * 64), ("small", [1000]), (OLD.name, long), (NEW.name, [*long, 5])):
+        assert (await site.open(completion(model=model, prompt=prompt))).response.status_code == 400
+    assert (await site.run(completion(model=NEW.name, prompt=long))).tokens == reply_of(NEW.name, long)
+
+
+async def test_the_list_of_models_follows_publications(site):
+    await site.publish(models=(OLD, NEW), aliases={"chat": {OLD.name: 3, NEW.name: 1}})
+    cards = (await get(site, "/v1/models")).json()["data"]
+    assert [card["id"] for card in cards] == [OLD.name, NEW.name, "chat"]
+    assert cards[2]["alias_for"] == {OLD.name: 0.75, NEW.name: 0.25}
+    assert (await get(site, "/v1/models/maker%2Fv2")).json() == cards[1]
+    await site.publish(models=(OLD,), aliases={})
+    assert (await get(site, "/v1/models/maker/v2")).status_code == 404
+    assert (await site.open(completion(model="chat"))).response.status_code == 404
+
+
+async def test_a_model_whose_files_are_missing_changes_nothing(site, tmp_path):
+    with pytest.raises(InputError, match="absent"):
+        await site.publish(models=(replace(NEW, tokenizer=str(tmp_path / "absent.json")),))
+    assert (await site.run(completion(model=OLD.name))).tokens == reply_of(OLD.name)
+
+
+async def test_a_resume_stays_on_its_model_after_that_is_rolled_back_and_removed(rig):
+    first, second, behind = await rig.start("a", stepping=True), await rig.start("b"), await rig.start("c")
+    for site in (first, second):
+        await site.publish(models=(OLD, NEW), aliases={OLD.name: {NEW.name: 1}})
+    body = completion(model=OLD.name)
+    heard = await first.open(body)
+    first.core.emit(5)
+    await heard.until(lambda heard: heard.tokens)
+    await second.publish(models=(OLD,), aliases={})
+    assert (await second.run(body)).tokens == reply_of(OLD.name)
+    last = heard.marks[-1][0]
+    assert (await behind.open(body, last_event_id=last)).response.status_code == 503
+    assert (await second.open(body | {"model": "other"}, last_event_id=last)).response.status_code == 400
+    rest = await second.run(body, last_event_id=last)
+    assert heard.tokens + rest.tokens == reply_of(NEW.name)
+
+
+def test_an_alias_splits_conversations_by_weight_and_moves_only_those_that_it_must():
+    def choices(share, later_turns=()):
+        aliases = {"chat": {OLD.name: 1 - share, NEW.name: share}}
+        directory = ModelDirectory(replace(FLEET, models=(OLD, NEW), aliases=aliases))
+        system = {"role": "system", "content": f"It is {len(later_turns)} o'clock."}
+        chats = [[system, {"role": "user", "content": f"Question {n}"}, *later_turns] for n in range(4000)]
+        bodies = [json.dumps({"model": "chat", "messages": messages}).encode() for messages in chats]
+        return [directory.for_request(read_options(body), "ada").name for body in bodies]
+
+    tenth, half = choices(0.1), choices(0.5)
+    assert (tenth.count(NEW.name), half.count(NEW.name)) == pytest.approx((400, 2000), abs=90)
+    assert not Counter(zip(tenth, half, strict=True))[NEW.name, OLD.name]
+    assert (
+        choices(0.1, [{"role": "assistant", "content": "Yes."}, {"role": "user", "content": "Why?"}]) == tenth
+    )
+    assert set(choices(0)) == {OLD.name}
