@@ -65,10 +65,11 @@ def test_a_full_pool_is_not_searched_whole_and_overflows_to_several_servers(monk
     assert len(decoders) > 3
 
 
-def test_a_scheduler_can_inform_all_of_a_remote_regions_schedulers():
-    size_bytes = len(msgspec.msgpack.encode(Summary(1, [load_of(n) for n in range(1440)], [], [])))
+def test_a_scheduler_can_inform_all_the_schedulers_of_two_remote_cells():
+    pods = 2 * FLEET.cell_pods + 11 * 12  # A cell at its quota, and a few pods of each other model.
+    size_bytes = len(msgspec.msgpack.encode(Summary(1, [load_of(n) for n in range(pods)], [], [])))
     host = Host(Member("me", "scheduler", "us-east", 1), Clock(), None, Random(0))
-    followers, summaries_per_s = FLEET.regions[1].schedulers, 2.5
+    followers, summaries_per_s = 2 * FLEET.regions[1].schedulers / FLEET.cells_in("eu-west"), 2.5
     assert Pacer(host, FLEET, "eu-west", print).bytes_per_s > size_bytes * followers * summaries_per_s
 
 

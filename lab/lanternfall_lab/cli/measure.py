@@ -153,7 +153,9 @@ def campaign(
     seed: Annotated[
         int,
         typer.Option(
-            min=0, help="The first. Alone, its faults are listed too. Lower ones than the default draw less."
+            min=0,
+            help="The first. Alone, its faults are listed too. Lower ones than the default draw less, and "
+            "those from 5000000 draw regions of several cells.",
         ),
     ] = 1_000_000,
     policy: o.Policy = "lanternfall",

@@ -9,6 +9,7 @@ from dataclasses import replace
 from math import inf
 from random import Random
 
+from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.protocol.node import POD_ROLES, Role
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall_lab.emulation.events import (
@@ -216,3 +217,22 @@ class WideFaultSchedule(FaultSchedule):
             events.append(Slow(factor=rng.choice((4, 20, 1000)), for_s=inf))
         stage.faults.strike(victim, event := rng.choice(events))
         return f"{event} {victim}"
+
+
+class CellFaultSchedule(WideFaultSchedule):
+    """Also strikes all of a cell's schedulers at once, sometimes for good."""
+
+    def _kinds(self) -> list[Fault]:
+        return [*super()._kinds(), self._strike_cell, self._strike_cell]
+
+    def _strike_cell(self, for_s: float) -> str:
+        rng = self._rng
+        members = [host.me for host in self._stage.cluster.hosts.values() if host.alive]
+        if not (cells := schedulers_by_cell(members, rng.choice(self._fleet.regions[:2]).name)):
+            return "no cell to strike"
+        names = rng.choice(list(cells.values()))
+        is_for_good = self.spared not in names and rng.random() < 0.2
+        event = rng.choice((Kill, Pause))(for_s=inf if is_for_good else for_s)
+        for name in names:
+            self._stage.faults.strike(name, event)
+        return f"{event} {' '.join(names)}"

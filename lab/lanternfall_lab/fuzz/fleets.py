@@ -57,6 +57,18 @@ def draw_wide_fleet(rng: Random) -> Fleet:
     return with_other_settings(rng, fleet)
 
 
+def draw_fleet_of_cells(rng: Random) -> Fleet:
+    """A wide fleet whose first regions have two or three tiny cells."""
+    fleet = draw_wide_fleet(rng)
+    regions = [
+        replace(
+            each, decode_pods=max(each.decode_pods, rng.choice((2, 4, 6))), schedulers=rng.choice((4, 4, 6))
+        )
+        for each in fleet.regions[: rng.choice((1, 2, 2))]
+    ]
+    return replace(fleet, regions=(*regions, *fleet.regions[len(regions) :]), cell_pods=rng.choice((1, 2)))
+
+
 def with_other_settings(rng: Random, fleet: Fleet) -> Fleet:
     """Draws all that can be published to a running cluster."""
     tpot_ms, interval_ms = rng.choice((30, 50, 50, 100)), rng.choice((50, 200, 200, 600))

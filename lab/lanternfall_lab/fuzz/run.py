@@ -14,8 +14,13 @@ from lanternfall.pod.agent import USAGE_INTERVAL_S
 from lanternfall.protocol.lease import CLOCK_RATE_MARGIN
 from lanternfall.protocol.serving import Offer
 from lanternfall_lab.fuzz.clocks import DriftingHost
-from lanternfall_lab.fuzz.fault_schedule import MAX_LATE_S, FaultSchedule, WideFaultSchedule
-from lanternfall_lab.fuzz.fleets import draw_fleet, draw_wide_fleet
+from lanternfall_lab.fuzz.fault_schedule import (
+    MAX_LATE_S,
+    CellFaultSchedule,
+    FaultSchedule,
+    WideFaultSchedule,
+)
+from lanternfall_lab.fuzz.fleets import draw_fleet, draw_fleet_of_cells, draw_wide_fleet
 from lanternfall_lab.fuzz.hostile import HostileStage
 from lanternfall_lab.fuzz.leftovers import leftovers
 from lanternfall_lab.fuzz.stage import Stage
@@ -48,8 +53,10 @@ class _Scope:
 
 # Lower seeds draw just what they always have, so that one which once showed a bug still has that case.
 FIRST_WIDE_SEED = 1_000_000
+SEEDS_OF_CELLS = range(5_000_000, 6_000_000)  # Their regions have several cells, in either campaign.
 _NARROW = _Scope(draw_fleet, draw_traffic, FaultSchedule, Host, 6.0)
 _WIDE = _Scope(draw_wide_fleet, draw_wide_traffic, WideFaultSchedule, DriftingHost, 20.0)
+_CELLS = _Scope(draw_fleet_of_cells, draw_wide_traffic, CellFaultSchedule, DriftingHost, 20.0)
 
 
 @dataclass
@@ -62,7 +69,7 @@ class SeedReport:
 
 def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -> SeedReport:
     """With `hostile`, nodes also get forged messages. A liar can spoil a reply, so only crashes count."""
-    scope = _WIDE if seed >= FIRST_WIDE_SEED else _NARROW
+    scope = _CELLS if seed in SEEDS_OF_CELLS else _WIDE if seed >= FIRST_WIDE_SEED else _NARROW
     fleet = scope.fleet(Random(f"fleet {seed}"))
     stage = (HostileStage if hostile else Stage)(fleet, cores_for(policy), seed, scope.host)
     report = SeedReport(seed)

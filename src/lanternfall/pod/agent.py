@@ -14,6 +14,7 @@ from lanternfall.pod.admission import Admission
 from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.kv_replication import CacheHandover
+from lanternfall.pod.listeners import Listeners
 from lanternfall.pod.state import BuildEngine, PodNode
 from lanternfall.protocol.control import (
     MAX_SLACK_S,
@@ -45,7 +46,6 @@ from lanternfall.protocol.serving import (
     Replay,
     Replicate,
     ReplicaWanted,
-    TokenFrame,
 )
 from lanternfall.protocol.sizing import (
     NOTICE_DRAIN_S,
@@ -61,9 +61,6 @@ USAGE_INTERVAL_S = 1.0
 _SMOOTHING, _FABRIC_SMOOTHING = 0.2, 0.15
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
 _REFIT_RETRY_S = 0.1
-_DOWN_S = 10.0  # Longer than the wait before a refused connection is tried again.
-# In seconds that the pod has been running without an answer. One scheduler is asked first, and then all.
-_ASK_AFTER_S, _GONE_AFTER_S = 5, 10
 
 
 class StatusReporter:
@@ -75,11 +72,7 @@ class StatusReporter:
         self._number = 0
         self._sent_s = float("-inf")
         self._turned_away = self._fabric_fill = self._receiving_s = 0.0
-        self._schedulers: list[str] = []
-        self._down_s: dict[str, float] = {}  # When the connection to each of those last broke or was refused.
-        self._unheard_s = 0  # Since any of them last showed that it listens.
-        self._controllers: list[str] = []
-        self._members: Mapping[str, Member] = {}
+        self.listeners = Listeners(pod)
         self._all_keys, self._all_keys_s = (b"", b""), float("-inf")
 
     def on_frames_sent(self) -> None:
@@ -104,7 +97,6 @@ class StatusReporter:
     def send_status(self) -> None:
         since_s = min(max(self._io.now_s() - self._sent_s, STATUS_INTERVAL_S / 2), 1.0)
         self._sent_s = self._io.now_s()
-        self._look_up_listeners()
         self._number += 1
         share = self._pod.turned_away_s / since_s / self._pod.profile.lanes
         self._turned_away += _SMOOTHING * (share - self._turned_away)
@@ -114,7 +106,7 @@ class StatusReporter:
             (self._receiving_s - before_s) / since_s - self._fabric_fill
         )
         self._io.broadcast(
-            self._listeners(), Status(self._number, self.load(), self._pod.kv_publisher.take_changes())
+            self.listeners.names(), Status(self._number, self.load(), self._pod.kv_publisher.take_changes())
         )
 
     def load(self) -> Load:
@@ -163,7 +155,7 @@ class StatusReporter:
         )
 
     def send_usage(self, usage: Usage) -> None:
-        self._io.broadcast(self._controllers, usage)
+        self._io.broadcast(self._pod.names_of("controller"), usage)
 
     def usage(self, jobs: int, term: int) -> Usage:
         pod, prefills, occupancy = self._pod, self._pod.prefills, self._pod.engine.occupancy()
@@ -183,40 +175,8 @@ class StatusReporter:
             term=term,
         )
 
-    def on_peer_down(self, name: str) -> None:
-        if name in self._schedulers:
-            self._down_s[name] = self._io.now_s()
-
-    def on_listening(self, scheduler: str) -> None:
-        if scheduler in self._schedulers:
-            self._unheard_s = 0
-
     def check_schedulers(self) -> None:
-        """Called each second. A frozen scheduler breaks no connection, so only its silence can show it."""
-        self._unheard_s += 1
-        if self._unheard_s == _ASK_AFTER_S and self._schedulers:
-            asked = self._schedulers[self._number % len(self._schedulers)]
-            self._io.send(asked, TokenFrame(b"", wants_answer=True))
-        elif self._unheard_s > _ASK_AFTER_S:
-            self._io.broadcast(self._schedulers, TokenFrame(b"", wants_answer=True))
-
-    def _listeners(self) -> list[str]:
-        """The dead stay listed for a while, or for as long as the store is away."""
-        if self._unheard_s >= _GONE_AFTER_S:
-            return self._pod.names_of("scheduler")
-        since_s = self._io.now_s() - _DOWN_S
-        if self._down_s and all(self._down_s.get(name, since_s) > since_s for name in self._schedulers):
-            return self._pod.names_of("scheduler")
-        return self._schedulers
-
-    def _look_up_listeners(self) -> None:
-        pod = self._pod
-        if self._members is not pod.members:
-            self._members = pod.members
-            # A pod in a region with no scheduler reports to every scheduler.
-            self._schedulers = pod.names_of("scheduler", self._io.me.region) or pod.names_of("scheduler")
-            self._down_s = {name: at_s for name, at_s in self._down_s.items() if name in self._schedulers}
-            self._controllers = pod.names_of("controller")
+        self.listeners.check(self._number)
 
     def on_resync(self, scheduler: str, _: Resync) -> None:
         now_s = self._io.now_s()
@@ -326,11 +286,11 @@ class Pod(PodNode):
 
     def on_peer_down(self, name: str) -> None:
         self.jobs.on_peer_down(name)
-        self.reporter.on_peer_down(name)
+        self.reporter.listeners.on_peer_down(name)
 
     def _on_listening(self, scheduler: str, listening: Listening) -> None:
         self.streams.owners.on_listening(scheduler, listening)
-        self.reporter.on_listening(scheduler)
+        self.reporter.listeners.on_listening(scheduler)
         self.jobs.on_answer(scheduler, listening)
 
     def _each_second(self) -> None:

@@ -1,4 +1,4 @@
-"""Says which cell a node belongs to, and which schedulers serve a cell.
+"""Says which cell a node belongs to, and defines what cells tell each other.
 
 A *cell* is a part of a region: about `cell_pods` pods, and the few schedulers that they report to. The fleet file
 fixes how many cells a region has, and a node's name picks one. So no node changes cell while it runs, however many
@@ -7,9 +7,15 @@ different fleet files still agree. See docs/cells.md.
 """
 
 from collections.abc import Iterable
+from typing import Annotated
 from zlib import crc32
 
+import msgspec
+from msgspec import Meta, Struct
+
 from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.control import KeyChanges, Load
+from lanternfall.protocol.message import Amount, Id, Message, Quantity
 from lanternfall.protocol.node import Member
 
 
@@ -44,3 +50,62 @@ def nearest_schedulers(members: Iterable[Member], node: Member) -> list[list[str
     others = list(cells.values())
     first = crc32(node.name.encode()) % max(len(others), 1)
     return ([own] if own else []) + others[first:] + others[:first]
+
+
+def counterparts(members: Iterable[Member], node: Member) -> list[str]:
+    """Lists the schedulers of one cell in every region: if it can, the cell with the node's own number."""
+    schedulers = [each for each in members if each.role == "scheduler"]
+    names = []
+    for region in {each.region for each in schedulers}:
+        cells = schedulers_by_cell(schedulers, region)
+        names += cells.get(node.cell) or list(cells.values())[node.cell % len(cells)]
+    return sorted(names)
+
+
+class RelayedLoad(Struct, frozen=True, array_like=True, gc=False):
+    load: Load
+    role: Annotated[int, Meta(ge=1, le=4)]  # Its `CurrentRole`, which only its own cell can work out.
+    age_s: Quantity
+
+
+class CellDigest(Message, tag="CellDigest"):
+    """The pods that report to the sender, for its followers in the other cells of its region."""
+
+    number: Id
+    cell: Amount
+    pods: list[str]
+    stamps: list[Id]  # A pod's stamp changes when its load must be read at once, as when it closes.
+    loads: list[bytes]  # Each is a packed `RelayedLoad`. Most are never read.
+    changes: list[KeyChanges]
+    decoders: Amount
+    lacks_pods: bool  # Some of the cell's pods do not report to the sender, so another may know more.
+
+
+class MissedKeys(Message, tag="MissedKeys"):
+    """The key changes of one earlier digest, packed, for a new follower."""
+
+    changes: bytes
+
+
+_LOADS = msgspec.msgpack.Decoder(RelayedLoad)
+_KEYS = msgspec.msgpack.Decoder(list[KeyChanges])
+
+
+def pack_load(load: Load, role: int, age_s: float) -> bytes:
+    return msgspec.msgpack.encode((load, role, max(age_s, 0.0)))
+
+
+def unpack_load(packed: bytes) -> RelayedLoad | None:
+    """Returns None if it is malformed."""
+    try:
+        return _LOADS.decode(packed)
+    except (ValueError, RecursionError):
+        return None
+
+
+def unpack_keys(packed: bytes) -> list[KeyChanges]:
+    """Returns nothing if they are malformed, since keys are only hints."""
+    try:
+        return _KEYS.decode(packed)
+    except (ValueError, RecursionError):
+        return []

@@ -1,8 +1,8 @@
 """What pods report to schedulers, and what schedulers tell each other.
 
 No request's correctness depends on any of these. A status report is a hint that is stale by the time it is read,
-and an offer checks it. Pods report to their own region's schedulers, and a scheduler hears of another region from
-one scheduler there.
+and an offer checks it. Pods report to their own cell's schedulers, and a scheduler hears of another cell or region
+from one scheduler there.
 """
 
 from typing import Annotated
@@ -89,16 +89,33 @@ class AllKeys(Message, tag="AllKeys"):
 
 
 class Follow(Message, tag="Follow"):
-    """Asks a scheduler of another region for summaries, for the next few seconds."""
+    """Asks another cell for digests, or another region for summaries, for the next few seconds."""
 
     if_over: tuple[int, int] | None = None  # Only if they would show more decoders than that, or else pods.
+    missed_s: Quantity = 0.0  # Since it last heard from that cell.
+
+
+class Holder(Struct, frozen=True, array_like=True, gc=False):
+    pod: str
+    incarnation: Id
+    model_name: str
+
+
+class Unshown(Struct, frozen=True, array_like=True):
+    """What a summary says of the pods that it leaves out, in a region of several cells."""
+
+    extent: tuple[Amount, Amount]  # The whole region's decoders, and its pods.
+    sizes: dict[str, Amount]  # The whole region's open pods, by model.
+    holders: list[Holder]  # The pods that its key changes name, and that it has no load for.
+    lost: list[str]  # In the last few seconds.
 
 
 class Summary(Message, tag="Summary"):
     number: Id
-    loads: list[Load]  # Every pod of that region that is reporting.
+    loads: list[Load]  # Every pod that reports to the sender, and a few more of models that its cell lacks.
     changes: list[KeyChanges]
     links: list[LinkState]  # That region's outbound links.
+    unshown: Unshown | None = None
 
 
 class Ping(Message, tag="Ping"):

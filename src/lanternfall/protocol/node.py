@@ -136,6 +136,11 @@ class Node:
 
         self.io.call_at(self.io.now_s() + self.io.rng.random() * interval_s, run)
 
+    def incarnation_of(self, name: str) -> int:
+        """Returns 0 if it is not known."""
+        member = self.members.get(name)
+        return member.incarnation if member else 0
+
     def names_of(self, role: Role, region: str | None = None) -> list[str]:
         members = self.members.values()
         return sorted(m.name for m in members if m.role == role and region in (None, m.region))

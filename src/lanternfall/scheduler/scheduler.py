@@ -11,6 +11,7 @@ from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
+from lanternfall.protocol.cells import CellDigest, MissedKeys
 from lanternfall.protocol.control import (
     AllKeys,
     AskHealth,
@@ -149,6 +150,8 @@ class Scheduler(Node):
             Prices: self.demand.on_prices,
             # From other schedulers.
             Follow: self.state_sync.on_follow,
+            CellDigest: self.state_sync.on_digest,
+            MissedKeys: self.state_sync.siblings.on_missed_keys,
             Summary: self.state_sync.on_summary,
             **self.admission.exchange.handlers,
             AskHealth: self.health.on_ask,
@@ -271,6 +274,11 @@ class Scheduler(Node):
         served = state.models.named.get(model) if state else None
         return served is not None and served.repeats_itself
 
+    def incarnation_of(self, name: str) -> int:
+        """The member list leaves out the pods of other cells."""
+        pod = self.fleet_state.pods.get(name)
+        return max(super().incarnation_of(name), pod.load.incarnation if pod else 0)
+
     def reply_so_far(self, request: Request) -> bytes:
         stream = self.sequencer.by_request.get(request)
         return self.sequencer.reply(stream) if stream else b""
@@ -314,6 +322,8 @@ class Scheduler(Node):
                 self.losses.on_lost(name, is_certain=True)
             self.state_sync.lose(pod, is_certain=not is_patient)
             self.reachability.on_unanswered((name,))  # It may go on reporting.
+        else:
+            self.state_sync.on_peer_down(name)
 
     # Callbacks from parts that are built before the one that they call.
 

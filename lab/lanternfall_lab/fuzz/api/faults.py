@@ -5,6 +5,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from random import Random
 
+from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.records.trios import planned_trios
 from lanternfall_lab.emulation.events import Kill, Partition, Pause
 from lanternfall_lab.fuzz.api.checks import Trouble
@@ -36,6 +37,7 @@ class Faults:
         kinds: list[Fault] = [self._split, self._split, self._crash, self._crash, self._pause, self._cut]
         kinds += [self._garble, self._stop_store, self._set_clock, self._lose_pod, self._lose_disk]
         kinds += [self._stall_disk, self._drain]
+        kinds += [self._lose_cell] * 2 * (self._world.fleet.cells_in("r0") > 1)
         return kinds + [self._partition] * 2 * bool(self._world.fleet.links)
 
     async def run(self, seconds: float) -> None:
@@ -105,6 +107,20 @@ class Faults:
 
     async def _crash(self, for_s: float) -> None:
         for name in self._pick("scheduler", "link", "controller"):
+            self._kill(name, for_s)
+
+    async def _lose_cell(self, for_s: float) -> None:
+        """Kills or pauses all of a cell's schedulers."""
+        world, rng = self._world, self._rng
+        alive = [world.host(name).me for name in world.schedulers if world.host(name).alive]
+        names = rng.choice(
+            [*schedulers_by_cell(alive, rng.choice(world.fleet.regions).name).values()] or [[]]
+        )
+        if rng.random() < 0.5:
+            self._note(f"pauses {names}", for_s)
+            world.faults.pause(names, for_s)
+            return
+        for name in names:
             self._kill(name, for_s)
 
     def _kill(self, name: str, for_s: float) -> None:

@@ -19,7 +19,7 @@ from lanternfall_lab.fuzz.api import checks
 from lanternfall_lab.fuzz.api.clients import Client, Habit, look_up
 from lanternfall_lab.fuzz.api.faults import Faults
 from lanternfall_lab.fuzz.api.world import TENANTS, World, engine_url
-from lanternfall_lab.fuzz.run import HUNG_CPU_S, SeedReport, cpu_limit
+from lanternfall_lab.fuzz.run import HUNG_CPU_S, SEEDS_OF_CELLS, SeedReport, cpu_limit
 
 # Each seed has the next of these in turn.
 ENGINES = ("simulated", "vLLM that repeats itself", "vLLM that does not", "vLLM that does not")
@@ -48,9 +48,11 @@ _SLOW = Pace(50.0, 100.0, (24.0, 38.0))
 _SLOW_EVERY = 7  # Seeds.
 
 
-def draw_fleet(rng: Random, *, has_real_engines: bool) -> Fleet:
+def draw_fleet(rng: Random, *, has_real_engines: bool, has_cells: bool = False) -> Fleet:
     schedulers = rng.choice(((1,), (2,), (3,), (3,), (3,), (2, 2), (2, 2), (2, 1)))
     pods = 3 if len(schedulers) == 1 else 2
+    if has_cells:
+        schedulers, pods = rng.choice((((4,), 2), ((4,), 4), ((6,), 3), ((4, 4), 2), ((4, 2), 2)))
     regions = [
         Region(name=f"r{number}", cloud="any", prefill_pods=0, decode_pods=pods, schedulers=count)
         for number, count in enumerate(schedulers)
@@ -74,6 +76,7 @@ def draw_fleet(rng: Random, *, has_real_engines: bool) -> Fleet:
         tenants=TENANTS,
         stores=rng.choice((1, 3)),
         controllers=0,
+        cell_pods=1,
     )
 
 
@@ -102,7 +105,9 @@ def draw_client(world: World, rng: Random, number: int, pace: Pace, *, is_calm: 
 
 def run_api_seed(seed: int) -> SeedReport:
     engines = ENGINES[seed % len(ENGINES)]
-    fleet = draw_fleet(Random(f"fleet {seed}"), has_real_engines=engines != ENGINES[0])
+    fleet = draw_fleet(
+        Random(f"fleet {seed}"), has_real_engines=engines != ENGINES[0], has_cells=seed in SEEDS_OF_CELLS
+    )
     report = SeedReport(seed)
     report.faults.append(f"{engines}; schedulers: {[region.schedulers for region in fleet.regions]}")
     report.seen[engines] += 1

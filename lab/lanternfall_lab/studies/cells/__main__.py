@@ -1,6 +1,6 @@
-"""Simulates one region of tiered servers under one design, with noise and no shedding, and prints a line of JSON.
+"""Simulates tiered servers under one design, with noise and no shedding, and prints a line of JSON.
 
-python -m lanternfall_lab.studies.cells ask+fetch --servers 288 --cells 4 --load 0.9
+python -m lanternfall_lab.studies.cells cells --servers 288 --cells 4 --load 0.9
 """
 
 import json
@@ -12,7 +12,7 @@ import typer
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.loader import load_fleet
+from lanternfall.config.loader import load_fleet, with_models
 from lanternfall.protocol.message import Message
 from lanternfall.runtime.cores import Cores
 from lanternfall_lab.options import Options, prepare
@@ -30,14 +30,17 @@ _FINDERS = {
     "directory": finders.Directory,
 }
 _SERVERS_PER_SCHEDULER = 36
+_MIN_SCHEDULERS = 8
 _AGGREGATION_S = 0.2
 
 
-def one_region(servers: int) -> Fleet:
+def fleet_of(servers: int, regions: int, cells: int) -> Fleet:
     """It has a name of its own, so that built-in workloads fit their rates to its servers."""
     fleet = load_fleet("servers-tiered", servers / 1440)
-    region = replace(fleet.regions[0], schedulers=servers // _SERVERS_PER_SCHEDULER)
-    return replace(fleet, name="one-region", regions=(region,), links=())
+    schedulers = max(servers // _SERVERS_PER_SCHEDULER, _MIN_SCHEDULERS)
+    kept = {each.name: replace(each, schedulers=schedulers) for each in fleet.regions[:regions]}
+    links = tuple(link for link in fleet.links if link.source in kept and link.target in kept)
+    return replace(fleet, name="study", regions=tuple(kept.values()), links=links, cell_pods=servers // cells)
 
 
 def _count_messages(simulation: Simulation) -> Counter[str]:
@@ -63,24 +66,40 @@ def study(
     design: str,
     servers: int = 288,
     cells: int = 4,
+    regions: int = 1,
+    models: int = 1,
+    workload: str | None = None,
+    events: str | None = None,
     load: float = 1.0,
     trace: str | None = None,
     warmup: float = 120.0,
     seconds: float = 60.0,
     seed: int = 1,
 ) -> None:
-    """`design` is pool, aggregator, or a way to find a cell. With +fetch, a cell may fetch another's prefix."""
-    fleet = one_region(servers)
+    """`design` is cells (the product's), pool, aggregator, or a rejected way to find a cell.
+
+    With +fetch, such a cell may fetch another's prefix. `servers` and `cells` are each region's.
+    """
+    fleet = with_models(fleet_of(servers, regions, cells if design == "cells" else 1), models)
     name, _, suffix = design.partition("+")
     region = None
     if name in _FINDERS:
         region = Cells(cells, _FINDERS[name](fleet.default_profile, Random(seed), fetches=suffix == "fetch"))
         cores = region.cores()
-    elif design in ("pool", "aggregator"):
-        cores = Cores() if design == "pool" else aggregated(_AGGREGATION_S)
+    elif design in ("cells", "pool", "aggregator"):
+        cores = aggregated(_AGGREGATION_S) if design == "aggregator" else Cores()
     else:
-        raise typer.BadParameter(f"choose from pool, aggregator, {', '.join(_FINDERS)}")
-    options = Options(load=load, trace=trace, warmup_s=warmup, seconds=seconds, seed=seed, shed=0.0)
+        raise typer.BadParameter(f"choose from cells, pool, aggregator, {', '.join(_FINDERS)}")
+    options = Options(
+        workload=workload,
+        events=events,
+        load=load,
+        trace=trace,
+        warmup_s=warmup,
+        seconds=seconds,
+        seed=seed,
+        shed=0.0,
+    )
     simulation = Simulation(options, scenario=prepare(options, fleet), cores=with_noise(cores))
     received = _count_messages(simulation)
     between: Counter[str] = Counter()
@@ -89,16 +108,19 @@ def study(
         between = region.finder.messages
     started_s = time.process_time()
     result = simulation.run()
-    scheduler_s = fleet.regions[0].schedulers * result.seconds
+    scheduler_s = regions * fleet.regions[0].schedulers * result.seconds
     figures = {
         "design": design,
         "servers": servers,
-        "cells": cells if region else 1,
+        "cells": cells if region or design == "cells" else 1,
+        "regions": regions,
+        "workload": workload,
         "load": trace or load,
         "seed": seed,
         "offered_per_s": round(result.offered_per_s, 1),
         "good": round(result.good / result.offered, 4),
         "held": result.held,
+        "warm_prompt": result.warm_prompt_share,
         "hits": result.prefix_hit_ratio,
         "ttft_ms": (result.ttft_p50_ms, result.ttft_p99_ms),
         "good_by_band": result.good_by_band,

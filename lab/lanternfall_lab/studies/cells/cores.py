@@ -1,11 +1,11 @@
-"""The product's cores, arranged as cells or behind aggregators.
+"""The rejected designs: cells that hand whole requests to each other, and one pool behind aggregators.
 
 In a cell, pods report only to that cell's schedulers, which plan and deliver as the product's do. The scheduler
 that a client reaches chooses a cell, and hands the request to one of its schedulers. Questions between schedulers
 are function calls here: each is counted, and delays the request by a round trip. None is ever lost.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control import Load, Status
-from lanternfall.protocol.node import ClusterConfig, NodeIO, Role
+from lanternfall.protocol.node import ClusterConfig, Member, NodeIO, Role
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import Urgency
 from lanternfall.protocol.tokens import HASH_BYTES, TOKEN_BYTES, reusable_blocks
@@ -63,13 +63,15 @@ class _CellPod(Pod):
         super().__init__(io, config)
         self._cells = cells
 
-    def names_of(self, role: Role, region: str | None = None) -> list[str]:
-        names = super().names_of(role, region)
-        if role != "scheduler" or region is None:
-            return names
-        return [
-            name for name in names if _cell_of(name, self._cells) == _cell_of(self.io.me.name, self._cells)
-        ]
+    def on_members(self, members: Mapping[str, Member]) -> None:
+        cell = _cell_of(self.io.me.name, self._cells)
+        super().on_members(
+            {
+                name: each
+                for name, each in members.items()
+                if each.role != "scheduler" or _cell_of(name, self._cells) == cell
+            }
+        )
 
 
 class _SpillingPlanner(JointPlanner):

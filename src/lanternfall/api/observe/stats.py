@@ -109,7 +109,7 @@ def stats(
     }
     regions = {
         name: RegionStats(
-            [_pod(pod) for pod in fleet_state.pods.values() if pod.region.spec.name == name],
+            [_pod(pod) for pod in fleet_state.pods_in(name)],
             list(region.links.values()),
         )
         for name, region in fleet_state.regions.items()

@@ -173,8 +173,8 @@ class Outcome:
         self.leg = replace(self.leg, is_latest=False, attempt=None, branch=None)
 
     def pod_run(self, pod: str) -> int:
-        member = self._node.members.get(pod)
-        return member.incarnation % 0xFFFF + 1 if member else 0
+        incarnation = self._node.incarnation_of(pod)
+        return incarnation % 0xFFFF + 1 if incarnation else 0
 
     # Its records.
 

@@ -33,7 +33,7 @@ from lanternfall.scheduler.routing.scoring import (
     Recovery,
 )
 from lanternfall.scheduler.state.decode_pool import CurrentRole
-from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
+from lanternfall.scheduler.state.pods import ClusterState, Knowledge, PodState, RegionState
 
 _LOSERS_KEPT = 2
 
@@ -105,6 +105,8 @@ class JointPlanner(Planner):
     def _plan(self, routing: RoutingRequest, overlap: OverlapScores) -> Plan | None:
         cluster_state = self.cluster_state
         pods = [*overlap.best_from(cluster_state.local), *self._some(cluster_state.local.light_pods)]
+        if pods and pods[0].knowledge is Knowledge.HEARSAY:  # Its neighbours can fetch the prefix from it.
+            pods += self._some(pods[0].region.light_pods)
         if remote := self._cheaper_region(routing, overlap):
             pods += [*overlap.by_region.get(remote, ())[:1], *self._some(remote.light_pods)]
         options = self._options(routing, overlap, pods, across=self.pricing.links_are_cheap)
@@ -197,7 +199,7 @@ class JointPlanner(Planner):
             is_worth_it = gain > 0 and region.pods and region.rtt_s < routing.budget_s
             if is_worth_it and routing.can_reach(region, overlap.deepest_blocks(region) * BLOCK_TOKENS):
                 regions.append(region)
-                gains.append(gain * len(region.pods))
+                gains.append(gain * region.size)
         if not regions:
             return None
         # Drawn by the first cold block, so that requests for one new document tend to meet.
@@ -219,12 +221,16 @@ class JointPlanner(Planner):
         decoder_in = {region: self._decoder(routing, region) for region in dict.fromkeys(regions)}
         remote = [*decoder_in.values(), *list(overlap.blocks)[:2]] if across else []
         # The server that decoded the last turn may still have it, and then little has to move.
-        last = next((pod for pod in overlap.blocks if pod.current_role is CurrentRole.DECODE), None)
+        last = next(
+            (pod for pod in overlap.blocks if pod.current_role is CurrentRole.DECODE and not pod.is_far), None
+        )
         options = []
         is_long = routing.context_tokens > LONG_CONTEXT_TOKENS and routing.urgency is not Urgency.RECOVERY
         for prefill in prefills:
             pod = prefill.pod
-            own = pod if pod.current_role.decodes or routing.urgency is Urgency.RECOVERY else None
+            # A far server would send this scheduler frames for the one stream.
+            may_stay = pod.current_role.decodes and not (pod.is_far and pod.is_server)
+            own = pod if may_stay or routing.urgency is Urgency.RECOVERY else None
             again = last if last and last.region is pod.region else None
             # A server has no replicas, so the prefill pod's copy is all that would outlive the decode pod.
             must_leave = is_long and pod.is_server and pod.region.has_prefill_pool

@@ -20,7 +20,7 @@ from lanternfall.protocol.serving import Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS, TOKEN_BYTES, reusable_blocks
 from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.state.decode_pool import CurrentRole
-from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
+from lanternfall.scheduler.state.pods import ClusterState, Knowledge, PodState, RegionState
 
 _FABRIC_SHARING = 1.5  # A transfer takes about this many times longer than it would on an idle fabric.
 # A server's fabric is narrow, and whole contexts come in bursts that delay others.
@@ -128,6 +128,10 @@ class OverlapScores:
         for number, blocks in sorted(found.items(), key=itemgetter(1), reverse=True):
             pod = cluster_state.by_number.get(number)
             if not (pod and pod.up) or pod.load.ejected or pod.is_deaf:
+                continue
+            if pod.unread:
+                cluster_state.refresh(pod)
+            elif pod.knowledge is Knowledge.HEARSAY and not pod.region.pods:
                 continue
             if number == pod.number:
                 self.gpu_blocks[pod] = blocks
@@ -424,7 +428,7 @@ class Recovery:
 
     A lost pod's streams are all planned in the same instant, before any report can show their effect. The cheapest
     plan is the same for all of them, and they would queue for one pod's lane, one host link or one fabric port.
-    So the time already asked of each of those is added up here, until the pod's next report. The region's other
+    So the time already asked of each of those is added up here, until the pod's next report. The cell's other
     schedulers are doing the same at that moment, so each request counts once for each of them.
     """
 
@@ -455,7 +459,7 @@ class Recovery:
         best = options[0]
         prefill, pod = best.prefill, best.prefill.pod
         best.predicted_s = self._pause_s(routing, overlap, best)
-        times = max(pod.region.spec.schedulers, 1)
+        times = max(pod.region.spec.schedulers // pod.region.cells, 1)
         work_s = prefill.work_s - pod.profile.prefill_a_ms / 1000  # Recoveries share iterations.
         self._of(pod).lanes_s += times * _stretched_s(pod, work_s) / max(pod.load.prefill_lanes, 1)
         holder = prefill.source or pod

@@ -6,16 +6,19 @@ judge pods and links, whatever they run.
 """
 
 from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from statistics import median_low
 
+from msgspec.structs import replace
+
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.models import ModelSpec
-from lanternfall.protocol.control import Load
+from lanternfall.protocol.control import Holder, Load
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.sizing import Prices
 from lanternfall.scheduler.routing.backpressure import RegionBackpressure
-from lanternfall.scheduler.state.pods import ClusterState, PodState, prefix_index_for
+from lanternfall.scheduler.state.pods import ClusterState, Knowledge, PodState, prefix_index_for
 from lanternfall.scheduler.state.prefix_index import PodNumbers
 
 
@@ -60,6 +63,8 @@ class FleetState:
         if self._prices:
             state.set_prices(self._prices)
         self.of_model[model.name] = state
+        for pod in [pod for pod in self._unassigned.pods.values() if pod.knowledge is Knowledge.DIGEST]:
+            self.drop(pod)  # So that its next load is read.
         return state
 
     def report(self, region: str, load: Load, now_s: float) -> PodState:
@@ -75,16 +80,77 @@ class FleetState:
         self.of_pod.pop(pod.name).drop(pod)
         del self.pods[pod.name]
 
-    def rank(self, name: str, pods: list[PodState]) -> None:
-        """Redraws a region's short lists and prices from all of its pods."""
-        pods = [pod for pod in pods if self.pods.get(pod.name) is pod]
+    def refresh(self, pods: Iterable[PodState]) -> None:
+        """Reads the loads that digests have brought for those pods."""
+        for pod in pods:
+            if pod.unread and pod.up:
+                self.of_pod[pod.name].refresh(pod)
+
+    def pods_in(self, region: str) -> list[PodState]:
+        """Lists every pod of a region whose load is known, for an operator."""
+        pods = [pod for pod in self.pods.values() if pod.region.spec.name == region]
+        self.refresh(pods)
+        return [pod for pod in pods if pod.knowledge is not Knowledge.HEARSAY]
+
+    def hear_of(self, region: str, holder: Holder, now_s: float) -> PodState:
+        """Notes a remote pod whose load is not known. It counts as closed, so it is given no work."""
+        pod = self.pods.get(holder.pod)
+        if pod and pod.region.spec.name != region:
+            return pod
+        if not (pod and pod.knowledge is Knowledge.HEARSAY and pod.load.incarnation == holder.incarnation):
+            pod = self.report(region, self._stand_in(region, holder), now_s)
+            pod.knowledge = Knowledge.HEARSAY
+        pod.heard_s = now_s
+        pod.up = True
+        return pod
+
+    def _stand_in(self, region: str, holder: Holder) -> Load:
+        """An idle, closed pod, whose engine can do what its neighbours' can."""
+        load = Load(holder.pod, holder.incarnation, False, False, 1, 0, 0.0, 0.0, 0.0, 0.0, 1.0, 0, 0, 0, 0)
+        state = self.of_model.get(holder.model_name, self._unassigned)
+        like = next((pod.load for pod in state.regions[region].pods), load)
+        return replace(
+            load,
+            model_name=holder.model_name,
+            transfers=like.transfers,
+            crosses_links=like.crosses_links,
+            by_layer=like.by_layer,
+            exports_at_once=like.exports_at_once,
+        )
+
+    def find(self, name: str, model: str, now_s: float) -> PodState | None:
+        """Finds the pod that a resume names. If a summary may be leaving it out, it is taken to be alive."""
+        region = name.rpartition("-pod-")[0]
+        is_partly_shown = (
+            region in self.regions
+            and self.regions[region] is not self.local
+            and self.fleet.cells_in(region) > 1
+        )
+        if name not in self.pods and is_partly_shown and self.regions[region].pods:
+            self.hear_of(region, Holder(name, 0, model), now_s)
+        return self.of_model[model].pods.get(name)
+
+    def _by_state(self, pods: Sequence[PodState]) -> dict[ClusterState, list[PodState]]:
         by_state: dict[ClusterState, list[PodState]] = defaultdict(list)
         for pod in pods:
-            by_state[self.of_pod[pod.name]].append(pod)
+            if self.pods.get(pod.name) is pod:
+                by_state[self.of_pod[pod.name]].append(pod)
+        return by_state
+
+    def rank(
+        self,
+        name: str,
+        pods: list[PodState],
+        far: Sequence[PodState] = (),
+        sizes: Mapping[str, int] | None = None,
+    ) -> None:
+        """Redraws a region's short lists and prices, as `ClusterState.rank` does. `sizes` are by model."""
+        by_state = self._by_state(pods)
+        far_by_state = self._by_state(far)
         parts = []
-        for state in self.of_model.values():
-            if (part := state.regions[name]).pods or state in by_state:
-                state.rank(part, by_state[state])
+        for model, state in self.of_model.items():
+            if (part := state.regions[name]).pods or part.decoders or state in by_state:
+                state.rank(part, by_state[state], far_by_state[state], sizes.get(model, 0) if sizes else 0)
                 parts.append(part)
             else:
                 part.stall_s = 0.0

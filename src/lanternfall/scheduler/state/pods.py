@@ -9,8 +9,9 @@ queue, which spreads work inside the region.
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from functools import partial
 from itertools import pairwise
 from operator import attrgetter
@@ -21,6 +22,7 @@ from msgspec.structs import replace
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Profile
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.objectives import Objectives, pays_to_split
+from lanternfall.protocol.cells import unpack_load
 from lanternfall.protocol.control import Load
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.serving import DeclineReason, Urgency
@@ -31,6 +33,7 @@ from lanternfall.scheduler.state.decode_pool import FULL_MEMORY, CurrentRole, cu
 from lanternfall.scheduler.state.models import ServedModels
 from lanternfall.scheduler.state.prefix_index import PodNumbers, PrefixIndex
 
+_ROLES = {role.value: role for role in CurrentRole}
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests to another region.
 _REGION_SLOPE = 2.0
@@ -53,12 +56,23 @@ _MIN_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the de
 _KEYS_PER_BLOCK = 0.6  # Index keys for each of a region's blocks, including those heard from other regions.
 
 
+class Knowledge(Enum):
+    """How a scheduler knows of a pod."""
+
+    REPORTS = auto()  # It reports here.
+    DIGEST = auto()  # It reports to another cell of this region.
+    SUMMARY = auto()  # Another region's summary shows it.
+    HEARSAY = auto()  # It is in another region, whose summary leaves its load out.
+
+
 @dataclass(slots=True, eq=False)
 class RegionState:
     spec: Region
     rtt_s: float  # From this scheduler.
     is_local: bool = False
-    pods: list["PodState"] = field(default_factory=list)  # Those that are answering and open.
+    pods: list["PodState"] = field(default_factory=list)  # The working set's that are answering and open.
+    size: int = 0  # How many are, in all of its cells.
+    cells: int = 1
     decoders: list["PodState"] = field(default_factory=list)
     light_pods: list["PodState"] = field(default_factory=list)  # The least occupied third.
     light_decoders: list["PodState"] = field(default_factory=list)
@@ -95,6 +109,11 @@ class PodState:
     status_number: int = 0
     resynced_s: float = float("-inf")
     up: bool = True
+    knowledge: Knowledge = Knowledge.REPORTS
+    unread: bytes = b""  # A newer load, from a digest. See `ClusterState.refresh`.
+    is_far: bool = (
+        False  # It is in this region, but outside the cells in which this scheduler's streams decode.
+    )
     has_answered: bool = False  # Once it has answered an offer of ours, there are connections both ways.
     answered_s: float = float("-inf")  # When it last answered this scheduler itself.
     probed_s: float = float("-inf")
@@ -220,7 +239,9 @@ class ClusterState:
         """Models can share a prefix index and its numbers, since no two have a block hash in common."""
         self.fleet = fleet
         self.regions = {
-            spec.name: RegionState(spec, fleet.rtt_s(local, spec.name), spec.name == local)
+            spec.name: RegionState(
+                spec, fleet.rtt_s(local, spec.name), spec.name == local, cells=fleet.cells_in(spec.name)
+            )
             for spec in fleet.regions
         }
         self.local = self.regions[local]
@@ -254,6 +275,7 @@ class ClusterState:
         elif pod.load.is_waking:
             self.waking.discard(pod.name)
         pod.load, pod.heard_s, pod.up = load, now_s, True
+        pod.unread = b""
         queue_s = load.queued_s * load.slowdown / max(load.prefill_lanes, 1)
         pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
         if pod.is_server:
@@ -267,6 +289,19 @@ class ClusterState:
         pod.occupancy += _TURNED_AWAY_WEIGHT * load.turned_away
         pod.wait_s = load.next_lane_s + queue_s
         return pod
+
+    def refresh(self, pod: PodState) -> None:
+        """Reads the load that the last digest had for a pod."""
+        relayed = unpack_load(pod.unread)
+        pod.unread = b""
+        if (
+            relayed
+            and pod.up
+            and (relayed.load.pod, relayed.load.incarnation) == (pod.name, pod.load.incarnation)
+        ):
+            self.report(pod.region, relayed.load, pod.heard_s - relayed.age_s)
+            if pod.is_server and pod.is_far:
+                pod.current_role = _ROLES[relayed.role]
 
     def reconfigure(self, fleet: Fleet) -> None:
         self.fleet = fleet
@@ -312,14 +347,24 @@ class ClusterState:
         del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]
         self.prefix_index.retire(pod.number, partial(self._numbers.give_back, pod.number))
 
-    def rank(self, region: RegionState, pods: list[PodState]) -> None:
-        """Redraws a region's short lists and prices from all of its pods."""
+    def rank(
+        self, region: RegionState, pods: list[PodState], far: Sequence[PodState] = (), size: int = 0
+    ) -> None:
+        """Redraws a region's short lists and prices. `far` are a few pods of other cells, with their roles set."""
         region.pods = usable = [pod for pod in pods if pod.up and pod.load.open]
+        region.size = max(size, len(usable)) if usable else 0
         region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
         hurried = [pod for pod in decoders if pod.load.is_hurried]
         region.hurried = hurried if 2 * len(hurried) <= len(decoders) else []
         region.stall_s = median_low([pod.load.stall_s for pod in pods if pod.up] or [0.0])
         prefillers = self._assign_roles(region)
+        if far := [pod for pod in far if pod.usable]:
+            prefillers = prefillers + [pod for pod in far if pod.current_role is not CurrentRole.DECODE]
+            # They come last in line, so they take a stream only if no nearer pod has room.
+            region.decoders += [pod for pod in far if pod.load.decodes]
+            region.next_decoders += [
+                pod for pod in far if pod.load.decodes and pod.current_role is not CurrentRole.PREFILL
+            ]
         region.light_pods = _lightest(prefillers, "occupancy")
         if not usable:
             self._weigh_regions()
@@ -366,9 +411,9 @@ class ClusterState:
 
     def _weigh_regions(self) -> None:
         regions = self.regions.values()
-        pods = max(sum([len(region.pods) for region in regions]), 1)
-        self.occupancy = sum([region.occupancy * len(region.pods) for region in regions]) / pods
-        self.idle = sum([region.idle * len(region.pods) for region in regions]) / pods
+        pods = max(sum([region.size for region in regions]), 1)
+        self.occupancy = sum([region.occupancy * region.size for region in regions]) / pods
+        self.idle = sum([region.idle * region.size for region in regions]) / pods
 
     def set_prices(self, prices: Prices) -> None:
         """Takes the controller's prices, within bounds, so that a mistake cannot stop a region from being used."""

@@ -14,7 +14,7 @@ from itertools import islice, pairwise
 from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.serving import QUESTION
 from lanternfall.scheduler.state.fleet_state import FleetState
-from lanternfall.scheduler.state.pods import PodState
+from lanternfall.scheduler.state.pods import Knowledge, PodState
 
 _ANSWER_S = 0.3  # Beyond the round trip.
 _MIN_CUT_S, _MAX_CUT_S = 2.0, 60.0
@@ -40,6 +40,7 @@ class Reachability:
         self._asked.pop(name, None)
         if pod := self._fleet_state.pods.get(name):
             pod.is_deaf, pod.answered_s = False, self._io.now_s()
+            pod.up |= pod.knowledge is Knowledge.HEARSAY
 
     def probe(self, names: Sequence[str]) -> list[str]:
         """Gives those that have not answered just now, and asks them."""
@@ -84,7 +85,10 @@ class Reachability:
     def _check(self, pod: PodState, asked_s: float, was_sent: bool) -> None:
         if self._asked.get(pod.name) != asked_s:
             return
-        if self._fleet_state.pods.get(pod.name) is pod:
+        if pod.knowledge is Knowledge.HEARSAY:  # Nothing else would show that it is gone.
+            pod.up = False
+            del self._asked[pod.name]
+        elif self._fleet_state.pods.get(pod.name) is pod:
             pod.is_deaf |= was_sent and pod.heard_s > asked_s
             self._ask(pod)
         else:

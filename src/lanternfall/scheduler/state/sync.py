@@ -1,37 +1,34 @@
-"""Keeps the cluster state fresh, from the local region's pods and from one scheduler in each other region.
+"""Keeps the cluster state fresh, from the pods of this cell and from one scheduler in each other cell and region.
 
-A pod is believed alive only on direct evidence, never because the store lists it, so serving goes on without
-the store. A scheduler subscribes to one scheduler in each other region, and to another when that one goes quiet.
-One that is cut off from its own pods does not go quiet, so while pods are missing the others are asked for more.
+A pod is believed alive only on evidence from the pod or its schedulers, never because the store lists it, so
+serving goes on without the store. A scheduler speaks for whichever pods report to it. So it adopts those of a cell
+that has lost its schedulers, with no more ado.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
-from lanternfall.protocol.control import AllKeys, Follow, KeyChanges, Load, Resync, Status, Summary
+from lanternfall.protocol.cells import CellDigest, schedulers_by_cell
+from lanternfall.protocol.control import AllKeys, Follow, KeyChanges, Resync, Status, Summary
 from lanternfall.protocol.links import LinkReport
-from lanternfall.protocol.node import POD_ROLES, Node
+from lanternfall.protocol.node import POD_ROLES, Member, Node
 from lanternfall.protocol.serving import AskCacheTargets, CacheTargets
+from lanternfall.scheduler.cells.regions import RemoteRegions, SummaryPublisher
+from lanternfall.scheduler.cells.siblings import DigestPublisher, PodEvents, Siblings, extent_of
+from lanternfall.scheduler.cells.subscription import FOLLOW_INTERVAL_S, SILENT_S, Extent
+from lanternfall.scheduler.cells.working_set import WorkingSet
 from lanternfall.scheduler.state.decode_pool import CurrentRole
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.health import STALLS_ALLOWED, PodHealth
-from lanternfall.scheduler.state.pods import PodState
+from lanternfall.scheduler.state.pods import Knowledge, PodState
 
 _RANK_INTERVAL_S = 0.2
 _SUMMARY_INTERVAL_S = 0.4
-_BAD_NEWS_S = 0.02  # Pods that were lost together go in one summary.
-_FOLLOW_INTERVAL_S = 0.5
-_FOLLOW_LASTS_S = 3.0
+_BAD_NEWS_S = 0.02  # Pods that were lost together go in one message.
 _POD_SILENT_S = 1.0
-_REGION_SILENT_S = 2.0
 _FORGET_POD_S = 120.0
+_FORGET_HEARSAY_S = 600.0  # Such a pod is heard of only when its keys change, and they can last this long.
 _MIN_RESYNC_INTERVAL_S = 20.0
-_MAX_FORWARDED_BYTES = 400_000  # A summary must fit the sender's quota on the link. Keys are only hints.
-
-
-def _extent(loads: list[Load]) -> tuple[int, int]:
-    """How much of its region a summary shows. Pods that decode count first."""
-    return sum([load.decodes for load in loads]), len(loads)
 
 
 class StateSync:
@@ -43,45 +40,75 @@ class StateSync:
         on_pod_lost: Callable[[str, bool], None],
         on_ejected: Callable[[PodState], None],
     ) -> None:
-        self._pod_health, self._on_ejected = pod_health, on_ejected
-        self._node, self._io, self._fleet_state = node, node.io, fleet_state
+        self._node = node
+        self._io = io = node.io
+        self._fleet_state = fleet_state
+        self._pod_health = pod_health
         self._on_pod_lost = on_pod_lost
+        self._on_ejected = on_ejected
+        events = PodEvents(self._mark_down, on_ejected, self._on_keys)
+        self.siblings = Siblings(io, fleet_state, events)
+        self._working_set = WorkingSet(fleet_state, self.siblings, io.me.cell, io.rng)
+        self._digests = DigestPublisher(io, fleet_state.fleet.cells_in(io.me.region), self.own_pods)
+        self._remotes = RemoteRegions(node, fleet_state, events)
+        self._summaries = SummaryPublisher(node, fleet_state)
         self._direct: dict[str, dict[str, PodState]] = defaultdict(dict)  # Pods that report here, by region.
         self._direct_s: dict[str, float] = {}  # When each of those last did, if it is in another region.
-        self._extents: dict[str, tuple[int, int]] = {}  # Of each region's last summary.
+        self._members: Mapping[str, Member] | None = None  # The list that the next two were read from.
+        self._schedulers: dict[str, dict[int, list[str]]] = {}  # By region and cell.
+        self._listed_pods: Counter[str] = Counter()  # By region.
         self._follows = 0
-        self._summarised: dict[str, list[PodState]] = {}
-        # By region: the scheduler that we follow, and since when.
-        self._followed: dict[str, tuple[str, float]] = {}
-        self._summary_heard_s: dict[str, float] = {}
-        self._summary_numbers: dict[str, tuple[str, int]] = {}
-        self._followers: dict[str, float] = {}  # When each follower's subscription ends.
-        self._to_forward: dict[str, list[KeyChanges]] = defaultdict(list)
-        self._summaries_sent = 0
         self._has_bad_news = False
-        self._checked_s = node.io.now_s()
+        self._has_lost_own_pod = False
+        self._checked_s = io.now_s()
 
     def start(self) -> None:
         self._follow()
         self._node.every(_RANK_INTERVAL_S, self._check)
-        self._node.every(_FOLLOW_INTERVAL_S, self._follow)
+        self._node.every(FOLLOW_INTERVAL_S, self._follow)
         self._node.every(_SUMMARY_INTERVAL_S, self._send_summaries)
+
+    def own_pods(self) -> list[PodState]:
+        """Lists the pods of this region that are reporting here."""
+        pods = self._direct[self._io.me.region].values()
+        return [pod for pod in pods if pod.up and pod.knowledge is Knowledge.REPORTS]
+
+    # Losses.
 
     def lose(self, pod: PodState, *, is_certain: bool = False) -> None:
         """Marks a pod as down until it is heard from again. Silence alone is never certain."""
-        if pod.up:
-            pod.up = False
-            self._on_pod_lost(pod.name, is_certain)
-            if pod.region.is_local and not self._has_bad_news:
-                self._has_bad_news = True  # Other regions have streams there too.
-                self._io.call_at(self._io.now_s() + _BAD_NEWS_S, self._send_summaries)
+        has_moved = pod.knowledge is Knowledge.REPORTS and self.siblings.lists(pod.name)
+        if has_moved and pod.up and not is_certain:
+            self.siblings.take_over(pod)
+        else:
+            self._mark_down(pod, is_certain)
+
+    def _mark_down(self, pod: PodState, is_certain: bool) -> None:
+        if not pod.up:
+            return
+        pod.up = False
+        self._on_pod_lost(pod.name, is_certain)
+        if pod.region.is_local:  # Other cells and regions have streams there too.
+            self._summaries.note_lost(pod)
+            self._has_lost_own_pod |= pod.knowledge is Knowledge.REPORTS
+            if not self._has_bad_news:
+                self._has_bad_news = True
+                self._io.call_at(self._io.now_s() + _BAD_NEWS_S, self._send_bad_news)
+
+    def _send_bad_news(self) -> None:
+        if self._has_lost_own_pod:
+            self._has_lost_own_pod = False
+            self._digests.publish()
+        self._send_summaries()
 
     def forget_summary(self, region: str) -> None:
         """Plans no more work in a remote region, until its next summary."""
-        if self._summary_heard_s.pop(region, None) is not None:
-            for pod in self._summarised.pop(region):
-                pod.up = False  # Its streams may be fine; each is watched on its own.
-            self._fleet_state.rank(region, [])
+        self._remotes.forget(region)
+
+    def on_peer_down(self, name: str) -> None:
+        self.siblings.on_peer_down(name, self._schedulers.get(self._io.me.region, {}))
+
+    # Messages from pods and gates.
 
     def on_status(self, sender: str, status: Status) -> None:
         fleet_state, now_s = self._fleet_state, self._io.now_s()
@@ -99,21 +126,30 @@ class StateSync:
             return
         load = self._pod_health.on_status(status.load) if region is fleet_state.local else status.load
         pod = self._direct[region.spec.name][sender] = fleet_state.report(region.spec.name, load, now_s)
-        if region is not fleet_state.local:
+        pod.knowledge = Knowledge.REPORTS
+        pod.is_far = False
+        if region is fleet_state.local:
+            self._digests.note_keys(status.changes)
+        else:
             self._direct_s[sender] = now_s
         if load.ejected and load.streams:
             self._on_ejected(pod)
         if pod is not known and not pod.region.pods:
-            fleet_state.rank(region.spec.name, list(self._direct[region.spec.name].values()))
+            self._rank(region.spec.name)
         if status.number != pod.status_number + 1 and now_s - pod.resynced_s > _MIN_RESYNC_INTERVAL_S:
             pod.resynced_s = now_s
             self._io.send(sender, Resync())
         pod.status_number = status.number
-        for changes in status.changes:
-            if changes.subscribers == self._io.me.region:
+        self._on_keys(status.changes)
+
+    def _on_keys(self, all_changes: list[KeyChanges]) -> None:
+        fleet_state = self._fleet_state
+        here = self._io.me.region
+        for changes in all_changes:
+            if changes.subscribers != here:
+                self._summaries.forward(changes)
+            elif pod := fleet_state.pods.get(changes.pod):
                 fleet_state.note_keys(pod, changes.on_host, changes.added, changes.removed)
-            elif changes.subscribers in fleet_state.regions:
-                self._to_forward[changes.subscribers].append(changes)
 
     def on_all_keys(self, sender: str, keys: AllKeys) -> None:
         if (pod := self._fleet_state.pods.get(sender)) and pod.load.incarnation == keys.incarnation:
@@ -130,113 +166,101 @@ class StateSync:
     def on_link_report(self, _: str, report: LinkReport) -> None:
         self._fleet_state.set_links(self._io.me.region, report.links, self._io.now_s())
 
+    # Messages from other schedulers.
+
+    def on_follow(self, sender: str, follow: Follow) -> None:
+        member = self._node.members.get(sender)
+        if member and member.region == self._io.me.region:
+            self._digests.on_follow(sender, follow)
+        elif follow.if_over is None or self._extent(self.own_pods()) > follow.if_over:
+            self._summaries.followers.add(sender)
+
+    def on_digest(self, sender: str, digest: CellDigest) -> None:
+        if (member := self._node.members.get(sender)) and member.region == self._io.me.region:
+            self.siblings.on_digest(sender, digest)
+
+    def on_summary(self, sender: str, summary: Summary) -> None:
+        if (member := self._node.members.get(sender)) and member.region != self._io.me.region:
+            since_s = self._io.now_s() - _POD_SILENT_S
+            reporting = [
+                pod for name, pod in self._direct[member.region].items() if self._direct_s[name] > since_s
+            ]
+            self._remotes.on_summary(sender, member.region, summary, reporting)
+
+    # Timers.
+
     def _check(self) -> None:
         fleet_state, now_s = self._fleet_state, self._io.now_s()
         # Silence means nothing if it was this scheduler that was stalled.
         was_awake, self._checked_s = now_s - self._checked_s < 3 * _RANK_INTERVAL_S, now_s
         fleet_state.apply_keys()
-        if not was_awake:
-            return
-        for name, region in fleet_state.regions.items():
-            if region.links and now_s - region.links_heard_s > _REGION_SILENT_S:
-                fleet_state.set_links(name, [], region.links_heard_s)
-            if now_s - self._summary_heard_s.get(name, now_s) > _REGION_SILENT_S + region.rtt_s:
-                self.forget_summary(name)
-            if name not in self._summary_heard_s and self._direct[name]:
-                for pod in self._direct[name].values():
-                    if now_s - pod.heard_s > _POD_SILENT_S + STALLS_ALLOWED * region.stall_s:
-                        self.lose(pod)
-                fleet_state.rank(region.spec.name, list(self._direct[name].values()))
+        if was_awake:
+            self.siblings.forget_the_silent(now_s)
+            for name in fleet_state.regions:
+                self._check_region(name, now_s)
+        self._digests.tick()
+
+    def _check_region(self, name: str, now_s: float) -> None:
+        region = self._fleet_state.regions[name]
+        if region.links and now_s - region.links_heard_s > SILENT_S:
+            self._fleet_state.set_links(name, [], region.links_heard_s)
+        is_local = region is self._fleet_state.local
+        if is_local or (not self._remotes.check_summary(name, now_s) and self._direct[name]):
+            for pod in list(self._direct[name].values()):
+                if pod.knowledge is Knowledge.DIGEST:
+                    self._stop_watching(pod)
+                elif now_s - pod.heard_s > _POD_SILENT_S + STALLS_ALLOWED * region.stall_s:
+                    self.lose(pod)
+            self._rank(name)
+
+    def _rank(self, region: str) -> None:
+        pods = [pod for pod in self._direct[region].values() if pod.knowledge is not Knowledge.DIGEST]
+        if region == self._io.me.region:
+            self._working_set.rank(pods)
+        else:
+            self._fleet_state.rank(region, pods)
 
     def _follow(self) -> None:
-        fleet_state, now_s = self._fleet_state, self._io.now_s()
-        listed = Counter([each.region for each in self._node.members.values() if each.role in POD_ROLES])
+        self._read_members()
         self._follows += 1
-        for name, region in fleet_state.regions.items():
-            followed, since_s = self._followed.get(name, ("", float("-inf")))
-            if region is fleet_state.local:
-                continue
-            if now_s - max(since_s, self._summary_heard_s.get(name, since_s)) > 0.9 + region.rtt_s:
-                schedulers = self._node.names_of("scheduler", name)
-                if not schedulers:
-                    continue
-                followed = self._io.rng.choice(
-                    [other for other in schedulers if other != followed] or schedulers
-                )
-                self._followed[name] = followed, now_s
-            self._io.send(followed, Follow())
-            decoders, pods = self._extents.get(name, (0, 0))
-            if name in self._summary_heard_s and (pods < listed[name] or (region.spec.pods and not decoders)):
-                others = [other for other in self._node.names_of("scheduler", name) if other != followed]
-                if others:
-                    self._io.send(others[self._follows % len(others)], Follow(if_over=(decoders, pods)))
+        for name, schedulers in self._schedulers.items():
+            if name == self._io.me.region:
+                self.siblings.follow(schedulers, self._follows)
+            else:
+                self._remotes.follow(name, schedulers, self._listed_pods[name], self._follows)
         if self._io.rng.random() < 0.05:
-            for pod in [pod for pod in fleet_state.pods.values() if now_s - pod.heard_s > _FORGET_POD_S]:
-                fleet_state.drop(pod)
-                self._pod_health.forget(pod.name)
-                self._direct[pod.region.spec.name].pop(pod.name, None)
-                self._direct_s.pop(pod.name, None)
+            self._forget_the_gone()
 
-    def on_follow(self, sender: str, follow: Follow) -> None:
-        if follow.if_over is None or _extent(self._own_loads()) > follow.if_over:
-            self._followers[sender] = self._io.now_s() + _FOLLOW_LASTS_S
+    def _read_members(self) -> None:
+        if self._members is self._node.members:
+            return
+        self._members = self._node.members
+        me = self._io.me
+        pods = [each for each in self._members.values() if each.role in POD_ROLES]
+        schedulers = [each for each in self._members.values() if each.role == "scheduler"]
+        self._schedulers = {name: schedulers_by_cell(schedulers, name) for name in self._fleet_state.regions}
+        self._listed_pods = Counter([each.region for each in pods])
+        self._digests.listed_pods = sum([each.region == me.region and each.cell == me.cell for each in pods])
 
-    def _own_loads(self) -> list[Load]:
-        return [
-            pod.load_for_others or pod.load for pod in self._direct[self._io.me.region].values() if pod.up
-        ]
+    def _forget_the_gone(self) -> None:
+        now_s = self._io.now_s()
+        for pod in [pod for pod in self._fleet_state.pods.values() if now_s - pod.heard_s > _FORGET_POD_S]:
+            if not (pod.up and pod.knowledge is Knowledge.HEARSAY) or now_s - pod.heard_s > _FORGET_HEARSAY_S:
+                self._fleet_state.drop(pod)
+                self._stop_watching(pod)
+
+    def _stop_watching(self, pod: PodState) -> None:
+        self._pod_health.forget(pod.name)
+        self._direct[pod.region.spec.name].pop(pod.name, None)
+        self._direct_s.pop(pod.name, None)
+
+    def _extent(self, own: list[PodState]) -> Extent:
+        decoders, pods = zip(extent_of(own), *self.siblings.extents(), strict=True)
+        return sum(decoders), sum(pods)
 
     def _send_summaries(self) -> None:
-        local, now_s = self._fleet_state.local, self._io.now_s()
-        loads = self._own_loads()
-        self._followers = {name: until_s for name, until_s in self._followers.items() if until_s > now_s}
-        self._summaries_sent += 1
         self._has_bad_news = False
-        for follower in self._followers:
-            if member := self._node.members.get(follower):
-                changes = self._to_forward[member.region]
-                if sum([len(each.added) + len(each.removed) for each in changes]) > _MAX_FORWARDED_BYTES:
-                    changes = []
-                self._io.send(
-                    follower, Summary(self._summaries_sent, loads, changes, list(local.links.values()))
-                )
-        self._to_forward = defaultdict(list)
-
-    def on_summary(self, sender: str, summary: Summary) -> None:
-        fleet_state, member, now_s = self._fleet_state, self._node.members.get(sender), self._io.now_s()
-        if member is None or member.region not in self._followed:
-            return
-        extent = _extent(summary.loads)
-        if self._followed[member.region][0] != sender:
-            if extent <= self._extents.get(member.region, (0, 0)):
-                return
-            self._followed[member.region] = sender, now_s
-        last_sender, last_number = self._summary_numbers.get(member.region, ("", 0))
-        # A far lower number means that the sender restarted.
-        if sender == last_sender and 0 <= last_number - summary.number < 5:
-            return
-        self._summary_numbers[member.region] = sender, summary.number
-        self._extents[member.region] = extent
-        region = fleet_state.regions[member.region]
-        pods = [fleet_state.report(region.spec.name, load, now_s) for load in summary.loads]
-        for pod in pods:
-            if pod.load.ejected and pod.load.streams:
-                self._on_ejected(pod)
-        # A pod that none of its own schedulers answers reports to all the others.
-        pods += [
-            pod
-            for name, pod in self._direct[member.region].items()
-            if pod.up and pod.heard_s != now_s and now_s - self._direct_s[name] < _POD_SILENT_S
-        ]
-        shown = set(pods)
-        for pod in self._summarised.get(member.region, ()):
-            if pod not in shown:
-                if fleet_state.pods.get(pod.name) is pod:
-                    self.lose(pod)
-                pod.up = False
-        self._summarised[member.region], self._summary_heard_s[member.region] = pods, now_s
-        fleet_state.rank(member.region, pods)
-        fleet_state.set_links(member.region, summary.links, now_s)
-        for changes in summary.changes:
-            if holder := fleet_state.pods.get(changes.pod):
-                fleet_state.note_keys(holder, changes.on_host, changes.added, changes.removed)
+        own = self.own_pods()
+        self._summaries.publish(
+            own, self._working_set.borrowed, self._extent(own) if self.siblings.cells else None
+        )

@@ -15,6 +15,7 @@ from lanternfall.protocol.interfaces import ANY_OTHER
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.scheduler.admission.policy import Verdict
+from lanternfall.scheduler.cells.witnesses import Witnesses
 from lanternfall.scheduler.counters import SchedulerCounters
 from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.pool import Pool, Shared
@@ -52,6 +53,7 @@ class SchedulerHealth:
 
     def __init__(self, node: Node, sequencer: TokenSequencer, counters: SchedulerCounters) -> None:
         self.is_degraded = False
+        self._witnesses = Witnesses(node)
         self._node, self._io, self._sequencer = node, node.io, sequencer
         self._stalls: deque[tuple[float, float]] = deque()  # When each ended, and how long it was.
         self._on_time_s: dict[str, float] = {}  # When each neighbour was last found to be much quicker.
@@ -100,14 +102,9 @@ class SchedulerHealth:
         return now_s - self._late_s < _RECOVERY_S
 
     def _neighbours(self) -> list[str]:
-        """A scheduler that is alone in its region compares itself with all the others."""
-        me = self._io.me
-        group = self._node.names_of("scheduler", me.region)
-        return [
-            name
-            for name in (group if len(group) > 1 else self._node.names_of("scheduler"))
-            if name != me.name
-        ]
+        """Those of its cell. A scheduler that is alone there compares itself with other regions'."""
+        others = self._witnesses.names()
+        return [name for name in others if self._node.members[name].region == self._io.me.region] or others
 
     def on_ask(self, sender: str, _: AskHealth) -> None:
         now_s = self._io.now_s()
@@ -169,6 +166,7 @@ class Isolation:
         self._node = node
         self._sequencer = sequencer
         self._pool = pool
+        self._witnesses = Witnesses(node)
         self._no_better_s: dict[str, float] = {}  # When each other scheduler last said that it had no pod.
         self._better_s = -inf  # When any last said that it had one.
         self._held_until_s: dict[Stream, float] = {}
@@ -195,12 +193,12 @@ class Isolation:
         if self._pool.availability.can_serve() or not self._streams():
             self._held_until_s, self._no_better_s = {}, {}
             return
-        now_s, others = io.now_s(), [name for name in self._node.names_of("scheduler") if name != io.me.name]
+        now_s, others = io.now_s(), self._witnesses.names()
         io.broadcast(others, Ping())
         streams = [stream for stream in self._streams() if stream.accepted]
         self._hold(streams, self._pool.availability.had_pods_s)
         # A scheduler that is cut off may not even know the others by name.
-        expected = max(len(others), sum(region.schedulers for region in self._node.config.fleet.regions) - 1)
+        expected = max(len(others), self._witnesses.planned)
         if sum(now_s - at_s < 2 * _MIN_HOLD_S for at_s in self._no_better_s.values()) < expected:
             is_guess = self._pool.availability.has_pods() and now_s - self._better_s > 2 * _MIN_HOLD_S
             if is_guess and self._sees_every_pod():

@@ -30,6 +30,7 @@ class Resumes:
         self._io = shared.node.io
         self._sequencer = shared.sequencer
         self._lifecycle = shared.lifecycle
+        self._fleet_state = shared.fleet_state
         self._dispatcher = dispatcher
         self.left_running: dict[int, str] = {}  # Attempts whose clients have hung up, each with its pod.
         self._left_by_tenant = defaultdict[str, dict[int, None]](dict)  # The same, oldest first.
@@ -48,7 +49,7 @@ class Resumes:
             self._catch_up_later(stream, resume.decode_pod)
 
     def claim(self, stream: Stream, decode_pod: str, *, age_s: float) -> None:
-        pod = stream.pool.cluster_state.pods.get(decode_pod)
+        pod = self._fleet_state.find(decode_pod, stream.pool.model.name, self._io.now_s())
         # For a reply that may never be made again, even a silent pod is asked, and raced meanwhile.
         if pod and (pod.up or stream.rules.attempts_may_differ):
             self._lifecycle.claim(stream, pod, age_s)

@@ -1,0 +1,8 @@
+"""How a scheduler learns of the pods that do not report to it. See docs/cells.md.
+
+- `subscription` follows one scheduler of a group, and turns to another when that one fails.
+- `siblings` exchanges digests with the other cells of its region.
+- `working_set` chooses the pods of the region that new work is planned on.
+- `regions` exchanges summaries with other regions.
+- `witnesses` names the schedulers that it compares itself with.
+"""

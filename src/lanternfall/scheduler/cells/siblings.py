@@ -1,0 +1,265 @@
+"""Exchanges digests with the other cells of this scheduler's region.
+
+A digest has the keys that a cell's pods have announced, and each pod's load, packed. The keys go into the prefix
+index, so any scheduler finds a conversation's KV cache without asking. A load is unpacked only when a plan looks at
+its pod. So a pod of another cell costs a small part of what a pod that reports here does.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from math import ceil, inf
+
+import msgspec
+
+from lanternfall.protocol.cells import CellDigest, MissedKeys, pack_load, unpack_keys, unpack_load
+from lanternfall.protocol.control import Follow, KeyChanges, Load
+from lanternfall.protocol.node import NodeIO
+from lanternfall.scheduler.cells.subscription import SILENT_S, Extent, Followers, Subscription
+from lanternfall.scheduler.state.fleet_state import FleetState
+from lanternfall.scheduler.state.pods import Knowledge, PodState
+
+# Digests go out at every tick in a region of up to this many cells, and at every second tick in a larger one.
+_CELLS_PER_TICK = 16
+_MAX_TICKS = 2
+_HISTORY_S = 60.0  # Most conversations go on within this long.
+_HISTORY_CELLS = 10  # More cells keep a shorter history, so that a new scheduler has no more to read.
+
+
+@dataclass(frozen=True, slots=True)
+class PodEvents:
+    """What a scheduler does with news of a pod, whoever brings it."""
+
+    lose: Callable[[PodState, bool], None]  # The flag says whether the loss is certain.
+    on_ejected: Callable[[PodState], None]
+    on_keys: Callable[[list[KeyChanges]], None]
+
+
+@dataclass(slots=True, eq=False)
+class Sibling:
+    """Another cell of this region, as its last digest showed it."""
+
+    subscription: Subscription
+    names: list[str] = field(default_factory=list)
+    stamps: list[int] = field(default_factory=list)
+    pods: dict[str, PodState] = field(default_factory=dict)  # In the order of `names`.
+    open_pods: dict[str, list[PodState]] = field(default_factory=dict)  # By model.
+    lacks_pods: bool = False
+
+
+class Siblings:
+    """Follows one scheduler of each other cell."""
+
+    def __init__(self, io: NodeIO, fleet_state: FleetState, events: PodEvents) -> None:
+        self.cells: dict[int, Sibling] = {}
+        self._io = io
+        self._fleet_state = fleet_state
+        self._events = events
+
+    def lists(self, pod: str) -> bool:
+        return any(pod in cell.pods for cell in self.cells.values())
+
+    def extents(self) -> list[Extent]:
+        return [cell.subscription.extent for cell in self.cells.values() if cell.pods]
+
+    def follow(self, schedulers: dict[int, list[str]], turn: int) -> None:
+        me = self._io.me
+        own = schedulers.get(me.cell, [])
+        place = own.index(me.name) if me.name in own else 0
+        for number, group in schedulers.items():
+            if number == me.cell:
+                continue
+            if number not in self.cells:
+                self.cells[number] = Sibling(Subscription(self._io, 0.0))
+            cell = self.cells[number]
+            cell.subscription.renew(group, [group[place % len(group)]])
+            if cell.lacks_pods:
+                cell.subscription.seek_more(group, turn)
+
+    def on_peer_down(self, name: str, schedulers: dict[int, list[str]]) -> None:
+        """Turns to another scheduler at once. If that fails too, the next try waits for the timer."""
+        for number, cell in self.cells.items():
+            if cell.subscription.followed == name and cell.subscription.has_answered:
+                cell.subscription.renew(schedulers.get(number, []), [], is_broken=True)
+
+    def forget_the_silent(self, now_s: float) -> None:
+        for cell in self.cells.values():
+            if cell.pods and now_s - cell.subscription.heard_s > SILENT_S:
+                for pod in self._replace_pods(cell, {}, {}):
+                    pod.up = False  # Its streams may be fine; each is watched on its own.
+
+    def on_digest(self, sender: str, digest: CellDigest) -> None:
+        cell = self.cells.get(digest.cell)
+        if not (cell and len(digest.pods) == len(digest.stamps) == len(digest.loads)):
+            return
+        if not cell.subscription.accepts(sender, digest.number, (digest.decoders, len(digest.pods))):
+            return
+        cell.lacks_pods = digest.lacks_pods
+        is_same = digest.stamps == cell.stamps and digest.pods == cell.names
+        if not (is_same and self._set_loads(cell, digest.loads)):
+            self._read_changed_pods(cell, digest)
+        self._events.on_keys(digest.changes)
+
+    def on_missed_keys(self, _: str, missed: MissedKeys) -> None:
+        """Applies each batch by itself, since the index takes the removals of one `apply` last."""
+        self._fleet_state.apply_keys()
+        self._events.on_keys(unpack_keys(missed.changes))
+        self._fleet_state.apply_keys()
+
+    def _set_loads(self, cell: Sibling, loads: list[bytes]) -> bool:
+        """Returns False if a pod has been given up since the last digest, and so must be read again."""
+        now_s = self._io.now_s()
+        by_digest = Knowledge.DIGEST
+        for pod, packed in zip(cell.pods.values(), loads, strict=True):
+            if not pod.up:
+                return False
+            if pod.knowledge is by_digest:
+                pod.unread = packed
+                pod.heard_s = now_s
+        return True
+
+    def _read_changed_pods(self, cell: Sibling, digest: CellDigest) -> None:
+        now_s = self._io.now_s()
+        before = dict(zip(cell.names, cell.stamps, strict=True))
+        pods: dict[str, PodState] = {}
+        stamps: dict[str, int] = {}
+        for name, stamp, packed in zip(digest.pods, digest.stamps, digest.loads, strict=True):
+            pod = self._fleet_state.pods.get(name)
+            if not (pod and pod.up and (pod.knowledge is Knowledge.REPORTS or before.get(name) == stamp)):
+                pod = self._read(name, packed, now_s)
+            if pod:
+                pods[name] = pod
+                stamps[name] = stamp
+                if pod.knowledge is Knowledge.DIGEST:
+                    pod.unread = packed
+                    pod.heard_s = now_s
+        for pod in self._replace_pods(cell, pods, stamps):
+            self._events.lose(pod, False)
+
+    def _read(self, name: str, packed: bytes, now_s: float) -> PodState | None:
+        known = self._fleet_state.pods.get(name)
+        relayed = unpack_load(packed)
+        if relayed is None or relayed.load.pod != name or (known and not known.region.is_local):
+            return None
+        load = relayed.load
+        if known and known.load.incarnation != load.incarnation:
+            self._events.lose(known, True)
+        pod = self._fleet_state.report(self._io.me.region, load, now_s)
+        pod.knowledge = Knowledge.DIGEST
+        pod.is_far = True  # Until the working set is next drawn.
+        if load.ejected and load.streams:
+            self._events.on_ejected(pod)
+        return pod
+
+    def _replace_pods(
+        self, cell: Sibling, pods: dict[str, PodState], stamps: dict[str, int]
+    ) -> list[PodState]:
+        """Returns the pods that nobody speaks for any more."""
+        gone = [self._fleet_state.pods.get(name) for name in cell.pods if name not in pods]
+        cell.pods = pods
+        cell.names = list(pods)
+        cell.stamps = list(stamps.values())
+        cell.open_pods = by_model(
+            pod
+            for pod in pods.values()
+            if pod.knowledge is Knowledge.DIGEST and (pod.load_for_others or pod.load).open
+        )
+        return [pod for pod in gone if pod and pod.knowledge is Knowledge.DIGEST and not self.lists(pod.name)]
+
+    def take_over(self, pod: PodState) -> None:
+        """Relies on digests for a pod that has gone back to reporting to another cell."""
+        pod.knowledge = Knowledge.DIGEST
+        for cell in self.cells.values():
+            if pod.name in cell.pods:
+                cell.stamps[cell.names.index(pod.name)] = -1  # So the next digest's load is read.
+
+
+def by_model(pods: Iterable[PodState]) -> dict[str, list[PodState]]:
+    groups = defaultdict(list)
+    for pod in pods:
+        groups[pod.load.model_name].append(pod)
+    return dict(groups)
+
+
+def extent_of(pods: list[PodState]) -> Extent:
+    return sum([pod.load.decodes for pod in pods]), len(pods)
+
+
+class DigestPublisher:
+    """Tells the schedulers that follow this one about the pods that report to it."""
+
+    def __init__(self, io: NodeIO, cells: int, own_pods: Callable[[], list[PodState]]) -> None:
+        self.listed_pods = 0  # How many the member list has in this cell.
+        self._io = io
+        self._own_pods = own_pods
+        self._followers = Followers(io)
+        self._every_ticks = min(ceil(cells / _CELLS_PER_TICK), _MAX_TICKS)
+        self._history_s = _HISTORY_S * min(_HISTORY_CELLS / cells, 1.0) if cells > 1 else 0.0
+        self._history: deque[tuple[float, MissedKeys]] = deque()
+        self._replayed_s: dict[str, float] = {}
+        self._changes: list[KeyChanges] = []
+        self._ticks = 0
+        self._number = 0
+
+    def note_keys(self, changes: list[KeyChanges]) -> None:
+        self._changes += changes
+
+    def on_follow(self, sender: str, follow: Follow) -> None:
+        """A follower that has just started, or has lost its last source, is also sent the keys that it missed."""
+        if follow.if_over is not None and extent_of(self._own_pods()) <= follow.if_over:
+            return
+        now_s = self._io.now_s()
+        is_new = sender not in self._followers.current()
+        self._followers.add(sender)
+        # One that is only slow has the digests still to read, and must not be sent more.
+        has_restarted = (
+            follow.missed_s > _HISTORY_S and now_s > self._replayed_s.get(sender, -inf) + _HISTORY_S
+        )
+        if is_new or has_restarted:
+            self._replayed_s[sender] = now_s
+            self._io.send(sender, self._digest([]))
+            for sent_s, missed in self._history:
+                if sent_s > now_s - follow.missed_s:
+                    self._io.send(sender, missed)
+
+    def tick(self) -> None:
+        self._ticks += 1
+        if not self._ticks % self._every_ticks:
+            self.publish()
+
+    def publish(self) -> None:
+        now_s = self._io.now_s()
+        changes = self._changes
+        self._changes = []
+        if followers := self._followers.current():
+            self._io.broadcast(followers, self._digest(changes))
+        if self._history_s and (own := [each for each in changes if each.subscribers == self._io.me.region]):
+            self._history.append((now_s, MissedKeys(msgspec.msgpack.encode(own))))
+        while self._history and self._history[0][0] < now_s - self._history_s:
+            self._history.popleft()
+
+    def _digest(self, changes: list[KeyChanges]) -> CellDigest:
+        now_s = self._io.now_s()
+        pods = self._own_pods()
+        loads = [pod.load_for_others or pod.load for pod in pods]
+        self._number += 1
+        return CellDigest(
+            number=self._number,
+            cell=self._io.me.cell,
+            pods=[pod.name for pod in pods],
+            stamps=[_stamp(load, self._number) for load in loads],
+            loads=[
+                pack_load(load, pod.current_role.value, now_s - pod.heard_s)
+                for pod, load in zip(pods, loads, strict=True)
+            ],
+            changes=changes,
+            decoders=extent_of(pods)[0],
+            lacks_pods=len(pods) < max(self.listed_pods, 1),
+        )
+
+
+def _stamp(load: Load, number: int) -> int:
+    """Covers what a follower must know at once. An ejected pod is news each time, until its streams have left."""
+    served = load.model and (load.model.identity.id, load.model.identity.rank, *load.model.adapters)
+    state = load.open, load.decodes, load.is_waking, load.fault, load.window_tokens
+    return abs(hash((load.incarnation, load.model_name, state, served, load.ejected and number)))
