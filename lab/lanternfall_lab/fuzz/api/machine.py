@@ -10,7 +10,7 @@ import time
 from base64 import b64decode
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from functools import cache, partialmethod
+from functools import partialmethod
 from types import SimpleNamespace
 from typing import Any
 from unittest.mock import patch
@@ -22,13 +22,10 @@ from lanternfall.api import server
 from lanternfall.api.http import connection, sockets
 from lanternfall.api.http.orphans import Orphans
 from lanternfall.api.intake import Preprocessor
-from lanternfall.api.reply import delivery
 from lanternfall.engine.remote import leases
 from lanternfall.engine.remote.lease_meter import LeaseMeter
 from lanternfall.records.log import Pages
 from lanternfall_lab.fuzz.api.loop import LoopHost, current_host
-
-_escape_vocabulary = cache(vars(delivery)["escape_vocabulary"])
 
 
 @contextmanager
@@ -69,7 +66,6 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         (web.AppRunner, "addresses", [("engine", 0)]),
         # These only save time, but for the last: a client sends back packed tokens in place of their text.
         (LeaseMeter, "_time_an_export", _see_the_whole_lease),
-        (delivery, "escape_vocabulary", _escape_vocabulary),
         (Preprocessor, "_delivered", lambda _, header, *__: b64decode(header)),
     ]
     state = random.getstate()
