@@ -41,4 +41,4 @@ with `503`. One that cannot tell how it ended holds them for up to 10 s. Waterma
 
 **Since [recorders](../recording-first.md) replaced the request log,** the mechanisms above are gone. The test is in `tests/api/test_true_outcomes.py`.
 
-**Known issue.** A stream that was open at a scheduler when it was killed, and that no resume completes, settles as `unknown` with `usage_in_doubt`, and is billed only for what its records prove.
+**Known issue.** A stream that was open at a scheduler when it was killed, and that no resume completes, settles with `usage_in_doubt` (as `unknown`, if nobody resumed it), and is billed only for what its records prove.

@@ -241,6 +241,23 @@ def test_final_usage_below_what_was_delivered_is_named():
         assert bool(list(outcomes.is_true(record, exchange))) == is_named
 
 
+@pytest.mark.parametrize(
+    "change", [{}, {"requests": 2}, {"completion_tokens": 3}, {"cached_tokens": 1}], ids=str
+)
+def test_totals_that_are_not_the_sum_of_the_final_outcomes_are_named(change):
+    record = honest()
+    record.billed = {"requests": 1, "prompt_tokens": 3, "cached_tokens": 0, "completion_tokens": 4} | change
+    assert broken(record) == ({judge.totals_add_up.__doc__} if change else set())
+
+
+def test_a_lost_connection_does_not_excuse_an_unknown_outcome_once_a_resume_was_served():
+    record = honest()
+    record.faults = [Fault("SIGKILL scheduler", 1.5, 6, ["a"])]
+    record.exchanges[0].attempts[1].done = False
+    assert outcomes.lost_connections(record, record.exchanges[0])
+    assert not outcomes.may_stay_unknown(record, record.exchanges[0])
+
+
 def test_an_excess_a_leak_and_an_idle_blackout_are_named():
     record = honest()
     record.excesses.append("a wire's meter read 1")

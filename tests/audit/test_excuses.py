@@ -313,6 +313,7 @@ def test_the_lack_of_a_store_excuses_no_refusal():
 STOPS = {
     "in good order": ("SIGTERM scheduler", "a", [], False),
     "with the store away": ("SIGTERM scheduler", "a", [Fault("kill store", 1, 20, [])], True),
+    "beside another node's fault": ("SIGTERM scheduler", "a", [Fault("SIGKILL link", 1, 20, ["g"])], False),
     "by a kill": ("SIGKILL scheduler", "a", [], True),
     "another scheduler, by a kill": ("SIGKILL scheduler", "b", [Fault("kill store", 1, 20, [])], False),
 }

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from lanternfall.records.facts import Fact, Plan, RequestRef, Resumes, body_of, pack
 from lanternfall.records.log import PARTITIONS, Kind
 from lanternfall.records.lookups import Lookups
-from lanternfall.records.marks import Mark, encode_mark
+from lanternfall.records.marks import Mark, encode_mark, start_mark
 from lanternfall.records.memory import MemoryLog, MemoryStore, MemoryTable
 from lanternfall.records.reading import PageCache
 from lanternfall.records.settling import Pace, PartitionRunner, Progress
@@ -48,6 +48,7 @@ class View(NamedTuple):
     has_store: bool = True
     lagging: tuple = ()
     has_every_trio: bool = True
+    starts_ms: dict | None = None
 
 
 class Rig:
@@ -68,6 +69,10 @@ class Rig:
             mark = Mark("+".join(trio), name, from_ms, from_ms, from_ms, through_ms)
             for partition in range(PARTITIONS):
                 await self.log.append(Kind.MARKS, partition, encode_mark(mark))
+
+    async def start(self, scheduler, at_ms):
+        for partition in range(PARTITIONS):
+            await self.log.append(Kind.MARKS, partition, encode_mark(start_mark(scheduler, at_ms)))
 
     def runner(self, partition=0, trip=None, **pace):
         """It saves after every round."""

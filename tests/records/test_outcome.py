@@ -48,6 +48,14 @@ CASES = {
         [leg(1, 9, "completed", leg=7), leg(1, 5, "cancelled", branch=1)],
         ("completed", 9, True),
     ),
+    "of two completions the later try's counts, in doubt": (
+        [leg(0, 7, "completed"), leg(1, 9, "completed")],
+        ("completed", 9, True),
+    ),
+    "a later try that was told of an error is a doubt": (
+        [leg(1, 9, "completed"), leg(2, 0, "failed", branch=None)],
+        ("completed", 9, True),
+    ),
     "an open resume is a doubt": ([leg(0, 9, "completed"), leg(1, 3)], ("completed", 9, True)),
     "unless engines repeat themselves": (
         [leg(0, 9, "completed", resumes=Resumes.SAME_REPLY), leg(1, 3, resumes=Resumes.SAME_REPLY)],

@@ -10,6 +10,7 @@ from time import monotonic
 
 import msgspec
 
+from tools.audit.bills import read_bill, read_opening_totals
 from tools.audit.faults import Faults, read_faults
 from tools.audit.judge import report
 from tools.audit.oracle import Oracle
@@ -28,6 +29,7 @@ async def observe(file: Path, options: argparse.Namespace, record: Record) -> No
     traffic = Traffic(site, oracle, record, Random(options.seed), options.deadline)
     async with site.http, asyncio.TaskGroup() as tasks:
         watcher = tasks.create_task(watch(site, record, is_local=not options.cluster))
+        opening_totals = await read_opening_totals(traffic)
         for probe in PROBES:
             record.probes[str(probe.__doc__)] = await probe(traffic)
         if options.burst:
@@ -41,6 +43,7 @@ async def observe(file: Path, options: argparse.Namespace, record: Record) -> No
         await traffic.offer(options.rate)
         record.probes["Nothing is held once the load has ended."] = await leftovers(site, within_s=60)
         watcher.cancel()
+        await read_bill(traffic, opening_totals)
     if options.outside_faults:
         record.faults += read_faults(options.outside_faults)
 

@@ -6,6 +6,7 @@ from itertools import pairwise
 from statistics import median
 
 from tools.audit import outcomes, streams
+from tools.audit.bills import totals_add_up
 from tools.audit.causes import POD_START_S, PULSE_GAP_S, faults_during, has_cause, hindered, strikes
 from tools.audit.faults import BLACKOUT
 from tools.audit.record import Exchange, Reading, Record
@@ -88,7 +89,13 @@ def findings(record: Record) -> dict[str, list[str]]:
             for exchange in record.exchanges
             for line in check(record, exchange)
         ]
-    for overall in (within_limits, schedulers_keep_running, serves_without_a_store, memory_is_flat):
+    for overall in (
+        within_limits,
+        schedulers_keep_running,
+        serves_without_a_store,
+        memory_is_flat,
+        totals_add_up,
+    ):
         found[str(overall.__doc__)] = list(overall(record))
     return found | {probe: [complaint] if complaint else [] for probe, complaint in record.probes.items()}
 

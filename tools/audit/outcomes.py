@@ -14,7 +14,6 @@ RECOVERY_S = 10  # For a store to elect its leader once the fault has ended.
 # Before the deadline, from when a lost ending may be beyond fetching: always, and if nodes are held up.
 LAST_FETCH_S, LAST_FETCH_IN_TROUBLE_S = 0.6, 1.5
 CLOCKS_AGREE_S = 0.5
-_RECORDING = ("scheduler", "link")  # The roles that host recorders.
 _KILLS = ("SIGKILL", "kill", "wipe")
 
 
@@ -26,27 +25,47 @@ def was_orderly(record: Record, stop: Fault) -> bool:
     """Whether it was asked to stop, while nothing else kept it from saving its connections' ends."""
     until_s = stop.until_s + REPORTED_S
     others = [
-        fault for fault in faults_during(record, stop.from_s, until_s, *_RECORDING) if fault is not stop
+        each
+        for name in stop.victims
+        for each in strikes(record, name, stop.from_s, until_s)
+        if each is not stop
     ]
     return "SIGTERM" in stop.what and not (others or store_troubled(record, stop.from_s, until_s))
 
 
 def may_stay_unknown(record: Record, exchange: Exchange) -> bool:
-    """Whether a scheduler that had one of its connections stopped before that connection's end was safe."""
+    """Whether a connection's end was lost, and its client did not go on from there to one whose end is safe."""
+    lost, served = (
+        lost_connections(record, exchange),
+        [made for made in exchange.attempts if made.status == 200],
+    )
+    if lost and exchange.manner in (
+        "steady",
+        "hurried",
+    ):  # They never go back, so their last try is known as such.
+        return any(made.sent_s >= served[-1].sent_s for made in lost) or not any(
+            c.tokens for c in served[-1].chunks
+        )
+    return bool(lost)
+
+
+def lost_connections(record: Record, exchange: Exchange) -> list[Attempt]:
+    """Returns those whose scheduler stopped before their ends were safe."""
     stops = [fault for fault in record.faults if "scheduler" in fault.what and "SIGSTOP" not in fault.what]
     connections = exchange.attempts
     if ending := next((made for made in exchange.attempts if made.completed), None):
         # A completion needs no other witness, and is with the recorders before its client hears of it.
         connections = [ending]
         stops = [fault for fault in stops if fault.what == "wipe scheduler"]
-    return any(
-        made.scheduler in stop.victims
+    return [
+        made
+        for made in connections
+        for stop in stops
+        if made.scheduler in stop.victims
         and stop.until_s >= (made.closed_s if ending else made.sent_s)
         and never_calm(record, _ended_by_s(exchange, made), stop.from_s)
         and not was_orderly(record, stop)
-        for made in connections
-        for stop in stops
-    )
+    ]
 
 
 def _ended_by_s(exchange: Exchange, made: Attempt) -> float:
@@ -157,9 +176,16 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
     if status not in possible:
         yield f"it is {status} ({outcome['error']}), not {possible}"
     counts = outcome["usage"]["prompt_tokens"], outcome["usage"]["completion_tokens"]
+    lost = lost_connections(record, exchange) if outcome.get("usage_in_doubt") else []
+    if outcome.get("usage_in_doubt") and not lost:
+        yield "its usage is in doubt, though no connection's end was lost"
     received = max(
-        (made.after.tokens if made.after else 0) + sum(len(chunk.tokens) for chunk in made.chunks)
-        for made in exchange.attempts
+        (
+            (made.after.tokens if made.after else 0) + sum(len(chunk.tokens) for chunk in made.chunks)
+            for made in exchange.attempts
+            if made not in lost
+        ),
+        default=0,
     )
     if counts[1] < received:
         yield f"its usage is {counts[1]} tokens, and its client has {received}"

@@ -20,7 +20,9 @@ PATH = "/v1/completions"
 
 def long_reply(traffic: Traffic) -> Exchange:
     body = traffic.options("quitting") | {"prompt": [1, 2, 3], "max_tokens": 5000}
-    return Exchange("quitting", PATH, body, 3, traffic.oracle.reply([1, 2, 3], body), 600)
+    exchange = Exchange("quitting", PATH, body, 3, traffic.oracle.reply([1, 2, 3], body), 600)
+    traffic.record.probed.append(exchange)
+    return exchange
 
 
 async def alphabet(traffic: Traffic) -> str | None:
@@ -94,6 +96,7 @@ async def lost_endings(traffic: Traffic) -> str | None:
     async def resume_after(wait_s: float) -> list[str]:
         body = traffic.options("quitting") | {"prompt": [1, 2, 3], "max_tokens": 30}
         exchange = Exchange("steady", PATH, body, 3, traffic.oracle.reply([1, 2, 3], body), 3)
+        traffic.record.probed.append(exchange)
         first = await client.attempt(traffic.site, exchange, traffic.pick(set()), None, None)
         if not first.completed:
             return [f"a short reply did not complete: {first.status}, {first.error}"]

@@ -128,6 +128,10 @@ class Record:
     from_s: float
     until_s: float
     exchanges: list[Exchange] = field(default_factory=list)
+    probed: list[Exchange] = field(
+        default_factory=list
+    )  # The probes' own, which count only towards the bill.
+    billed: dict[str, int] | None = None  # What the run added to its tenant's usage totals.
     faults: list[Fault] = field(default_factory=list)
     pulses: dict[str, list[float]] = field(default_factory=dict)  # When each scheduler answered /live.
     # At each pulse, the time for which that scheduler and the auditor have so far been kept from running.

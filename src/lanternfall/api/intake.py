@@ -96,13 +96,14 @@ class Preprocessor:
         models: ModelDirectory,
         id_signer: IdSigner,
         wall_s: Callable[[], float] = time.time,
+        scheduler: str = "",
     ) -> None:
         self._models = models
         self._id_signer = id_signer
         self._wall_s = wall_s
         self._has_real_engines = config.fleet.has_real_engines
         self._hasher = PrefixHasher(config.secret)
-        self._pages = Pages()
+        self._pages = Pages(scheduler=scheduler)
 
     def to_render(
         self, http: HttpRequest, account: Account | None, chat: bool | None

@@ -98,7 +98,9 @@ class ApiServer:
         self._scheduler, self._has_pods = scheduler, scheduler.has_pods
         self._records = records
         self._clock = records.clock
-        self._preprocessor = Preprocessor(config, self._models, self._id_signer, self._clock.now_s)
+        self._preprocessor = Preprocessor(
+            config, self._models, self._id_signer, self._clock.now_s, scheduler.io.me.name
+        )
         self._tracer = Tracer(scheduler.io.me, self._metrics, collector_from())
         self.kept = CompletedReplies(scheduler)
         services = ReplyServices(scheduler, self._id_signer, records, self.kept)

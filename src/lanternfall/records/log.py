@@ -8,6 +8,7 @@ import os
 from collections.abc import Callable
 from enum import StrEnum
 from typing import NamedTuple, Protocol
+from zlib import crc32
 
 from lanternfall.protocol.node import StoreEntry
 
@@ -15,6 +16,7 @@ PARTITIONS = 4  # Part of the stored format, since ids name pages.
 # Larger pages make fuller messages, and slower look-ups.
 PAGE_REQUESTS = 1024
 PAGE_S = 60.0
+_RANDOM_BYTES = 5
 
 
 class Kind(StrEnum):
@@ -79,10 +81,22 @@ def partition_of(page: int) -> int:
     return page % PARTITIONS
 
 
-class Pages:
-    """Chooses each new request's page. Page numbers are random, so a restart needs no memory of them."""
+def is_page_of(page: int, scheduler: str) -> bool:
+    return page // PARTITIONS >> 8 * _RANDOM_BYTES == _bits_of(scheduler)
 
-    def __init__(self, random_bytes: Callable[[int], bytes] = os.urandom) -> None:
+
+def _bits_of(scheduler: str) -> int:
+    return crc32(scheduler.encode()) % 2**16
+
+
+class Pages:
+    """Chooses each new request's page. Page numbers are random, so a restart needs no memory of them.
+
+    Their highest bits come from the scheduler's name, so an id shows who accepted a request that has no record.
+    """
+
+    def __init__(self, random_bytes: Callable[[int], bytes] = os.urandom, scheduler: str = "") -> None:
+        self._high_bits = _bits_of(scheduler) << 8 * _RANDOM_BYTES
         self._random_bytes = random_bytes
         self._first_page = 0
         self._room = 0
@@ -91,7 +105,9 @@ class Pages:
     def next(self, call_key: bytes, now_s: float) -> int:
         """All tries of one call get the same partition, at any scheduler."""
         if self._room <= 0 or now_s > self._until_s:
-            self._first_page = int.from_bytes(self._random_bytes(7)) * PARTITIONS
+            self._first_page = (
+                self._high_bits | int.from_bytes(self._random_bytes(_RANDOM_BYTES))
+            ) * PARTITIONS
             self._room = PAGE_REQUESTS * PARTITIONS
             self._until_s = now_s + PAGE_S
         self._room -= 1

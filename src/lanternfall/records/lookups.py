@@ -58,7 +58,7 @@ class Lookups:
         if request.arrived_ms < (whole_since_ms or 0) and not _has_first_open(view.facts):
             raise Expired  # The facts that are left might add up to another answer than its verdict gave.
         if view.facts and (has_store or _stands_without_store(view)):
-            found = outcome([*running, *_others(view.facts, running)])
+            found = outcome([*running, *_others(view.facts, running)], view.starts_ms)
             if has_store and (verdict := await self._await_verdict(request, found)):
                 return answer_of(request, verdict, is_final=True)
             if answer := _before_verdict(request, found, view, is_running=bool(running)):
@@ -121,7 +121,9 @@ def _before_verdict(request: RequestRef, found: Outcome, view: View, *, is_runni
         return None
     if is_running:
         return _unsettled(request, found) | _RUNNING
-    return None if found.status == "unknown" else _unsettled(request, found)
+    if found.status == "unknown":
+        return None
+    return answer_of(request, verdict_of(found, is_sure=True), is_final=False)
 
 
 def _first_verdict(entries: list[Entry], request_id: str) -> Verdict | None:

@@ -55,6 +55,11 @@ class Mark(Struct, frozen=True, array_like=True, gc=False, tag=1):
         return self.trio, self.recorder, self.started_ms
 
 
+def start_mark(scheduler: str, started_ms: int) -> Mark:
+    """Returns a scheduler's word that it started then. It vouches for no trio, and tells no time."""
+    return Mark(NO_TRIO, scheduler, started_ms, 0, 0, 0)
+
+
 Gap = tuple[int, int]  # The moments after the first, up to and including the second.
 
 
@@ -75,6 +80,7 @@ class Coverage:
     def __init__(self, marks: Iterable[Mark] = (), voids: Iterable[Gap] = ()) -> None:
         self._voids: list[Gap] = []
         self._newest_ms = 0
+        self.starts_ms: dict[str, int] = {}  # When each scheduler last started.
         self._runs: dict[str, dict[tuple[str, str, int], Mark]] = {}
         self._gaps: dict[str, list[Gap]] = {}  # Worked out on demand, for each trio.
         for mark in marks:
@@ -125,6 +131,8 @@ class Coverage:
                 self._voids[-1] = after_ms, mark.through_ms + _AHEAD_OF_MARKS_MS
         if not mark.is_closing:
             self._newest_ms = max(self._newest_ms, mark.through_ms)
+        if mark.trio == NO_TRIO and mark.started_ms > self.starts_ms.get(mark.recorder, 0):
+            self.starts_ms[mark.recorder] = mark.started_ms
         runs = self._runs.setdefault(mark.trio, {})
         known = runs.get(mark.key)
         if not known or (mark.is_closing, mark.through_ms) > (known.is_closing, known.through_ms):
@@ -149,7 +157,9 @@ class Coverage:
         for trio, runs in self._runs.items():
             newest_ms = {mark.recorder: mark.started_ms for _, mark in sorted(runs.items())}
             for key, mark in list(runs.items()):
-                if mark.started_ms < newest_ms[mark.recorder] and _reach_ms(mark, runs.values()) < at_ms:
+                is_old_start = trio == NO_TRIO and 0 < mark.started_ms < at_ms
+                has_successor = mark.started_ms < newest_ms[mark.recorder]
+                if is_old_start or (has_successor and _reach_ms(mark, runs.values()) < at_ms):
                     del runs[key]
                     self._gaps.pop(trio, None)
 

@@ -4,13 +4,14 @@ Look-ups, resumes and the settler all apply it. It is a function of the set of f
 repeats make no difference.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.records.facts import Fact, Resumes
+from lanternfall.records.log import is_page_of
 
 Status = Literal["completed", "failed", "cancelled", "unknown"]
 
@@ -21,6 +22,8 @@ class Outcome(Struct, frozen=True, gc=False):
     is_in_doubt: bool  # A missing end or a rival reply could change the status or the usage.
     deciding: Fact  # The leg whose plan, cache hit and reason are reported.
     legs: tuple[Fact, ...]  # The last fact of every recorded leg, by rank.
+    # Every end that matters, and that will ever be recorded, was sent by then. `None` while one may yet come.
+    ends_sent_by_ms: int | None = 0
 
 
 def legs_of(facts: Iterable[Fact]) -> list[Fact]:
@@ -68,28 +71,49 @@ def standing(legs: list[Fact]) -> list[Fact]:
     return [leg for leg in legs if leg.rank >= top or leg.branch in kept_branches]
 
 
-def outcome(facts: Iterable[Fact]) -> Outcome:
-    """Decides what one request's facts add up to, if none is missing. There must be at least one."""
+def winning_completion(legs: Iterable[Fact]) -> Fact | None:
+    """Returns the completion that counts: that of the client's last try, or of two such tries the shorter."""
+    completions = (leg for leg in legs if leg.ending == "completed")
+    return min(completions, key=lambda leg: (-leg.rank, leg.position), default=None)
+
+
+def outcome(facts: Iterable[Fact], starts_ms: Mapping[str, int] | None = None) -> Outcome:
+    """Decides what one request's facts add up to, if none is missing. There must be at least one.
+
+    `starts_ms` says when each scheduler last started. A leg that it had open before then will never end.
+    """
     recorded = tuple(legs_of(facts))
     legs = standing(with_first_leg(list(recorded)))
-    completions = [leg for leg in legs if leg.ending == "completed"]
+    winner = winning_completion(legs)
     # An open first leg cannot change a completion, since the client left it for the leg that completed.
-    lowest_that_matters = max(latest_rank(legs), 1 if completions else 0)
-    lacks_an_end = any(not leg.ending and leg.rank >= lowest_that_matters for leg in legs)
-    if completions:
-        winner = min(completions, key=lambda leg: (leg.position, -leg.rank))
-        is_in_doubt = winner.resumes is Resumes.ANY_REPLY and (lacks_an_end or _has_rival(winner, legs))
-        return Outcome("completed", winner.position, is_in_doubt, winner, recorded)
+    lowest_that_matters = max(latest_rank(legs), 1 if winner else 0)
+    unended = [leg for leg in legs if not leg.ending and leg.rank >= lowest_that_matters]
+    lost_by_ms = [_lost_by_ms(leg, starts_ms or {}) for leg in unended]
+    ends_sent_by_ms = max(lost_by_ms, default=0) if all(lost_by_ms) else None
+    if winner:
+        is_in_doubt = winner.resumes is Resumes.ANY_REPLY and (bool(unended) or _has_rival(winner, legs))
+        return Outcome("completed", winner.position, is_in_doubt, winner, recorded, ends_sent_by_ms)
     furthest = max(leg.position for leg in legs)
     last = max(reversed(legs), key=lambda leg: (leg.rank, leg.ending or ""))
-    status: Status = "unknown" if lacks_an_end or not last.ending else last.ending
-    return Outcome(status, furthest, status == "unknown", last, recorded)
+    # The client went on from each leg that was lost. It may have had more tokens there, so the usage is in doubt.
+    has_gone_on = ends_sent_by_ms is not None and all(leg.opened_ms <= last.opened_ms for leg in unended)
+    status: Status = last.ending if last.ending and has_gone_on else "unknown"
+    return Outcome(status, furthest, status == "unknown" or bool(unended), last, recorded, ends_sent_by_ms)
+
+
+def _lost_by_ms(leg: Fact, starts_ms: Mapping[str, int]) -> int:
+    """Returns when the leg's scheduler started again, or 0 if it has not."""
+    page = leg.request.page
+    names = [leg.scheduler] if leg.scheduler else [name for name in starts_ms if is_page_of(page, name)]
+    started_ms = min((starts_ms.get(name, 0) for name in names), default=0)
+    return started_ms if started_ms > leg.at_ms else 0
 
 
 def _has_rival(winner: Fact, legs: list[Fact]) -> bool:
     """Whether the client may have had more tokens, another reply or an error in place of this completion."""
-    return any(leg.position > winner.position for leg in legs) or any(
-        leg.branch not in (winner.branch, None) or (leg.is_latest and leg.is_last_word)
+    return any(
+        leg.position > winner.position
+        or (leg.ending == "completed" and leg.position != winner.position)
+        or (leg.rank >= winner.rank and (leg.branch not in (winner.branch, None) or leg.is_last_word))
         for leg in legs
-        if leg.rank >= winner.rank
     )

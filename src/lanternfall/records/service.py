@@ -10,7 +10,7 @@ from lanternfall.records.interfaces import Disk
 from lanternfall.records.log import Log, Table
 from lanternfall.records.lookups import Lookups
 from lanternfall.records.marking import MARK_EVERY_S, TRAIL_MS
-from lanternfall.records.marks import NO_TRIO, Mark
+from lanternfall.records.marks import NO_TRIO, Mark, start_mark
 from lanternfall.records.reach import Reach
 from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.recorder import Recorder
@@ -68,7 +68,7 @@ class Records:
         if self.recorder:
             jobs.append(self.recorder.run())
         if me.role == "scheduler":
-            jobs.append(self._watch_marks())
+            jobs += self._watch_marks(), self._mark_start()
         if self._node.config.is_founding and self._trios and me.name == self._trios[0].recorders[0]:
             jobs.append(self._retire_earlier_trios())
         try:
@@ -87,6 +87,17 @@ class Records:
             with suppress(TimeoutError):
                 async with asyncio.timeout(within_s / 2):
                     await self.recorder.ship_all()
+
+    async def _mark_start(self) -> None:
+        """Tells settlers not to wait for the ends of the connections that this scheduler's last run died with."""
+        started_s = self._node.io.now_s()
+        while True:
+            await asyncio.sleep(MARK_EVERY_S)
+            if self.is_store_writable and self.clock.is_settled:
+                age_ms = round(1000 * (self._node.io.now_s() - started_s))
+                with suppress(StoreAway):
+                    await self._shipper.mark(start_mark(self._node.io.me.name, self.clock.now_ms() - age_ms))
+                    return
 
     async def _watch_marks(self) -> None:
         while True:

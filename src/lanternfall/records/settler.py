@@ -227,8 +227,8 @@ class Settler:
                 pending.covered_ms = 0
             else:
                 pending = page.pending[request.id] = _Pending()
-                if not fact.ending:  # Nothing can come of a lone open for hours, so it is not judged.
-                    pending.covered_ms = FOREVER_MS
+                if not fact.ending:  # Nothing can come of a lone open before its deadline.
+                    pending.covered_ms = request.deadline_ms
                     pending.latest_ms = request.arrived_ms + MAX_DOUBT_MS
             pending.facts.append(bytes(packed))
             filed += 1
@@ -283,18 +283,16 @@ class Settler:
 
     def _judge(self, page: _Page, pending: _Pending) -> Verdict | None:
         """Returns the request's verdict, or notes when to look at it again."""
-        found = outcome(map(_decode_fact, pending.facts))
+        found = outcome(map(_decode_fact, pending.facts), self.coverage.starts_ms)
         covered_ms, pending.latest_ms = due_of(found)
-        is_sure = covered_ms == 0 or (covered_ms is not None and self._covers(found, covered_ms))
+        is_sure = covered_ms == 0 or (found.ends_sent_by_ms is not None and self._covers(found, covered_ms))
         if is_sure or self._is_past(pending.latest_ms):
             return verdict_of(found, is_sure=is_sure, is_waived=self._waives(pending, found))
         self._resize(page, _FACT_SIZE * (len(found.legs) - len(pending.facts)))
         pending.facts = [pack(leg) for leg in found.legs]  # A leg's last fact stands alone.
-        if covered_ms is None:
-            pending.covered_ms = FOREVER_MS
-        elif covered_ms > self.covered_ms:
+        if covered_ms > self.covered_ms:
             pending.covered_ms = covered_ms
-        else:  # Its life has a gap in the marks, which a recorder that is still down may yet close.
+        else:  # It lacks an end, or its life has a gap in the marks. A node that comes back may settle either.
             pending.covered_ms = self.covered_ms + max((self.covered_ms - covered_ms) // 8, _MIN_RETRY_MS)
         return None
 

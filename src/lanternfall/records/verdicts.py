@@ -50,7 +50,7 @@ decode_verdicts = msgspec.msgpack.Decoder(list[Verdict]).decode
 class Due(NamedTuple):
     """When a request is settled, unless another fact comes first."""
 
-    covered_ms: int | None  # Once the marks cover it through this time. 0 means at once, and `None` never.
+    covered_ms: int  # Once the marks cover it through this time, if no end may yet come. 0 means at once.
     latest_ms: int  # And at this time in any case, as in doubt.
 
 
@@ -64,7 +64,7 @@ def due_of(found: Outcome) -> Due:
     else:
         wait_ms = RESUMABLE_FOR_MS if all(each.ending for each in found.legs) else _LONGEST_LEG_MS
     closed_ms = min(leg.request.deadline_ms, max(each.at_ms for each in found.legs) + wait_ms)
-    return Due(None if found.is_in_doubt else closed_ms, closed_ms + MAX_DOUBT_MS)
+    return Due(max(closed_ms, found.ends_sent_by_ms or 0), closed_ms + MAX_DOUBT_MS)
 
 
 def verdict_of(found: Outcome, *, is_sure: bool, is_waived: bool = False) -> Verdict:

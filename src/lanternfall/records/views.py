@@ -5,7 +5,7 @@ in that order none slips between the two. Requests that are asked about together
 """
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -43,6 +43,7 @@ class View(NamedTuple):
     has_store: bool  # The log was read.
     lagging: tuple[str, ...] = ()  # The recorders for want of whose word it is not complete.
     has_every_trio: bool = False  # Most of each trio answered, so no region is cut off from this one.
+    starts_ms: Mapping[str, int] | None = None  # As in `Coverage`.
 
 
 @dataclass(eq=False)
@@ -60,6 +61,7 @@ class _Question:
     facts: dict[str, dict[Fact, None]]  # By request.
     unanswered: set[str]
     answers: list[Mark] = field(default_factory=list)
+    starts_ms: Mapping[str, int] | None = None
     has_news: asyncio.Event = field(default_factory=asyncio.Event)
 
     def add(self, facts: Iterable[Fact]) -> None:
@@ -178,7 +180,9 @@ class Views:
             for asker in askers:
                 if not asker.view.done():
                     facts = list(question.facts[asker.request.id])
-                    asker.view.set_result(View(facts, asker in complete, has_store, asker.lagging, has_all))
+                    asker.view.set_result(
+                        View(facts, asker in complete, has_store, asker.lagging, has_all, question.starts_ms)
+                    )
 
     async def _await_coverage(self, question: _Question) -> list[_Asker]:
         """Returns the askers whose requests' lives are covered, once all are or no more answers can be expected."""
@@ -191,6 +195,7 @@ class Views:
             while await self._await_answer(question, until_s):
                 pass
             raise
+        question.starts_ms = read[0].starts_ms
         listed = [name for trio in read[0].open_trios() for name in recorders_of(trio)]
         self._recorders = list(dict.fromkeys([*self._planned, *listed]))
         states = {partition: coverage.state() for partition, coverage in zip(partitions, read, strict=True)}

@@ -415,10 +415,7 @@ def test_a_resume_is_not_sent_an_older_attempt_while_the_one_on_record_is_prefil
     run_in_virtual_time(0, story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It gives up on legs that are open on two attempts."
-)
-def test_a_resume_does_not_fail_while_a_connection_that_its_client_left_completes():
+def test_a_completion_is_in_doubt_if_a_later_resume_was_told_of_an_error():
     async def story(world):
         client, (one, other, third) = slow_client(world, Habit.SILENT), world.schedulers
         for engine in world.engines:

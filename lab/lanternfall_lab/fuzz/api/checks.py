@@ -55,7 +55,7 @@ def replies_to(client: Client) -> list[list[int]]:
 def judge(client: Client, trouble: Trouble, *, is_late: bool = False) -> list[str]:
     """`is_late` says that the request had no final answer some seconds after its deadline."""
     breaches = [*_tokens(client), *_ending(client, trouble), *_look_ups(client), *_final(client, trouble)]
-    if is_late and not _may_be_in_doubt(client, trouble):
+    if is_late and not trouble.has_lost_facts:
         breaches.append("unsettled: it had no final answer soon after its deadline, though nothing was lost")
     return breaches
 
@@ -100,8 +100,10 @@ def calls(clients: list[Client], finals: list[Answer], trouble: Trouble) -> Iter
         billed = [final["id"] for final in completed if not final.get("waived")]
         if len(billed) != min(len(completed), 1):
             yield f"billed: of {len(completed)} completed tries of one call, these are billed: {billed}"
-        if any(final.get("waived") for final in tries) and not billed:
-            yield f"billed: {client.id} has a try that is waived, and none that completed"
+        # A completion earns the waiver even if the client then went on with another branch of that request.
+        steps = {step["event"] for final in tries if not final.get("waived") for step in final["timeline"]}
+        if any(final.get("waived") for final in tries) and "completed" not in steps:
+            yield f"billed: {client.id} has a try that is waived, and no billed one that completed"
         if any(final["tenant"] != client.tenant for final in tries):
             yield f"billed: {client.id} is on another tenant's bill"
         if (
@@ -145,8 +147,22 @@ def _ending(client: Client, trouble: Trouble) -> Iterator[str]:
         may_wait_for_ever = trouble.has_gap and not client.world.repeats and client.tries > 1
         if client.deadline_s - max(client.tried_s, trouble.calm_from_s) > needed_s and not may_wait_for_ever:
             yield f"failed: it got {client.ending} with time to spare"
-    elif not (client.world.engines and (trouble.calm_from_s or client.longest_absence_s > _RUNS_ON_S)):
-        yield f"failed: it got {client.ending}"  # Only a real engine's reply can be beyond saving.
+    elif not _may_be_beyond_saving(client, trouble):
+        yield f"failed: it got {client.ending}"
+
+
+def _may_be_beyond_saving(client: Client, trouble: Trouble) -> bool:
+    """Whether its error is excused. Only a real engine's can be."""
+    world = client.world
+    if not world.engines:
+        return False
+    if client.ending != "resume_mismatch":
+        return bool(trouble.calm_from_s) and client.ending == "engine_error"
+    if world.repeats:
+        return False
+    # An attempt is stopped once its client has been away for a while. Plain sampling can go on from its tokens.
+    must_be_made_again = bool(client.body.keys() & {"seed", "temperature", "logprobs"})
+    return bool(trouble.calm_from_s) or (must_be_made_again and client.longest_absence_s > _RUNS_ON_S)
 
 
 def _look_ups(client: Client) -> Iterator[str]:

@@ -10,7 +10,7 @@ from enum import Enum, auto
 from lanternfall.api.resume.ids import Outline, ResumeToken
 from lanternfall.protocol.attempts import is_first
 from lanternfall.records.facts import Fact
-from lanternfall.records.outcome import latest_rank, legs_of, standing, with_first_leg
+from lanternfall.records.outcome import latest_rank, legs_of, standing, winning_completion, with_first_leg
 
 
 class Refusal(Enum):
@@ -31,12 +31,6 @@ class Attach:
     completion: Fact | None  # One whose kept reply may be sent, if that begins with all of `sent`.
 
 
-def _completion_among(legs: list[Fact]) -> Fact | None:
-    """Returns the completion that the request's outcome would count."""
-    completions = [leg for leg in legs if leg.ending == "completed"]
-    return min(completions, key=lambda leg: (leg.position, -leg.rank), default=None)
-
-
 def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: bool) -> Attach | Refusal:
     """`facts` is a complete view. `says_latest` is the client's word that it has nothing beyond its event."""
     if own.rank < latest_rank(facts):
@@ -48,7 +42,7 @@ def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: boo
     numbers = [source.number if source else None, *(leg.attempt for leg in others)]
     first = next((number for number in numbers if number is not None and is_first(number)), 0)
     open_attempts = {leg.attempt if leg.scheduler else first for leg in open_legs} - {None}
-    completion = _completion_among(others)
+    completion = winning_completion(others)
     if not completion and any(leg.rank > own.rank and leg.is_last_word for leg in others):
         return Refusal.OVERTAKEN
     candidates = [(source.number if source else 0, source.branch if source else 0, token.stem.plan)]
@@ -69,7 +63,7 @@ def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: boo
 
 def repeat_of_completion(facts: list[Fact], own: Fact, token: ResumeToken) -> Attach | None:
     """Returns a completion to repeat to a client that has nothing beyond its event. The view may be partial."""
-    completion = _completion_among(standing([leg for leg in legs_of(facts) if leg.leg != own.leg]))
+    completion = winning_completion(standing([leg for leg in legs_of(facts) if leg.leg != own.leg]))
     if not completion:
         return None
     outline = _outline_of(completion) if completion.plans else token.stem.plan

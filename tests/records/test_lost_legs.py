@@ -1,0 +1,62 @@
+"""How a request settles when a scheduler has died with one of its connections open."""
+
+import pytest
+
+from lanternfall.records.log import Pages
+from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, View, ended, opened, request
+
+REF = request(page=Pages(scheduler="scheduler-0").next(b"\0", 0))
+RESUME = {"leg": 7, "rank": 1, "scheduler": "scheduler-1", "opened_ms": NOON_MS + 500}
+LEFT = ended(REF, ending="cancelled", **RESUME)
+WENT_BACK = opened(REF, leg=8, rank=1, opened_ms=NOON_MS + 2000, at_ms=NOON_MS + 2000)
+RESTART = "scheduler-0", NOON_MS + 5000
+
+CASES = {
+    "a resume's ending is the request's": ([opened(REF), LEFT], RESTART, ("cancelled", 10)),
+    "even if the first connection was never recorded": ([LEFT], RESTART, ("cancelled", 10)),
+    "with no resume it is unknown": ([opened(REF)], RESTART, ("unknown", 0)),
+    "so it is if the client went back to a connection that was lost": (
+        [ended(REF, ending="cancelled"), ended(REF, ending="cancelled", **RESUME | {"rank": 2}), WENT_BACK],
+        RESTART,
+        ("unknown", 10),
+    ),
+    "a scheduler that is only silent is waited for": (
+        [opened(REF), LEFT],
+        ("scheduler-0", NOON_MS - 1),
+        None,
+    ),
+    "another's restart shows nothing": ([opened(REF), LEFT], ("scheduler-1", NOON_MS + 5000), None),
+    "nor of a connection that was never recorded": ([LEFT], ("scheduler-1", NOON_MS + 5000), None),
+    "the marks must pass the restart too": ([opened(REF), LEFT], ("scheduler-0", DEADLINE_MS + 1), None),
+}
+
+
+@pytest.mark.parametrize(("facts", "start", "expected"), CASES.values(), ids=CASES)
+async def test_it_settles_in_doubt_at_its_deadline_once_that_scheduler_is_back(facts, start, expected):
+    rig = Rig()
+    await rig.ship(*facts)
+    await rig.start(*start)
+    await rig.mark(DEADLINE_MS - 1)
+    await rig.settle()
+    assert not rig.verdicts()
+    await rig.mark(DEADLINE_MS)
+    await rig.settle()
+    found = [(each.status, each.completion_tokens, each.is_in_doubt) for each in rig.verdicts().values()]
+    assert found == ([(*expected, True)] if expected else [])
+
+
+async def test_a_scheduler_that_comes_back_after_the_deadline_settles_it_then():
+    rig = Rig()
+    runner = rig.runner()
+    await rig.ship(opened(REF), LEFT)
+    await rig.mark(DEADLINE_MS + 60_000)
+    await rig.settle(runner)
+    await rig.start("scheduler-0", DEADLINE_MS + 61_000)
+    await rig.mark(DEADLINE_MS + 70_000)
+    await rig.settle(runner)
+    assert rig.verdicts()[REF.id].status == "cancelled"
+
+
+async def test_an_earlier_look_up_gives_the_same_status_and_the_same_doubt():
+    answer = await Rig().look_up(REF, View([opened(REF), LEFT], starts_ms=dict([RESTART])))
+    assert (answer["status"], answer["final"], answer["usage_in_doubt"]) == ("cancelled", False, True)

@@ -1,0 +1,76 @@
+"""Holds the totals of `GET /v1/usage` against the final outcomes of all the requests that the audit sent."""
+
+import asyncio
+import json
+from collections import Counter
+from collections.abc import Iterator
+from time import monotonic
+
+from tools.audit.outcomes import final_outcome
+from tools.audit.record import Exchange, Record
+from tools.audit.streams import EXCUSED
+from tools.audit.traffic import Traffic
+
+COUNTED_WITHIN_S = 120  # Of a request's becoming final.
+_TOTALS = ("requests", "prompt_tokens", "cached_tokens", "completion_tokens")
+_ASK_EVERY_S = 2
+_LOOKUPS_AT_ONCE = 8
+
+
+async def read_totals(traffic: Traffic) -> dict[str, int] | None:
+    url = traffic.pick(set())["url"] + "/v1/usage"
+    status, text = await traffic.site.fetch(url, headers=traffic.site.key)
+    if status != 200:
+        return None
+    rows = json.loads(text)["data"]
+    return {name: sum(row[name] for row in rows) for name in _TOTALS}
+
+
+async def read_opening_totals(traffic: Traffic) -> dict[str, int]:
+    """Raises `TimeoutError` if the cluster never gives them."""
+    async with asyncio.timeout(COUNTED_WITHIN_S):
+        while not (totals := await read_totals(traffic)):
+            await asyncio.sleep(_ASK_EVERY_S)
+    return totals
+
+
+async def read_bill(traffic: Traffic, opening: dict[str, int]) -> None:
+    """Notes what the run has added to the totals, once that agrees with its outcomes or has had time to."""
+    record, until_s = traffic.record, monotonic() + COUNTED_WITHIN_S
+    record.billed = {}
+    while monotonic() < until_s:
+        totals = await read_totals(traffic)
+        unsettled = [
+            each for each in _sent(record) if each.attempts[0].request_id and not final_outcome(each)
+        ]
+        for first in range(0, len(unsettled), _LOOKUPS_AT_ONCE):
+            await asyncio.gather(*map(traffic.look_up, unsettled[first : first + _LOOKUPS_AT_ONCE]))
+        if totals:
+            record.billed = {name: totals[name] - opening[name] for name in _TOTALS}
+            if not any(totals_add_up(record)):
+                return
+        await asyncio.sleep(_ASK_EVERY_S)
+
+
+def totals_add_up(record: Record) -> Iterator[str]:
+    """The exported usage is the sum of the final outcomes, each counted once."""
+    if record.billed is None:
+        yield EXCUSED + "this run did not read it"
+        return
+    final, unseen = Counter[str](), Counter[str]()
+    for exchange in _sent(record):
+        if outcome := final_outcome(exchange):
+            usage = outcome["usage"]
+            cached_tokens = usage["prompt_tokens_details"]["cached_tokens"] or 0
+            counts = 1, usage["prompt_tokens"], cached_tokens, usage["completion_tokens"]
+            final.update(dict(zip(_TOTALS, counts, strict=True)))
+        elif not exchange.attempts[0].request_id:  # It may have been served, and cannot be looked up.
+            counts = 1, exchange.prompt_tokens, exchange.prompt_tokens, len(exchange.expected.tokens)
+            unseen.update(dict(zip(_TOTALS, counts, strict=True)))
+    for name in _TOTALS:
+        if not final[name] <= (billed := record.billed.get(name, 0)) <= final[name] + unseen[name]:
+            yield f"it has {billed} {name}, for {final[name]} in outcomes and up to {unseen[name]} in unanswered calls"
+
+
+def _sent(record: Record) -> list[Exchange]:
+    return [each for each in (*record.exchanges, *record.probed) if each.attempts[0].status != 429]
