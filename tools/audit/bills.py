@@ -69,8 +69,10 @@ def totals_add_up(record: Record) -> Iterator[str]:
             unseen.update(dict(zip(_TOTALS, counts, strict=True)))
     for name in _TOTALS:
         if not final[name] <= (billed := record.billed.get(name, 0)) <= final[name] + unseen[name]:
-            yield f"it has {billed} {name}, for {final[name]} in outcomes and up to {unseen[name]} in unanswered calls"
+            yield f"it has {billed} {name}, for {final[name]} in outcomes and up to {unseen[name]} unanswered"
 
 
 def _sent(record: Record) -> list[Exchange]:
-    return [each for each in (*record.exchanges, *record.probed) if each.attempts[0].status != 429]
+    """Leaves out the requests that were refused, whose ids have another form."""
+    exchanges = *record.exchanges, *record.probed
+    return [each for each in exchanges if (each.attempts[0].request_id or "req-").startswith("req-")]
