@@ -74,5 +74,8 @@ def totals_add_up(record: Record) -> Iterator[str]:
 
 def _sent(record: Record) -> list[Exchange]:
     """Leaves out the requests that were refused, whose ids have another form."""
-    exchanges = *record.exchanges, *record.probed
-    return [each for each in exchanges if (each.attempts[0].request_id or "req-").startswith("req-")]
+    return [
+        each
+        for each in (*record.exchanges, *record.probed)
+        if each.accepted or (each.attempts[0].request_id or "req-").startswith("req-")
+    ]

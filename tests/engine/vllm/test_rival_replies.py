@@ -158,6 +158,11 @@ def delay_messages(world, sender, delay_s):
     host._carry = carry_slowly
 
 
+def forget_replies(world):
+    for name in world.pods:
+        world.nodes[name].streams.replay_buffer.expire(float("inf"))
+
+
 async def last_answer(client):
     await asyncio.sleep(140)
     await client.look_up()
@@ -354,7 +359,8 @@ def test_a_restarted_scheduler_does_not_overlook_a_resume_that_it_crashed_with(m
         world.kill(name)
         await reading
         assert client.tokens and not client.ending
-        await asyncio.sleep(30)  # Its pod forgets the reply.
+        await asyncio.sleep(30)
+        forget_replies(world)
         monkeypatch.undo()
         await world.restart(name)
         await asyncio.sleep(8)
@@ -374,7 +380,8 @@ def test_nor_one_that_its_old_disk_lacks():
         world.can_reach = can_reach
         await asyncio.sleep(30)
         await read_from(client, name, 0, 4 * TOKEN_S, is_latest=False)
-        await asyncio.sleep(30)  # Its pod forgets the reply.
+        await asyncio.sleep(30)
+        forget_replies(world)
         world.kill(name)
         world.disks[name].files = backup
         await world.restart(name)
@@ -434,5 +441,43 @@ def test_a_completion_is_in_doubt_if_a_later_resume_was_told_of_an_error():
         await world.restart(one)
         await last_answer(client)
         assert not checks.judge(client, Trouble(calm_from_s=1.0, has_lost_facts=True))
+
+    run_in_virtual_time(0, story)
+
+
+def test_a_finished_reply_outlives_its_scheduler_though_the_copy_went_into_a_partition():
+    async def story(world):
+        client, (one, keeper, third) = slow_client(world, Habit.SILENT), world.schedulers
+        world.far_side = {keeper}
+        await read_from(client, one, None, 30)
+        whole, mark = list(client.tokens), len(client.events) // 2
+        assert client.ending == "completed" and not world.kept[keeper].recall(client.id)
+        world.kill(one)
+        world.break_cut_links()
+        world.far_side = set()
+        await asyncio.sleep(45)
+        assert not world.kept[keeper].recall(client.id)
+        client.ending = ""
+        await read_from(client, third, mark, 30, is_latest=False)
+        assert (client.ending, client.tokens, client.wrongs) == ("completed", whole, [])
+
+    run_in_virtual_time(0, story)
+
+
+def test_an_attempt_that_is_claimed_during_its_prefill_makes_no_rival():
+    async def story(world):
+        client, (one, other, _) = slow_client(world, Habit.OURS), world.schedulers
+        for engine in world.engines:
+            engine.prefill_s = 3.0
+        unread = world.call(
+            one, "POST /v1/completions", client.headers(None, is_latest=False, tries=0), client.body
+        )
+        with suppress(TimeoutError):
+            await asyncio.wait_for(client.read(unread, 0), 0.5)
+        await read_from(client, other, 0, 40, tries=1)
+        assert await last_answer(client) == ("completed", True, len(client.tokens))
+        answer = client.answers[-1]
+        assert [step["scheduler"] for step in answer["timeline"] if step["event"] == "completed"] == [other]
+        assert "usage_in_doubt" not in answer
 
     run_in_virtual_time(0, story)

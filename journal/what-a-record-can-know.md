@@ -1,0 +1,72 @@
+# What a record can know
+
+## The problem
+
+A live check of the promises (52,092 requests, 273 faults) found no wrong token, but two kinds of wrong ending:
+
+- 72 unfinished requests stayed `unknown`. In 59 the last connection had died with its scheduler, so nothing more can be known. The other 13 had been
+  resumed at another scheduler, where 10 timed out and 3 were hung up on.
+- 6 clients lost the end of a completed reply, and could not fetch it.
+
+All 13 had one cause. An earlier connection had died with its scheduler, and one missing end made the whole request `unknown` for six hours.
+
+## Telling a dead scheduler from a silent one
+
+A scheduler that is cut off or frozen may still hold a connection's end, and that end may be a completion. One that has been restarted cannot.
+
+| Option | Why, or why not |
+|---|---|
+| Take the last resume's ending at the deadline, always | A client that also read an earlier connection, at a scheduler that is cut off, may have seen it complete. The record would say `cancelled` |
+| Believe `X-Is-Latest`, as on real engines | It helps only the clients that send it |
+| The settler reads the membership | An answer would depend on more than the log, and a member's start is by its own clock |
+| **Each scheduler appends a mark as it starts** | Chosen. It costs four appends for each start, and no new kind of entry |
+
+A connection is *lost* if its scheduler has started since its last fact. The request then takes the ending of the last try, if that opened after every lost one.
+It keeps `usage_in_doubt`, since a client may have had more tokens on the lost connection than it resumed from.
+
+The verdict still waits for the deadline. A start does not prove that the old process has gone: it may be finishing its streams, or be a second machine of that name.
+
+A scheduler that dies within 0.1 s of a `200` has not recorded it, so no fact names that scheduler. Sixteen bits of the request's page number now do.
+
+A rival reply also used to delay a verdict by six hours. No new connection can open after the deadline, so that wait gained nothing, and it is gone. That made it
+cheap to flag more: [an error after a completion](bugs/bug-new-a-resume-gave-up-on-open-legs.md) is now a doubt too.
+
+## Which of two completions counts
+
+The shorter did, as the amount that is proven. But a client that counts its tries reads the last, so our own client could be given the length of a connection that it had left.
+Now the highest rank counts, and the shorter only of equals. The record is in doubt either way.
+
+One source of such rivals is closed too: [an attempt that was claimed during its prefill](bugs/bug-new-a-claim-names-no-attempt.md) ran on beside its successor.
+
+## A third copy of a finished reply
+
+A scheduler sends each finished reply to one neighbour, unconfirmed. If that copy went into a partition, one crash lost the reply 30 s later, when its pod forgot it.
+Confirming the copy and sending it again would not help while the partition lasts. So a pod now keeps a reply that cannot be made again until its deadline, for at most ten
+minutes and within 32 MiB. That needs no message. It keeps stopped replies too, so plain sampling goes on however long its client was away.
+
+## What no system can do
+
+Each argument gives two runs that the deciding node cannot tell apart, and that need different answers.
+
+**Fetch a lost ending across a partition.** In all 6 cases the reply completed on one side of a partition, and its client resumed on the other. It then had 0.4 to 4.5 s
+before the error was due, and the reply had taken longer than that to make (0.7 to 7.1 s). Nothing that one side learns after a partition begins can reach the other. So
+that side has only the request, and must compute the tokens, and a client may resume with less time left than that takes. The only way out is to complete nothing during a partition,
+which breaks the promise to serve on both sides. Even that fails if the partition begins just after the last confirmation was sent.
+A client can narrow the gap. With `X-Delivered-Text` only a prefill and the lost tokens are needed, which would probably have saved the two replies of 250 tokens. It can also ask the scheduler that it left.
+
+**Say `completed` only if the client has the ending.** A scheduler that is killed just before it writes the ending, and one that is killed just after, leave the same
+records. A second record after the write only moves the gap, and a client's acknowledgement can be lost in its turn. We record first, so that a reply which was received is never unbilled or denied.
+
+**Keep a completion through the loss of its region's disks, while no other region is in reach.** No copy can exist elsewhere. The alternative is again not to serve. The answer is then
+`unknown`, and never a wrong status.
+
+**Count the tokens that a dead scheduler sent.** The same two runs as for an ending, for each token. The record has `usage_in_doubt`, and bills what is proven.
+
+**Be final while a region is silent, and right about what it served.** A region that is gone and one that serves a resume look alike from outside. A verdict must either wait for ever or risk
+another length. After six hours it takes the risk, with `usage_in_doubt`.
+
+**Order the tries of a client that does not count them.** Try A, given up and delayed on its way, followed by try B, arrives just as B followed by A does. So if one completes and the other
+is told of an error, nobody knows which the client read. The same holds for a connection that completes into a proxy. The record is `completed` with `usage_in_doubt`, unless the error went to a try from an
+earlier connection's event than the completion's. We take that for a late try. A client can make it a real one only by going back, and `X-Sent-Before` then puts it right.
+
+**Bill a repeated call once, without a key.** Two calls with one body may be a retry or a second sample. With `X-Call-Key` the second is waived.
