@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
 from lanternfall.protocol.node import Member
-from lanternfall.runtime.members import SUSPECT_S, MemberList
+from lanternfall.runtime.member_list import SUSPECT_S, MemberList
 
 ME, POD = Member("me", "scheduler", "east", 1), Member("pod", "decode", "east", 5)
 

@@ -10,10 +10,12 @@ from msgspec.structs import replace
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import Member, StoreEntry
 from lanternfall.runtime import members as membership
-from lanternfall.runtime.members import SUSPECT_S, MemberList, MemberRecord
+from lanternfall.runtime.member_list import SUSPECT_S, MemberList
+from lanternfall.runtime.members import MemberRecord
 from lanternfall.runtime.store import StoreAway
 
 ME, POD = Member("me", "scheduler", "east", 1), Member("pod", "decode", "east", 5)
+NEIGHBOUR = Member("neighbour", "scheduler", "east", 5)
 
 
 async def test_an_election_does_not_count_against_an_expired_member_though_polls_are_answered(monkeypatch):
@@ -132,23 +134,23 @@ async def test_silence_counts_through_a_long_election_of_one_table_if_the_other_
     assert records.state_of(POD) == state
 
 
-async def test_a_pod_that_loses_only_the_store_stays_listed_for_as_long_as_a_scheduler_hears_it(run_for):
-    records, heard = Records(), [POD]
-    scheduler = records.follower(ME, [POD], heard)
+async def test_a_node_that_loses_only_the_store_stays_listed_for_as_long_as_a_scheduler_hears_it(run_for):
+    records, heard = Records(), [NEIGHBOUR]
+    scheduler = records.follower(ME, [NEIGHBOUR], heard)
     detector = records.follower(Member("gate", "link", "east", 1))
-    await records.list(POD)
+    await records.list(NEIGHBOUR)
     await run_for(60, scheduler.vouch(), scheduler.beat(), detector.detect_failures(AsyncMock()))
-    assert records.state_of(POD) == "joined" and records.revision <= 3
+    assert records.state_of(NEIGHBOUR) == "joined" and records.revision <= 3
     heard.clear()
     await run_for(20, scheduler.vouch(), scheduler.beat(), detector.detect_failures(AsyncMock()))
-    assert records.state_of(POD) == "expired"
+    assert records.state_of(NEIGHBOUR) == "expired"
 
 
-async def test_nobody_vouches_for_a_member_that_has_left(run_for):
+async def test_nobody_vouches_for_a_member_that_has_left_or_for_a_pod(run_for):
     records = Records()
-    await records.list(POD, "left")
-    await run_for(5, records.follower(ME, [POD], [POD]).vouch())
-    assert records.state_of(POD) == "left"
+    await records.list(NEIGHBOUR, "left")
+    await run_for(5, records.follower(ME, [NEIGHBOUR, POD], [NEIGHBOUR, POD]).vouch())
+    assert records.state_of(NEIGHBOUR) == "left" and POD.name not in records.entries
 
 
 def test_a_member_with_another_model_is_not_listed():

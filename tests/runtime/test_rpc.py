@@ -20,7 +20,8 @@ from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.protocol.sizing import Drain, Prices
 from lanternfall.protocol.versions import all_kinds
 from lanternfall.runtime.connection import frame
-from lanternfall.runtime.rpc import MAX_QUEUED_BYTES, SocketIO
+from lanternfall.runtime.outbox import MAX_QUEUED_BYTES
+from lanternfall.runtime.rpc import SocketIO
 from lanternfall_lab.emulation.link_emulator import Emulator
 
 FLEET = load_fleet("laptop")

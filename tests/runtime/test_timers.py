@@ -1,7 +1,7 @@
 import asyncio
 import time
 
-from lanternfall.runtime.rpc import Timers
+from lanternfall.runtime.timers import Timers
 
 
 async def test_a_burst_of_timers_keeps_its_order_and_lets_the_event_loop_run():

@@ -16,8 +16,8 @@ from prometheus_client.registry import Collector
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.protocol.links import Reading
+from lanternfall.runtime.outbox import split_address
 from lanternfall.runtime.process import read_if_present, write_if_room
-from lanternfall.runtime.rpc import split_address
 from lanternfall_lab.emulation.accounts import NodeCounters
 from lanternfall_lab.emulation.events import Partition, SetLink, links_cut_by
 from lanternfall_lab.emulation.link_emulator import Emulator

@@ -1,7 +1,8 @@
 """How clients, operators and new nodes find a cluster.
 
-Under `up`, the manifest is the file `cluster.json`. Elsewhere it is built from the store's member list. A node that
-starts alone needs only the store's address and the secret, and reads the rest from its bootstrap config.
+Under `up`, the manifest is the file `cluster.json`. Elsewhere it is built from what the store and the schedulers
+list. A node that starts alone needs only the store's address and the secret, and reads the rest from its
+bootstrap config.
 """
 
 import asyncio
@@ -18,11 +19,12 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.cluster.local.layout import Layout
+from lanternfall.cluster.pod_lists import pod_incarnation, with_pods
 from lanternfall.config.errors import InputError
-from lanternfall.config.fleet import Fleet
+from lanternfall.config.fleet import MIN_CELL_SCHEDULERS, Fleet
 from lanternfall.config.settings import model_digest, models_agree, startup_digest
 from lanternfall.protocol.node import POD_ROLES, Role, Store, StoreEntry, starting_nodes
-from lanternfall.runtime.members import MemberRecord, read_incarnation, read_members
+from lanternfall.runtime.members import MemberRecord, read_member, read_members
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_atomically, write_if_room
 from lanternfall.runtime.store import PROBE_S, StoreAway, StoreConnection, Table
@@ -292,7 +294,8 @@ class Discovery:
                     raise self._access.complaint("that store belongs to `lanternfall up`; use its --state")
                 self._fleet, self._fleet_revision = bootstrap.layout.fleet, entry.revision
                 self._model_digest = bootstrap.model_digest
-            self._records = await read_members(self._members) or self._records
+            if records := await read_members(self._members):
+                self._records = await with_pods(records, self._access)
         except StoreAway:
             return False
         return True
@@ -346,11 +349,18 @@ async def store_greets(url: str, within_s: float) -> bool:
         return False
 
 
-def next_incarnation(access: StoreAccess, name: str) -> int:
-    """One that makes a node which starts now the newest of its name. 0 if the store does not say."""
+def next_incarnation(access: StoreAccess, name: str, pods_region: str = "") -> int:
+    """Returns one that makes a node which starts now the newest of its name.
+
+    For a pod, a scheduler is asked too.
+    """
 
     async def read(table: Table) -> int:
-        return await read_incarnation(Table(table.connection, MEMBERS_TABLE), name) + 1
+        members = Table(table.connection, MEMBERS_TABLE)
+        asked = [f"{pods_region}-scheduler-{n}" for n in range(MIN_CELL_SCHEDULERS)] if pods_region else []
+        own, *others = [await read_member(members, each) for each in (name, *asked)]
+        schedulers = [record.member for record in others if record and record.state == "joined"]
+        return max(own.member.incarnation if own else 0, await pod_incarnation(name, schedulers, access)) + 1
 
     least = asyncio.run(retry_in_store(access.connection(), read, _AWAIT_STORE_S)) or 0
     now_us = time.time_ns() // 1000

@@ -37,11 +37,12 @@ from lanternfall.controller.controller import Controller
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.node import POD_ROLES, Node, NodeIO, engine_urls, starting_nodes
+from lanternfall.protocol.node import POD_ROLES, Node, NodeIO, engine_urls
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall.records.live import live_records, recording
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall.runtime.process import log_to, logging_in_background, tune_garbage_collector
+from lanternfall.runtime.registry.registrar import Registrar
 from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics
 
 log = logging.getLogger(__name__)
@@ -194,7 +195,13 @@ def _follow_settings(
         stopping.give_up("another model, tokenizer or chat template was published; a restart takes that up")
 
     return SettingsFollower(
-        setup, core, runtime.control, reconfigure_api, runtime.io.heard_lately, stop_as_outdated
+        setup,
+        core,
+        runtime.control,
+        reconfigure_api,
+        runtime.io.heard_lately,
+        stop_as_outdated,
+        runtime.registrar,
     )
 
 
@@ -246,6 +253,8 @@ async def _run_scheduler(
     _offer_operations(server, settings, stopping)
     tenants = follower_for(setup, scheduler, runtime.connection)
     TenantService(scheduler, scheduler.tenants, tenants).offer_on(server.offer)
+    assert isinstance(runtime.registry, Registrar)
+    server.offer("pods", runtime.registry.pods, str | None)
 
     async def wait_until_connected() -> None:
         await server.wait_until_connected()
@@ -282,7 +291,7 @@ async def _run_behind_admin_server(
             facts |= pod_health(node)
         if isinstance(node, Controller) and node.fault:
             facts |= {"status": "unavailable", "fault": node.fault}
-        return facts | {"store": runtime.membership.in_touch}
+        return facts | {"store": runtime.in_touch}
 
     me, server = runtime.io.me, AdminServer(setup, health)
     jobs: list[BackgroundJob] = []
@@ -309,7 +318,10 @@ async def _run_behind_admin_server(
     settings = _follow_settings(setup, runtime, node, reconfigure_frontend, stopping)
     _offer_operations(server, settings, stopping)
     await settings.load_copy()
-    async with runtime.running(node), recording(node, runtime.connection, records, server.offer):
+    async with (
+        runtime.running(node, has_recorder=records.has_recorder),
+        recording(node, runtime.connection, records, server.offer),
+    ):
         if reconfigure_frontend and not await _unless_stopped(settings.until_current(), stopping):
             return
         async with (
@@ -333,11 +345,11 @@ async def _hand_over(pod: Pod, within_s: float) -> None:
 
 
 async def _report_ready(runtime: NodeRuntime, node: Node, pipe: SupervisorPipe) -> None:
-    while not runtime.membership.in_touch:
+    while not runtime.in_touch:
         await asyncio.sleep(0.05)
-    expected = {name for name, _, _ in starting_nodes(runtime.config.fleet)}
+    expected = runtime.io.scope.starting_names()
     give_up_at_s = monotonic() + _AWAIT_PEERS_S
-    while expected - runtime.io.member_list.members.keys() and monotonic() < give_up_at_s:
+    while (expected := expected.difference(runtime.io.member_list.members)) and monotonic() < give_up_at_s:
         await asyncio.sleep(0.05)
     give_up_at_s = monotonic() + _AWAIT_ENGINE_S
     while isinstance(node, Pod) and node.engine.is_starting() and monotonic() < give_up_at_s:

@@ -106,7 +106,9 @@ class Node:
     def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
         self.io = io
         self.config = config
-        self.members: Mapping[str, Member] = {}
+        self.members: Mapping[str, Member] = {}  # It is replaced on each change, and never edited.
+        self._named_from: Mapping[str, Member] | None = None
+        self._names: dict[tuple[Role, str | None], list[str]] = {}
         self.handlers: dict[type, Callable[[str, Any], None]] = {}
 
     def start(self) -> None:
@@ -142,8 +144,15 @@ class Node:
         return member.incarnation if member else 0
 
     def names_of(self, role: Role, region: str | None = None) -> list[str]:
-        members = self.members.values()
-        return sorted(m.name for m in members if m.role == role and region in (None, m.region))
+        """Returns the names in order. They are worked out once for each member list."""
+        if self._named_from is not self.members:
+            self._named_from = self.members
+            self._names = {}
+        if (role, region) not in self._names:
+            members = self.members.values()
+            names = [m.name for m in members if m.role == role and region in (None, m.region)]
+            self._names[role, region] = sorted(names)
+        return self._names[role, region].copy()
 
 
 def starting_nodes(fleet: Fleet) -> list[tuple[str, Role, str]]:

@@ -11,13 +11,24 @@ from typing import Any, Union
 import msgspec
 from msgspec import Struct
 
-from lanternfall.protocol import cells, control, links, peers, records, serving, settings, sizing, tenants
+from lanternfall.protocol import (
+    cells,
+    control,
+    links,
+    members,
+    peers,
+    records,
+    serving,
+    settings,
+    sizing,
+    tenants,
+)
 from lanternfall.protocol.message import Message
 
 VERSION = 4
 OLDEST_VERSION = 4
 
-_MODULES = (serving, control, cells, links, sizing, settings, peers, records, tenants)
+_MODULES = (serving, control, cells, links, sizing, settings, peers, records, tenants, members)
 
 
 def all_kinds() -> list[type[Message]]:

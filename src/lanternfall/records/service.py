@@ -61,6 +61,11 @@ class Records:
         if self.recorder:
             node.handlers |= self.recorder.handlers
 
+    @property
+    def has_recorder(self) -> bool:
+        """Whether this node keeps facts, for its trio or for one that it was in before."""
+        return bool(self.recorder or self._closing)
+
     async def run(self) -> None:
         """Runs beside the node's core, from before it serves until after `drain`, and ends only if cancelled."""
         me = self._node.io.me

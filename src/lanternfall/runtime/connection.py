@@ -22,7 +22,7 @@ from msgspec import Struct
 from lanternfall.config.settings import models_agree
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.versions import OLDEST_VERSION, VERSION
-from lanternfall.runtime.members import Start
+from lanternfall.runtime.member_list import Start
 
 log = logging.getLogger(__name__)
 

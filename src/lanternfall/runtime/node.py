@@ -7,20 +7,23 @@ so a node that restarts while the store is away still serves.
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Mapping, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
+from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
 
-from lanternfall.config.errors import InputError
 from lanternfall.config.quotas import senders_in
 from lanternfall.config.settings import startup_digest
 from lanternfall.protocol.cells import cell_of
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role, Store, StoreEntry
 from lanternfall.runtime.members import Membership
 from lanternfall.runtime.process import read_if_present, write_atomically
+from lanternfall.runtime.registry.registrar import Registrar
+from lanternfall.runtime.registry.registration import Registration
+from lanternfall.runtime.registry.visits import StoreVisits
+from lanternfall.runtime.registry.watcher import Watcher
 from lanternfall.runtime.rpc import SocketIO
 from lanternfall.runtime.store import PROBE_S, NatsStore, StoreConnection, Table
 from lanternfall.runtime.tls import Tls
@@ -30,8 +33,8 @@ log = logging.getLogger(__name__)
 CONTROL_TABLE, MEMBERS_TABLE = "control", "members"
 _MEMBERS_FILE = "members.json"
 _SAVE_MEMBERS_S = 2.0
+_CHECK_S = 1.0
 _LEAVE_S = _INTRODUCE_S = 1.0
-_PODS_PROBES_PER_S = 100  # From all of them together, since one store node answers each.
 
 
 @dataclass(frozen=True)
@@ -71,6 +74,19 @@ def last_port(disk: Path, name: str) -> int:
     return next((int(port) for port in ports if port.isdecimal() and int(port) < 2**16), 0)
 
 
+class _PodStore:
+    """Reaches the store through the pod's registrar, unless the pod has a connection of its own just now."""
+
+    def __init__(self, connection: StoreConnection, direct: Store, relayed: Store) -> None:
+        self._route: Callable[[], Store] = lambda: direct if connection.is_up else relayed
+
+    def read(self, key: str, then: Callable[[StoreEntry | None], None]) -> None:
+        self._route().read(key, then)
+
+    def swap(self, key: str, value: bytes, revision: int, then: Callable[[int | None], None]) -> None:
+        self._route().swap(key, value, revision, then)
+
+
 class NodeRuntime:
     def __init__(self, site: Site, config: ClusterConfig) -> None:
         self.site, self.config = site, config
@@ -96,14 +112,32 @@ class NodeRuntime:
             tuple(senders_in(config.fleet, site.region).values()),
             cell=cell_of(config.fleet, site.region, site.name),
         )
-        pods = sum(region.pods for region in config.fleet.regions) if site.role in POD_ROLES else 0
-        probe_s = max(PROBE_S, pods / _PODS_PROBES_PER_S)
-        self.connection = StoreConnection(site.stores, config.secret, config.fleet.stores, site.tls, probe_s)
+        self.connection = StoreConnection(site.stores, config.secret, config.fleet.stores, site.tls, PROBE_S)
         self.control = Table(self.connection, CONTROL_TABLE)
         self.io = SocketIO(me, config, NatsStore(self.control), known, site.via, site.tls, site.is_dynamic)
         self.replaced = asyncio.Future[str]()  # Says so, once a later node has taken this one's name.
         members = Table(self.connection, MEMBERS_TABLE)
-        self.membership = Membership(me, members, self.io.member_list, self.io.notify_members)
+        self.membership = Membership(me, members, self.io.member_list, self._on_poll)
+        self.registry: Registration | Watcher
+        if site.role in POD_ROLES:
+            self.registry = Registration(self.io)
+            self.io.store = _PodStore(self.connection, self.io.store, self.registry)
+        elif site.role == "scheduler":
+            self.registry = Registrar(self.io, lambda: self.membership.in_touch)
+        else:
+            self.registry = Watcher(self.io)
+        self.io.look_up = self.registry.look_up
+
+    @property
+    def in_touch(self) -> bool:
+        """Whether the store answers this node or, if it is a pod, its registrar."""
+        return self.membership.in_touch or (
+            isinstance(self.registry, Registration) and self.registry.in_touch
+        )
+
+    def registrar(self) -> str:
+        """Returns the scheduler that this node is registered with, if it is a pod and one answers."""
+        return self.registry.registrar if isinstance(self.registry, Registration) else ""
 
     async def take_quota_lease(self) -> None:
         """A dynamic node waits here, since joining without a lease would draw work that it could not answer."""
@@ -116,30 +150,49 @@ class NodeRuntime:
                 await asyncio.sleep(0.05)
 
     @asynccontextmanager
-    async def running(self, node: Node) -> AsyncIterator[None]:
+    async def running(self, node: Node, *, has_recorder: bool = False) -> AsyncIterator[None]:
         """A failure of any background task ends the node: it is better restarted than half alive."""
+        node.handlers |= self.registry.handlers
         await self.io.open(node, self.site.bind_host)
-        jobs = [self.connection.keep(), self._follow_members(), self.membership.beat(), self._remember()]
-        if self.site.role == "scheduler":
-            jobs += [self._introduce_without_store(), self.membership.vouch()]
-        if self._is_failure_detector():
-            jobs.append(self.membership.detect_failures(self.control))
+        self.registry.start()
+        # The fleet file bounds how many pods hold a quota lease or run a recorder.
+        stays_connected = self.site.role not in POD_ROLES or self.site.is_dynamic or has_recorder
+        jobs = [*self._membership_jobs(stays_connected), self._remember(), self._give_way()]
+        if stays_connected:
+            jobs.append(self.connection.keep())
         try:
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(job) for job in jobs]
                 yield
-                tasks[1].cancel()  # Otherwise it would see its own departure, and rejoin.
                 await asyncio.wait([group.create_task(self.membership.leave())], timeout=_LEAVE_S)
                 for task in tasks:
                     task.cancel()
+            if isinstance(self.registry, Registration):
+                self.registry.leave()
         finally:
             self.io.close()
 
-    async def _follow_members(self) -> None:
-        try:
-            await self.membership.follow()
-        except InputError as error:
-            self.replaced.set_result(str(error))
+    def _membership_jobs(self, stays_connected: bool) -> list[Coroutine[None, None, None]]:
+        if isinstance(self.registry, Registration):
+            pods = sum(region.pods for region in self.config.fleet.regions)
+            connected = nullcontext if stays_connected else self.connection.kept
+            return [StoreVisits(self.registry, self.membership, connected, pods).run()]
+        jobs = [self.membership.follow_until_replaced(), self.membership.beat()]
+        if self.site.role == "scheduler":
+            jobs += [self._introduce_without_store(), self.membership.vouch()]
+        if self._is_failure_detector():
+            jobs.append(self.membership.detect_failures(self.control))
+        return jobs
+
+    def _on_poll(self) -> None:
+        self.io.notify_members()
+        if isinstance(self.registry, Registration):
+            self.registry.seek()
+
+    async def _give_way(self) -> None:
+        while not (address := self.io.member_list.my_successor):
+            await asyncio.sleep(_CHECK_S)
+        self.replaced.set_result(f"a newer node, at {address}, has taken this one's name")
 
     async def _introduce_without_store(self) -> None:
         """Pods and gates report only to schedulers that they know, and forget one that is down for long."""
@@ -147,7 +200,7 @@ class NodeRuntime:
             await asyncio.sleep(_INTRODUCE_S)
             if self.membership.in_touch:
                 continue
-            members = list(self.io.member_list.members.values())
+            members = self._needed_without_store()
             # Another region's nodes report here only if they have no scheduler of their own.
             summarised = {m.region for m in members if m.role == "scheduler"} - {self.site.region}
             for member in members:
@@ -164,14 +217,28 @@ class NodeRuntime:
         known = _saved_members(self.site.disk)
         return [member for member in known if member.region in self.config.fleet.region_named]
 
+    def _needed_without_store(self) -> list[Member]:
+        """Leaves out the pods that report to other cells' schedulers, since those schedulers can list them."""
+        members = self.io.member_list.members.values()
+        served = {member.region for member in members if member.role == "scheduler"}
+        return [
+            member
+            for member in members
+            if member.role not in POD_ROLES or member.region not in served or self.io.scope.is_in_cell(member)
+        ]
+
     async def _remember(self) -> None:
-        member_list, saved = self.io.member_list, -1
+        seen_changes = -1
+        saved: list[Member] = []
         while True:
-            if saved != (changes := member_list.changes):
-                content = msgspec.json.encode(list(member_list.members.values()))
+            if seen_changes != (changes := self.io.member_list.changes):
+                members = self._needed_without_store()
                 try:
-                    await asyncio.to_thread(write_atomically, self._members_file, content, durably=True)
-                    saved = changes
+                    if members != saved:
+                        content = msgspec.json.encode(members)
+                        await asyncio.to_thread(write_atomically, self._members_file, content, durably=True)
+                    seen_changes = changes
+                    saved = members
                 except OSError as error:
                     log.warning("could not save the membership: %s", error)
             await asyncio.sleep(_SAVE_MEMBERS_S)

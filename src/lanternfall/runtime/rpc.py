@@ -7,15 +7,11 @@ saying.
 
 import asyncio
 import logging
-import math
-import socket
-import ssl
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass, field
-from heapq import heappop, heappush
-from random import Random, random
+from dataclasses import dataclass
+from random import Random
 from time import monotonic
 from typing import Any
 
@@ -23,222 +19,41 @@ import msgspec
 
 from lanternfall.link.pacer import Pacer, QuotaLease
 from lanternfall.protocol.message import Bulk, Message
-from lanternfall.protocol.node import ClusterConfig, Member, Node, Store
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Store
 from lanternfall.protocol.versions import is_of_a_newer_kind, message_decoder
 from lanternfall.runtime.connection import (
-    HANDSHAKE_S,
     MAX_FRAME_BYTES,
     Channel,
     Handshake,
     ProtocolError,
     frame,
-    is_local_exhaustion,
     padded,
 )
-from lanternfall.runtime.members import MemberList, Start
+from lanternfall.runtime.member_list import MemberList, Start
+from lanternfall.runtime.outbox import MAX_QUEUED_BYTES, Caller, Outbox, Route, split_address
+from lanternfall.runtime.registry.scope import Scope
+from lanternfall.runtime.timers import Timers
 from lanternfall.runtime.tls import Tls, key_for, listen, signed_line
 
 log = logging.getLogger(__name__)
-
-# A thousand failovers fall due together. Run in one turn, they would make the scheduler miss its heartbeats.
-_MAX_TURN_S = 0.02
-
-
-class Timers:
-    """A core's timers, on one heap behind one timer of the event loop.
-
-    The loop's own timers round to a millisecond and so can fire early, which would wake a core to find that its
-    deadline has not come. These never do.
-    """
-
-    def __init__(
-        self, on_error: Callable[[], None], before_ringing: Callable[[], None] = lambda: None
-    ) -> None:
-        self._loop = asyncio.get_running_loop()
-        self._on_error, self._before_ringing = on_error, before_ringing
-        self._heap: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
-        self._scheduled = 0
-        self._alarm: asyncio.Handle | None = None
-        self._alarm_at_s = math.inf
-
-    def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
-        self._scheduled += 1
-        heappush(self._heap, (at_s, self._scheduled, callback, args))
-        if at_s < self._alarm_at_s:
-            self._set_alarm(at_s)
-
-    def close(self) -> None:
-        self._alarm_at_s = -math.inf
-        if self._alarm:
-            self._alarm.cancel()
-
-    def _set_alarm(self, at_s: float) -> None:
-        if self._alarm:
-            self._alarm.cancel()
-        self._alarm_at_s = at_s
-        wait_ms = math.ceil(min(max(at_s - monotonic(), 0.0), 3600.0) * 1000)
-        self._alarm = self._loop.call_later(wait_ms / 1000, self._ring)
-
-    def _ring(self) -> None:
-        heap, now_s, last = self._heap, monotonic(), self._scheduled
-        self._alarm, self._alarm_at_s = None, -math.inf  # No alarms are set while the callbacks run.
-        self._run(self._before_ringing, ())
-        # Timers set meanwhile wait for the next turn, so that a busy core still reads its sockets.
-        while heap and heap[0][0] <= now_s and heap[0][1] <= last:
-            _, _, callback, args = heappop(heap)
-            self._run(callback, args)
-            if monotonic() - now_s > _MAX_TURN_S:
-                break
-        self._alarm_at_s = math.inf
-        if heap:
-            self._set_alarm(heap[0][0])
-
-    def _run(self, callback: Callable[..., None], args: tuple[Any, ...]) -> None:
-        try:
-            callback(*args)
-        except Exception:
-            self._on_error()
-
-
-MAX_QUEUED_BYTES = 32 * 2**20  # For one peer. Beyond it, new messages are dropped.
-_FIRST_WAIT_S, _LONGEST_WAIT_S = 0.02, 0.5
-
-
-@dataclass(frozen=True)
-class Route:
-    """How to reach a peer: directly, or through a link emulator that is first told where to go."""
-
-    address: str
-    preamble: bytes = b""
-
-
-@dataclass(frozen=True)
-class Caller:
-    """What all of a node's outboxes share."""
-
-    me: Member
-    key: bytes
-    tls: ssl.SSLContext | None
-    on_open: Callable[["Outbox", list[bytes]], None]  # Takes back what was posted while it was dialling.
-    on_down: Callable[[str], None]
-    on_replaced: Callable[[str], None]  # Takes the address of a newer node of the same name.
-    started_at_s: float = field(default_factory=monotonic)
-
-
-def split_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    return host, int(port)
-
-
-class Outbox:
-    """What is waiting to go to one peer, and the connection that it goes on.
-
-    The connection is made when there is something to send, and never otherwise. When it fails, what was waiting
-    is lost, as the network allows: the core hears that the peer is down and decides what is still worth saying.
-    """
-
-    def __init__(self, caller: Caller, peer: Member, route: Route) -> None:
-        self._caller, self._route = caller, route
-        self.peer = peer
-        self.frames: list[bytes] = []
-        self.queued_bytes = 0  # Here, and in the transport when last looked at.
-        self._channel: Channel | None = None
-        self._transport: asyncio.Transport | None = None  # Set once the peer is proven.
-        self._dialling: asyncio.Task[None] | None = None
-        self._wait_s = 0.0
-        self._dial_at_s = 0.0
-        self._closed = False
-        self.dialled_at_s = 0.0
-
-    @property
-    def is_open(self) -> bool:
-        return self._transport is not None
-
-    def has_room(self, size_bytes: int) -> bool:
-        if self._transport and not self.frames:
-            self.queued_bytes = self._transport.get_write_buffer_size()
-        return self.queued_bytes + size_bytes <= MAX_QUEUED_BYTES
-
-    def flush(self) -> None:
-        transport = self._transport
-        if transport is not None and not transport.is_closing():
-            transport.write(b"".join(self.frames))
-            self.frames.clear()
-            self.queued_bytes = transport.get_write_buffer_size()
-        elif self.frames:
-            self.dial()
-
-    def dial(self) -> None:
-        """Harmless if the connection is open, or on its way."""
-        if self._dialling is None and not self._closed:
-            self.dialled_at_s = monotonic()
-            self._dialling = asyncio.create_task(self._dial())
-
-    def close(self) -> None:
-        channel, self._channel, self._closed = self._channel, None, True
-        if self._dialling:
-            self._dialling.cancel()
-        if channel:
-            channel.drop(ConnectionAbortedError())
-        self.frames.clear()
-
-    async def _dial(self) -> None:
-        if (wait_s := self._dial_at_s - monotonic()) > 0:
-            await asyncio.sleep(wait_s)
-        caller, loop = self._caller, asyncio.get_running_loop()
-        handshake = Handshake(caller.key, caller.me, self.peer.name, started_at_s=caller.started_at_s)
-        channel = self._channel = Channel(handshake, self._on_proven, _refuse_frame, self._on_lost)
-        sock = None
-        try:
-            async with asyncio.timeout(HANDSHAKE_S):
-                sock = socket.socket()
-                sock.setblocking(False)
-                await loop.sock_connect(sock, split_address(self._route.address))
-                sock.send(self._route.preamble)  # Outside TLS, for the link emulator to read.
-                host = split_address(self.peer.address)[0] if caller.tls else None
-                await loop.create_connection(lambda: channel, sock=sock, ssl=caller.tls, server_hostname=host)
-                sock = None
-        except (OSError, ValueError) as error:
-            self._on_lost(channel, error)
-        finally:
-            if sock:
-                sock.close()
-
-    def _on_proven(self, channel: Channel, peer: Member) -> None:
-        if successor := channel.handshake.my_successor:
-            self._caller.on_replaced(successor)
-        self.peer, self._transport, self._wait_s = peer, channel.transport, 0.0
-        held, self.frames, self.queued_bytes = self.frames, [], 0
-        self._caller.on_open(self, held)
-
-    def _on_lost(self, channel: Channel, why: Exception | None) -> None:
-        if channel is not self._channel:
-            return
-        is_short = is_local_exhaustion(why)
-        if self._transport or not self._wait_s:  # Once for each outage.
-            facts = {"peer": self.peer.name, "why": repr(why)}
-            if is_short:
-                log.error("out of open files or local ports, so a peer cannot be dialled", extra=facts)
-            else:
-                log.info("no connection to a peer", extra=facts)
-        self._channel = self._transport = self._dialling = None
-        self.frames.clear()
-        self.queued_bytes = 0
-        self._wait_s = min(max(2 * self._wait_s, _FIRST_WAIT_S), _LONGEST_WAIT_S)
-        self._dial_at_s = monotonic() + self._wait_s * (0.5 + random() / 2)
-        # Neither is evidence against the peer: after a silence, this node may be the one that froze.
-        if not (is_short or isinstance(why, TimeoutError)):
-            self._caller.on_down(self.peer.name)
-
-
-def _refuse_frame(sender: str, body: memoryview) -> None:
-    raise ProtocolError("a listener spoke after the handshake")
-
 
 # Connections that have not finished the handshake. Beyond this the oldest is dropped.
 _MAX_UNAUTHENTICATED = 1024
 _READ_BYTES = 256 * 1024
 _DIAL_ROUND_TRIPS, _DIAL_SLACK_S = 3, 0.2
+_LOOK_UP_S = 1.0
+_MAX_LOOK_UPS = 256
+_MAX_HELD_FRAMES = 16  # For each pod whose address is being looked up.
+
+
+@dataclass(frozen=True)
+class IdleLimits:
+    """How long a connection may go unused, in both directions, before its caller closes it."""
+
+    usual_s: float = 60.0
+    # A busy pod meets several others a second, and a new connection within a region takes about a millisecond.
+    between_pods_s: float = 10.0
+    sweep_s: float = 2.5
 
 
 class SocketIO:
@@ -258,9 +73,18 @@ class SocketIO:
         via: Mapping[str, str] | None = None,
         tls: Tls | None = None,
         is_dynamic: bool = False,
+        idle_limits: IdleLimits | None = None,
     ) -> None:
         self.me, self.store, self.rng = me, store, Random()
-        self.member_list = MemberList(me, known, self._heard_at_s, config.fleet.region_named)
+        self.scope = Scope(config.fleet, me)
+        self.member_list = MemberList(
+            me, known, self._heard_at_s, config.fleet.region_named, self.scope.watches
+        )
+        self.look_up: Callable[[str], None] | None = (
+            None  # Asks for the address of a name that is not listed.
+        )
+        self._held: dict[str, list[bytes]] = {}  # By name: the frames that wait for a look-up.
+        self._idle_limits = idle_limits or IdleLimits()
         self.troubles: Counter[str] = Counter()
         self.sent_messages = self.received_messages = 0
         self._fleet, self._via, self._tls = config.fleet, via or {}, tls
@@ -299,6 +123,7 @@ class SocketIO:
         self._server, _ = await listen(self._accept, bind_host, port, tls, _MAX_UNAUTHENTICATED, _READ_BYTES)
         node.on_members(dict(self.member_list.members))
         node.start()
+        self._close_idle()
 
     def close(self) -> None:
         self._flush()
@@ -331,15 +156,13 @@ class SocketIO:
         for name in to:
             outbox = self._outboxes.get(name) or self._new_outbox(name, self._outboxes, weight=1)
             if outbox is None:
-                self.troubles["unknown_peer"] += 1
+                self._hold(name, message, framed)
             elif outbox.peer.region == self.me.region:
                 self._post(outbox, framed)
             elif isinstance(message, Bulk):
                 self._post_bulk(name, framed, message.charged_bytes)
-            elif outbox.is_open:
-                self.pacers[outbox.peer.region].send(len(framed), outbox, framed)
-            else:  # It is paced once the connection opens, or all that waited would go in one burst.
-                self._post(outbox, framed)
+            else:
+                self._pass_on(outbox, framed)
 
     def ready_for_bulk(self, to: str) -> bool:
         outbox = self._bulk_outbox(to)
@@ -351,6 +174,15 @@ class SocketIO:
         """Makes this node known to a member, by the handshake alone."""
         if outbox := self._outboxes.get(to) or self._new_outbox(to, self._outboxes, weight=1):
             outbox.dial()
+
+    @property
+    def connections(self) -> int:
+        outboxes = (*self._outboxes.values(), *self._bulk_outboxes.values())
+        return sum(outbox.is_open for outbox in outboxes) + sum(map(len, self._callers.values()))
+
+    def caller_named(self, name: str) -> Member | None:
+        latest = max(self._callers.get(name, ()), key=lambda channel: channel.heard_at_s, default=None)
+        return latest.peer if latest else None
 
     def heard_lately(self) -> list[str]:
         members, now_s = self.member_list.members, monotonic()
@@ -369,7 +201,54 @@ class SocketIO:
             for channel in self._callers[name]:
                 channel.drop(ConnectionAbortedError())
         self._divide_links()
+        for name in self._held.keys() & members.keys():
+            if outbox := self._outboxes.get(name) or self._new_outbox(name, self._outboxes, weight=1):
+                for framed in self._held.pop(name):
+                    self._pass_on(outbox, framed)
         self._tell(self._node.on_members, dict(members))
+
+    def _hold(self, name: str, message: Message, framed: bytes) -> None:
+        if self.look_up and name not in self._held and len(self._held) < _MAX_LOOK_UPS:
+            self._held[name] = []
+            self.call_at(monotonic() + _LOOK_UP_S, self._end_look_up, name, self._held[name])
+            self.look_up(name)
+        held = self._held.get(name)
+        if held is None or len(held) >= _MAX_HELD_FRAMES or isinstance(message, Bulk):
+            self.troubles["unknown_peer"] += 1
+        else:
+            held.append(framed)
+
+    def _end_look_up(self, name: str, held: list[bytes]) -> None:
+        if self._held.get(name) is held:
+            self.troubles["unknown_peer"] += len(self._held.pop(name))
+
+    def _close_idle(self) -> None:
+        """Only a caller hangs up, since a listener's doing so would read as its death."""
+        limits = self._idle_limits
+        now_s = monotonic()
+        self.call_at(now_s + limits.sweep_s, self._close_idle)
+        for outboxes in (self._outboxes, self._bulk_outboxes):
+            for name, outbox in list(outboxes.items()):
+                outbox.idle_s += limits.sweep_s
+                peer = outbox.peer
+                are_pods = self.me.role in POD_ROLES and peer.role in POD_ROLES
+                limit_s = (
+                    limits.between_pods_s if are_pods and peer.region == self.me.region else limits.usual_s
+                )
+                is_idle = outbox.idle_s > limit_s and now_s - self._heard_at_s(peer) > limit_s
+                if is_idle and outbox.has_room(MAX_QUEUED_BYTES):
+                    outboxes.pop(name).close()
+        for name in self.member_list.outsiders().difference(
+            self._outboxes, self._bulk_outboxes, self._callers
+        ):
+            self.member_list.forget(name)
+        self.notify_members()
+
+    def _pass_on(self, outbox: Outbox, framed: bytes) -> None:
+        if outbox.is_open and outbox.peer.region != self.me.region:
+            self.pacers[outbox.peer.region].send(len(framed), outbox, framed)
+        else:  # Over a link it is paced once the connection opens, or all that waited would go in one burst.
+            self._post(outbox, framed)
 
     def _divide_links(self) -> None:
         members = self.member_list.members.values()
@@ -493,10 +372,10 @@ class SocketIO:
         for framed in held:
             if is_bulk and self.now_s() - outbox.dialled_at_s > usual_dial_s:
                 self.troubles["stale_bulk"] += 1  # Its send credit has long since expired.
-            elif is_bulk or peer.region == self.me.region:
+            elif is_bulk:
                 self._post(outbox, framed)
             else:
-                self.pacers[peer.region].send(len(framed), outbox, framed)
+                self._pass_on(outbox, framed)
         self._on_met(peer)
 
     def _on_met(self, peer: Member) -> None:
@@ -504,11 +383,14 @@ class SocketIO:
         self.notify_members()
 
     def _on_replaced(self, successor: str) -> None:
-        """Nothing more is sent. The node exits at its next poll of the membership."""
+        """Nothing more is sent. The node exits within a second."""
         self.member_list.my_successor, self._closed = successor, True
 
     def _on_down(self, name: str) -> None:
         self._tell(self._node.on_peer_down, name)
+        if self.member_list.is_outsider(name) and name not in self._callers:
+            self.member_list.forget(name)  # It may have moved, so the next message looks it up again.
+            self.notify_members()
 
     def _heard_at_s(self, member: Member) -> float:
         channels = self._callers.get(member.name, ())

@@ -261,7 +261,7 @@ class StoreConnection:
             del self._former[client]
 
     async def _seek_leader(self, current: Client) -> None:
-        """If no server reaches one it stays, since each new connection costs a whole read of the membership."""
+        """Moves to a server that reaches the leader. If none does, it stays where it is."""
         has_recovered = False
 
         async def is_better(other: Client) -> bool:

@@ -30,7 +30,7 @@ class RuntimeMetrics(Collector):
         self._runtime = runtime
 
     def collect(self) -> Iterator[Metric]:
-        io, in_touch = self._runtime.io, self._runtime.membership.in_touch
+        io, in_touch = self._runtime.io, self._runtime.in_touch
         yield CounterMetricFamily(
             "lanternfall_messages_sent", "Messages sent to other nodes.", io.sent_messages
         )
@@ -40,7 +40,12 @@ class RuntimeMetrics(Collector):
         yield GaugeMetricFamily(
             "lanternfall_members", "Nodes that this one knows of.", len(io.member_list.members)
         )
-        yield GaugeMetricFamily("lanternfall_store_connected", "1 while the store answers.", in_touch)
+        yield GaugeMetricFamily(
+            "lanternfall_peer_connections", "Connections with other nodes.", io.connections
+        )
+        yield GaugeMetricFamily(
+            "lanternfall_store_connected", "1 while the store answers it, or a pod's registrar.", in_touch
+        )
         troubles = CounterMetricFamily(
             "lanternfall_node_errors", "Dropped messages and connections, and exceptions.", labels=["kind"]
         )

@@ -14,8 +14,8 @@ from lanternfall.cluster.manifest import read_manifest
 from lanternfall.protocol.lease import Lease
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.process import rest
-from lanternfall.runtime.rpc import Timers
 from lanternfall.runtime.store import NatsStore, StoreAway, StoreConnection, Table
+from lanternfall.runtime.timers import Timers
 from lanternfall_lab.emulation.events import Kill, Partition, Wipe
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually, health, named, serves_exactly, small_fleet

@@ -541,7 +541,8 @@ def node(
     (state / "logs").mkdir(exist_ok=True)
     log_to(state / "logs" / f"{name}.log", name, and_stdout=log_to_stdout)
     with ThreadPoolExecutor(1) as thread:  # So that a store which is away is waited for only once.
-        incarnation = thread.submit(next_incarnation, StoreAccess(stores, secret, tls), name)
+        access = StoreAccess(stores, secret, tls)
+        incarnation = thread.submit(next_incarnation, access, name, region if role in POD_ROLES else "")
         bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation")
     layout = replace(bootstrap.layout, hosts=(*bootstrap.layout.hosts, host))
     is_dynamic = _is_dynamic(layout, name, role, region, rented)

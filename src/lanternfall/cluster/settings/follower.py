@@ -66,7 +66,9 @@ class SettingsFollower:
         reconfigure_api: Reconfigure | None,
         heard_lately: Callable[[], list[str]],
         on_other_model: Callable[[], None],
+        registrar: Callable[[], str] = str,
     ) -> None:
+        self._registrar = registrar
         self._setup, self._core, self._table, self._reconfigure_api = setup, core, table, reconfigure_api
         self._heard_lately, self._on_other_model = heard_lately, on_other_model
         self._copy = setup.directory("settings") / core.io.me.name
@@ -152,9 +154,13 @@ class SettingsFollower:
         self._seen_revision = entry.revision
 
     def ask_peers(self) -> None:
-        """A few that it hears, and a few of its region that it might."""
+        """A pod asks its registrar.
+
+        Any other node asks a few that it hears, and a few of its region that it might.
+        """
         core, me = self._core, self._core.io.me
-        groups = [self._heard_lately(), core.names_of("scheduler", me.region)]
+        registrar = self._registrar()
+        groups = [[registrar]] if registrar else [self._heard_lately(), core.names_of("scheduler", me.region)]
         if me.role == "scheduler" and not groups[0]:
             groups = [core.names_of("scheduler"), core.names_of("decode", me.region)]
         asked = {name for names in groups for name in sample(names, min(len(names), _ASKED))} - {me.name}

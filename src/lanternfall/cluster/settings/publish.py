@@ -25,6 +25,7 @@ from lanternfall.cluster.manifest import (
     decode_bootstrap,
     retry_in_store,
 )
+from lanternfall.cluster.pod_lists import with_pods
 from lanternfall.cluster.settings.confirmation import Publication, await_nodes, statuses_of
 from lanternfall.cluster.settings.order import (
     SETTINGS_KEY,
@@ -120,7 +121,7 @@ class _Publisher:
                 f"the store answers, but no majority of {self._fleet.stores} nodes takes writes"
             )
         stored_bootstrap, stored_settings = await table.get(BOOTSTRAP_KEY), await table.get(SETTINGS_KEY)
-        records = await _read_all_members(Table(table.connection, MEMBERS_TABLE))
+        records = await _read_all_members(Table(table.connection, MEMBERS_TABLE), self._access)
         members = _running(records)
         before = _published(stored_bootstrap.value, self._force) or self._wanted
         if self._is_under_up and not before.layout.nodes:
@@ -151,7 +152,9 @@ class _Publisher:
     async def _straight_to_nodes(self, table: Table) -> Publication | None:
         """Hands live settings to the nodes that one store node lists. Schedulers store them when they can."""
         stored_bootstrap = await table.get_newer(BOOTSTRAP_KEY, 0)
-        records = await read_members(Table(table.connection, MEMBERS_TABLE)) or []
+        records = await with_pods(
+            await read_members(Table(table.connection, MEMBERS_TABLE)) or [], self._access
+        )
         statuses = await statuses_of(_running(records), self._access)
         if not (stored_bootstrap and statuses) or self._force:
             return None
@@ -272,12 +275,12 @@ def _require_room_for(value: Struct) -> None:
         )
 
 
-async def _read_all_members(table: Table) -> list[MemberRecord]:
+async def _read_all_members(table: Table, access: StoreAccess) -> list[MemberRecord]:
     """Any replica gives the records, and one that is behind must not pass for a cluster that has stopped."""
     names, records = await table.keys(), await read_members(table) or []
     if len(records) < len(names):
         raise StoreAway
-    return records
+    return await with_pods(records, access)
 
 
 def _schedulers_out_of_touch(fleet: Fleet, records: Sequence[MemberRecord]) -> list[str]:

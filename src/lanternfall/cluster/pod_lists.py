@@ -1,0 +1,49 @@
+"""Asks schedulers for the pods that have registered with them, since the store does not list pods."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import aclosing, suppress
+
+import msgspec
+
+from lanternfall.cluster.admin import AdminClient, Operator, Unreachable
+from lanternfall.protocol.node import Member
+from lanternfall.runtime.members import MemberRecord
+
+_STAGGER_S = 0.3  # Then the cell's next scheduler is asked too, so a frozen one holds nothing up for long.
+
+
+async def with_pods(records: Sequence[MemberRecord], operator: Operator) -> list[MemberRecord]:
+    """Adds the running pods to the store's records. One scheduler answers for each cell."""
+    cells: dict[tuple[str, int], list[Member]] = {}
+    for record in records:
+        if record.member.role == "scheduler" and record.state == "joined":
+            cells.setdefault((record.member.region, record.member.cell), []).append(record.member)
+    async with aclosing(AdminClient(operator)) as client:
+        lists = await asyncio.gather(*(_first_answer(client, each, None) for each in cells.values()))
+    pods = sorted((pod for each in lists for pod in each), key=lambda pod: pod.incarnation)
+    by_name = {record.member.name: record for record in records}
+    return list((by_name | {pod.name: MemberRecord(pod, "joined") for pod in pods}).values())
+
+
+async def pod_incarnation(name: str, schedulers: Sequence[Member], operator: Operator) -> int:
+    """Returns the incarnation under which a scheduler of the pod's region lists it, or 0."""
+    async with aclosing(AdminClient(operator)) as client:
+        return max((pod.incarnation for pod in await _first_answer(client, schedulers, name)), default=0)
+
+
+async def _first_answer(client: AdminClient, schedulers: Sequence[Member], name: str | None) -> list[Member]:
+    async def ask(turn: int, scheduler: Member) -> list[Member]:
+        await asyncio.sleep(turn * _STAGGER_S)
+        return list(await client.call(scheduler.url, "pods", name, list[Member]))
+
+    calls = [asyncio.create_task(ask(turn, scheduler)) for turn, scheduler in enumerate(schedulers)]
+    try:
+        for call in asyncio.as_completed(calls):
+            with suppress(Unreachable, msgspec.DecodeError):
+                return await call
+        return []
+    finally:
+        for task in calls:
+            task.cancel()
+        await asyncio.gather(*calls, return_exceptions=True)

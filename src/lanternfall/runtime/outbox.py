@@ -1,0 +1,158 @@
+"""The queue of messages for one peer, and the connection that is dialled to send them."""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from random import random
+from time import monotonic
+
+from lanternfall.protocol.node import Member
+from lanternfall.runtime.connection import (
+    HANDSHAKE_S,
+    Channel,
+    Handshake,
+    ProtocolError,
+    is_local_exhaustion,
+)
+
+log = logging.getLogger(__name__)
+
+MAX_QUEUED_BYTES = 32 * 2**20  # For one peer. Beyond it, new messages are dropped.
+_FIRST_WAIT_S, _LONGEST_WAIT_S = 0.02, 0.5
+
+
+@dataclass(frozen=True)
+class Route:
+    """How to reach a peer: directly, or through a link emulator that is first told where to go."""
+
+    address: str
+    preamble: bytes = b""
+
+
+@dataclass(frozen=True)
+class Caller:
+    """What all of a node's outboxes share."""
+
+    me: Member
+    key: bytes
+    tls: ssl.SSLContext | None
+    on_open: Callable[["Outbox", list[bytes]], None]  # Takes back what was posted while it was dialling.
+    on_down: Callable[[str], None]
+    on_replaced: Callable[[str], None]  # Takes the address of a newer node of the same name.
+    started_at_s: float = field(default_factory=monotonic)
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host, int(port)
+
+
+class Outbox:
+    """What is waiting to go to one peer, and the connection that it goes on.
+
+    The connection is made when there is something to send, and never otherwise. When it fails, what was waiting
+    is lost, as the network allows: the core hears that the peer is down and decides what is still worth saying.
+    """
+
+    def __init__(self, caller: Caller, peer: Member, route: Route) -> None:
+        self._caller, self._route = caller, route
+        self.peer = peer
+        self.frames: list[bytes] = []
+        self.queued_bytes = 0  # Here, and in the transport when last looked at.
+        self._channel: Channel | None = None
+        self._transport: asyncio.Transport | None = None  # Set once the peer is proven.
+        self._dialling: asyncio.Task[None] | None = None
+        self._wait_s = 0.0
+        self._dial_at_s = 0.0
+        self._closed = False
+        self.dialled_at_s = 0.0
+        self.idle_s = 0.0  # Since the last flush, as counted by whoever sweeps.
+
+    @property
+    def is_open(self) -> bool:
+        return self._transport is not None
+
+    def has_room(self, size_bytes: int) -> bool:
+        if self._transport and not self.frames:
+            self.queued_bytes = self._transport.get_write_buffer_size()
+        return self.queued_bytes + size_bytes <= MAX_QUEUED_BYTES
+
+    def flush(self) -> None:
+        self.idle_s = 0.0
+        transport = self._transport
+        if transport is not None and not transport.is_closing():
+            transport.write(b"".join(self.frames))
+            self.frames.clear()
+            self.queued_bytes = transport.get_write_buffer_size()
+        elif self.frames:
+            self.dial()
+
+    def dial(self) -> None:
+        """Harmless if the connection is open, or on its way."""
+        self.idle_s = 0.0
+        if self._dialling is None and not self._closed:
+            self.dialled_at_s = monotonic()
+            self._dialling = asyncio.create_task(self._dial())
+
+    def close(self) -> None:
+        channel, self._channel, self._closed = self._channel, None, True
+        if self._dialling:
+            self._dialling.cancel()
+        if channel:
+            channel.drop(ConnectionAbortedError())
+        self.frames.clear()
+
+    async def _dial(self) -> None:
+        if (wait_s := self._dial_at_s - monotonic()) > 0:
+            await asyncio.sleep(wait_s)
+        caller, loop = self._caller, asyncio.get_running_loop()
+        handshake = Handshake(caller.key, caller.me, self.peer.name, started_at_s=caller.started_at_s)
+        channel = self._channel = Channel(handshake, self._on_proven, _refuse_frame, self._on_lost)
+        sock = None
+        try:
+            async with asyncio.timeout(HANDSHAKE_S):
+                sock = socket.socket()
+                sock.setblocking(False)
+                await loop.sock_connect(sock, split_address(self._route.address))
+                sock.send(self._route.preamble)  # Outside TLS, for the link emulator to read.
+                host = split_address(self.peer.address)[0] if caller.tls else None
+                await loop.create_connection(lambda: channel, sock=sock, ssl=caller.tls, server_hostname=host)
+                sock = None
+        except (OSError, ValueError) as error:
+            self._on_lost(channel, error)
+        finally:
+            if sock:
+                sock.close()
+
+    def _on_proven(self, channel: Channel, peer: Member) -> None:
+        if successor := channel.handshake.my_successor:
+            self._caller.on_replaced(successor)
+        self.peer, self._transport, self._wait_s = peer, channel.transport, 0.0
+        held, self.frames, self.queued_bytes = self.frames, [], 0
+        self._caller.on_open(self, held)
+
+    def _on_lost(self, channel: Channel, why: Exception | None) -> None:
+        if channel is not self._channel:
+            return
+        is_short = is_local_exhaustion(why)
+        if self._transport or not self._wait_s:  # Once for each outage.
+            facts = {"peer": self.peer.name, "why": repr(why)}
+            if is_short:
+                log.error("out of open files or local ports, so a peer cannot be dialled", extra=facts)
+            else:
+                log.info("no connection to a peer", extra=facts)
+        self._channel = self._transport = self._dialling = None
+        self.frames.clear()
+        self.queued_bytes = 0
+        self._wait_s = min(max(2 * self._wait_s, _FIRST_WAIT_S), _LONGEST_WAIT_S)
+        self._dial_at_s = monotonic() + self._wait_s * (0.5 + random() / 2)
+        # Neither is evidence against the peer: after a silence, this node may be the one that froze.
+        if not (is_short or isinstance(why, TimeoutError)):
+            self._caller.on_down(self.peer.name)
+
+
+def _refuse_frame(sender: str, body: memoryview) -> None:
+    raise ProtocolError("a listener spoke after the handshake")

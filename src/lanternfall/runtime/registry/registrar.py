@@ -1,0 +1,123 @@
+"""A scheduler's service to its pods: it lists them, tells them of other members, and uses the store for them."""
+
+from collections.abc import Callable
+
+from lanternfall.protocol.members import (
+    AskAddress,
+    AskMembers,
+    AskRegistrar,
+    AskStore,
+    Deregister,
+    TellAddress,
+    TellRegistrar,
+    TellStore,
+)
+from lanternfall.protocol.node import POD_ROLES, Member, StoreEntry
+from lanternfall.runtime.registry.roster import Roster
+from lanternfall.runtime.registry.watcher import TICK_S, MemberIO, Watcher
+
+# Silence is counted in ticks, so that a scheduler which was frozen expires nobody as it wakes.
+_SILENT_TICKS = round(10 / TICK_S)
+
+
+class Registrar(Watcher):
+    def __init__(self, io: MemberIO, has_store: Callable[[], bool]) -> None:
+        super().__init__(io)
+        self._has_store = has_store
+        self._registered = Roster(io.rng)
+        self._for_pods = Roster(io.rng)  # This scheduler's member list, less its outsiders.
+        self._ticks = 0
+        self._renewed_at: dict[str, int] = {}  # The tick of each pod's last question.
+        # The cursors of those who are up to date, by name. They are sent the next change without asking again.
+        self._waiting: dict[Roster, dict[str, AskMembers]] = {self._registered: {}, self._for_pods: {}}
+        self.handlers |= {
+            AskRegistrar: lambda sender, _: io.send(sender, TellRegistrar(has_store())),
+            AskMembers: self._on_ask_members,
+            Deregister: self._on_deregister,
+            AskAddress: self._on_ask_address,
+            AskStore: self._on_ask_store,
+        }
+
+    def pods(self, only: str | None = None) -> list[Member]:
+        """Returns this cell's pods and those registered with its schedulers, or else only the one named."""
+        member_list = self._io.member_list
+        if only is not None:
+            return [member_list.members[only]] if only in member_list.members else []
+        in_cell = {name for name, each in member_list.members.items() if self._io.scope.is_in_cell(each)}
+        return [
+            member
+            for name, member in member_list.members.items()
+            if member.role in POD_ROLES and not in_cell.isdisjoint((name, *member_list.sources_of(name)))
+        ]
+
+    def _tick(self) -> None:
+        self._ticks += 1
+        self._expire_the_silent()
+        super()._tick()
+        for roster, waiting in self._waiting.items():
+            for name in [name for name, cursor in waiting.items() if cursor.sequence != roster.sequence]:
+                cursor = waiting.pop(name)
+                if name in self._io.member_list.members:
+                    self._io.send(name, roster.page_after(cursor, self._has_store()))
+
+    def _expire_the_silent(self) -> None:
+        io = self._io
+        for name in [name for name, at in self._renewed_at.items() if self._ticks - at > _SILENT_TICKS]:
+            del self._renewed_at[name]
+            if member := self._registered.members.get(name):
+                self._registered.note(member, "expired")
+                io.member_list.expired(name, io.now_s(), io.me.name)
+
+    def _on_list_changed(self) -> None:
+        super()._on_list_changed()
+        members = dict(self._io.member_list.members)
+        for name in self._io.member_list.outsiders():
+            del members[name]
+        self._for_pods.replace(members)
+
+    def _on_ask_members(self, sender: str, cursor: AskMembers) -> None:
+        if (member := self._io.caller_named(sender)) is None:
+            return
+        roster = self._registered
+        if member.role in POD_ROLES:
+            self._register(member)
+            roster = self._for_pods
+        page = roster.page_after(cursor, self._has_store())
+        if page.sequence == page.after:
+            self._waiting[roster][sender] = cursor
+        else:
+            self._waiting[roster].pop(sender, None)
+        self._io.send(sender, page)
+
+    def _register(self, pod: Member) -> None:
+        io = self._io
+        self._renewed_at[pod.name] = self._ticks
+        if self._registered.members.get(pod.name) != pod:
+            self._registered.note(pod, "joined")
+            io.member_list.joined(pod, io.now_s(), io.me.name)
+
+    def _on_deregister(self, _: str, message: Deregister) -> None:
+        self._registered.note(message.member, "joined")  # Its registrar may have stopped before it.
+        self._registered.note(message.member, "left")
+        self._io.member_list.expired(message.member.name, self._io.now_s(), self._io.me.name)
+        self._io.member_list.left(message.member)
+
+    def _on_ask_address(self, sender: str, question: AskAddress) -> None:
+        member_list = self._io.member_list
+        member = member_list.members.get(question.name)
+        if member and not member_list.is_outsider(member.name):
+            self._io.send(sender, TellAddress(member, question.for_pod))
+        elif sender in self._registered.members:
+            self.look_up(question.name, for_pod=sender)
+
+    def _on_ask_store(self, sender: str, ask: AskStore) -> None:
+        def on_read(entry: StoreEntry | None) -> None:
+            self._io.send(sender, TellStore(ask.question, entry))
+
+        def on_written(revision: int | None) -> None:
+            on_read(None if revision is None else StoreEntry(b"", revision))
+
+        if ask.value is None:
+            self._io.store.read(ask.key, on_read)
+        else:
+            self._io.store.swap(ask.key, ask.value, ask.revision, on_written)

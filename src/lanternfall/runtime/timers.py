@@ -1,0 +1,67 @@
+"""Runs a core's timers on the event loop."""
+
+import asyncio
+import math
+from collections.abc import Callable
+from heapq import heappop, heappush
+from time import monotonic
+from typing import Any
+
+# A thousand failovers fall due together. Run in one turn, they would make the scheduler miss its heartbeats.
+_MAX_TURN_S = 0.02
+
+
+class Timers:
+    """A core's timers, on one heap behind one timer of the event loop.
+
+    The loop's own timers round to a millisecond and so can fire early, which would wake a core to find that its
+    deadline has not come. These never do.
+    """
+
+    def __init__(
+        self, on_error: Callable[[], None], before_ringing: Callable[[], None] = lambda: None
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._on_error, self._before_ringing = on_error, before_ringing
+        self._heap: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
+        self._scheduled = 0
+        self._alarm: asyncio.Handle | None = None
+        self._alarm_at_s = math.inf
+
+    def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
+        self._scheduled += 1
+        heappush(self._heap, (at_s, self._scheduled, callback, args))
+        if at_s < self._alarm_at_s:
+            self._set_alarm(at_s)
+
+    def close(self) -> None:
+        self._alarm_at_s = -math.inf
+        if self._alarm:
+            self._alarm.cancel()
+
+    def _set_alarm(self, at_s: float) -> None:
+        if self._alarm:
+            self._alarm.cancel()
+        self._alarm_at_s = at_s
+        wait_ms = math.ceil(min(max(at_s - monotonic(), 0.0), 3600.0) * 1000)
+        self._alarm = self._loop.call_later(wait_ms / 1000, self._ring)
+
+    def _ring(self) -> None:
+        heap, now_s, last = self._heap, monotonic(), self._scheduled
+        self._alarm, self._alarm_at_s = None, -math.inf  # No alarms are set while the callbacks run.
+        self._run(self._before_ringing, ())
+        # Timers set meanwhile wait for the next turn, so that a busy core still reads its sockets.
+        while heap and heap[0][0] <= now_s and heap[0][1] <= last:
+            _, _, callback, args = heappop(heap)
+            self._run(callback, args)
+            if monotonic() - now_s > _MAX_TURN_S:
+                break
+        self._alarm_at_s = math.inf
+        if heap:
+            self._set_alarm(heap[0][0])
+
+    def _run(self, callback: Callable[..., None], args: tuple[Any, ...]) -> None:
+        try:
+            callback(*args)
+        except Exception:
+            self._on_error()
