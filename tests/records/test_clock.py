@@ -118,3 +118,14 @@ def test_the_fleets_time_comes_round_to_most_wall_clocks():
     clocks.wrong_by_s = [0, 0, 500]
     clocks.run(7200)
     assert clocks.errors_s() == pytest.approx([0, 0, 0], abs=0.1)
+
+
+@pytest.mark.parametrize("wrong", [1, 30, 50])
+def test_a_hundred_schedulers_come_to_one_time_and_each_asks_only_a_few(wrong):
+    clocks, asked = Clocks(*[90] * wrong, *[0] * (100 - wrong)), set()
+    agreed_s = clocks.errors_s()[0]
+    clocks._nodes[7].io.broadcast = lambda names, _: asked.update(names)
+    clocks.lost_s[0] = 60
+    clocks.run(30)
+    assert clocks.errors_s() == pytest.approx([agreed_s] * 100, abs=0.1)
+    assert 12 <= len(asked) <= 15

@@ -4,12 +4,14 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from hashlib import blake2s
+from heapq import nsmallest
 from math import copysign
 from statistics import median_high, median_low
 
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.records import AskClock, TellClock
-from lanternfall.records.trios import planned_trios
+from lanternfall.records.trios import nearest_first, planned_trios
 
 log = logging.getLogger(__name__)
 
@@ -18,7 +20,8 @@ _ASK_AT_FIRST_EVERY_S = 0.25
 _LONGEST_TRIP_S = 1.0  # An answer that took longer is too imprecise to use.
 _STEP_S = 0.01  # A larger jump means that our own wall clock has been set.
 # Departed schedulers' wall clocks still count, so that losing some does not move the median.
-_REMEMBERED = 256
+_REMEMBERED = 64
+_MAX_WITNESSES = 12
 _SETTLE_S = 10.0  # How long a new fleet waits for the last of its clocks.
 _SLEW = 0.001  # Seconds a second: twice the most that NTP corrects a clock's rate by.
 _FAR_OFF_S = 5.0
@@ -41,6 +44,9 @@ class FleetClock:
     and backwards would reopen requests that are final. No vote of wall clocks can ensure that, since of two
     nobody knows which is wrong. So once the time is settled, nodes take it from each other, a newcomer too,
     and the wall clocks only draw it very slowly towards where most of them are.
+
+    A node asks its own trio and at most a dozen schedulers, its *witnesses*. Each node has different ones, from all
+    regions, so the time spreads as gossip does and costs a node the same in any fleet.
     """
 
     def __init__(
@@ -50,8 +56,11 @@ class FleetClock:
         self._wall_s = wall_s
         self._uptime_s = uptime_s
         self._floor_s = 0.0
-        trios = planned_trios(node.config.fleet)
-        self._recorders = {name for trio in trios for name in trio.recorders} - {node.io.me.name}
+        me = node.io.me
+        fleet = node.config.fleet
+        trios = nearest_first(planned_trios(fleet), fleet, me)
+        own = [*trios[:1], *(trio for trio in trios if me.name in trio.recorders)]
+        self._recorders = {name for trio in own for name in trio.recorders} - {me.name}
         self._answered: set[str] = set()
         # An epoch is what another clock read when our uptime was 0.
         self._wall_epochs_s: dict[str, float] = {}
@@ -80,7 +89,7 @@ class FleetClock:
 
     @property
     def has_heard_most(self) -> bool:
-        others = len(self._others())
+        others = min(len(self._others()), _MAX_WITNESSES)
         if not others:  # This node may just not have read the membership yet, and any fleet can gain one.
             has_read = len(self._node.members) > 1 or self._uptime_s() > self._started_s + _SETTLE_S
             return has_read and self._in_fleet() <= 1
@@ -88,7 +97,12 @@ class FleetClock:
 
     def ask(self) -> None:
         self._choose()
-        self._node.io.broadcast(sorted({*self._others(), *self._recorders}), AskClock(self._uptime_s()))
+        me = self._node.io.me.name
+        # They stay the same while they run, so asking opens no new connections.
+        witnesses = nsmallest(
+            _MAX_WITNESSES, self._others(), lambda name: blake2s(f"{me} {name}".encode()).digest()
+        )
+        self._node.io.broadcast(sorted({*witnesses, *self._recorders}), AskClock(self._uptime_s()))
 
     async def keep_asking(self) -> None:
         while True:
@@ -151,7 +165,9 @@ class FleetClock:
         if abs(off_s) > _FAR_OFF_S and not self._is_far_off:
             log.warning("most wall clocks are %+.0f s from the fleet's time, which keeps its pace", off_s)
         self._is_far_off = abs(off_s) > _FAR_OFF_S
-        has_all = len(self._wall_epochs_s) + (self._node.io.me.role == "scheduler") >= self._in_fleet()
+        has_all = len(self._wall_epochs_s) + (self._node.io.me.role == "scheduler") >= min(
+            self._in_fleet(), _MAX_WITNESSES
+        )
         has_all &= self._answered == self._recorders or now_s > self._started_s + _LONGEST_TRIP_S
-        if leads_s or has_all or now_s > self._started_s + _SETTLE_S:
-            self.is_settled |= self.has_heard_most
+        if not self.is_settled and (leads_s or has_all or now_s > self._started_s + _SETTLE_S):
+            self.is_settled = self.has_heard_most
