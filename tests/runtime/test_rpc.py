@@ -14,14 +14,14 @@ from msgspec.structs import replace
 from lanternfall.cluster.local.layout import FreePorts
 from lanternfall.cluster.local.up import tls_from
 from lanternfall.config.loader import load_fleet
-from lanternfall.protocol.links import Probe
+from lanternfall.protocol.links import LinkAsk, Probe
 from lanternfall.protocol.node import ClusterConfig, Member, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.protocol.sizing import Drain, Prices
 from lanternfall.protocol.versions import all_kinds
 from lanternfall.runtime.connection import frame
 from lanternfall.runtime.outbox import MAX_QUEUED_BYTES
-from lanternfall.runtime.rpc import SocketIO
+from lanternfall.runtime.rpc import IdleLimits, SocketIO
 from lanternfall_lab.emulation.link_emulator import Emulator
 
 FLEET = load_fleet("laptop")
@@ -45,8 +45,8 @@ def member(name: str, region: str = "us-east") -> Member:
     return Member(name, "scheduler", region, 1, f"127.0.0.1:{PORTS.take()}")
 
 
-async def start(me: Member, *known: Member, secret: bytes = b"secret", **options) -> Listener:
-    config = ClusterConfig(FLEET, secret, STAND_IN_ALPHABET)
+async def start(me: Member, *known: Member, secret: bytes = b"secret", fleet=FLEET, **options) -> Listener:
+    config = ClusterConfig(fleet, secret, STAND_IN_ALPHABET)
     node = Listener(SocketIO(me, config, None, known, **options), config)
     await node.io.open(node, "127.0.0.1")
     return node
@@ -317,3 +317,46 @@ async def test_without_a_store_the_twin_that_has_run_longer_stops_though_its_clo
     await until(one_is_told)
     assert older.io.member_list.my_successor == newer.io.me.address and not newer.io.member_list.my_successor
     assert far.members["twin"] == newer.io.me
+
+
+BRIEF = IdleLimits(usual_s=0.2, between_pods_s=0.2, sweep_s=0.05)
+
+
+@on_uvloop
+async def test_an_idle_connection_closes_with_no_sign_of_a_death_and_opens_again():
+    bob = await start(member("bob"))
+    ann = await start(member("ann"), bob.io.me, idle_limits=BRIEF)
+    for count, message in enumerate(drains(2), 1):
+        ann.io.send("bob", message)
+        await until(lambda count=count: len(bob.heard) == count)
+        await until(lambda: ann.io.connections == bob.io.connections == 0)
+    assert not ann.down and not bob.down and "bob" in ann.members
+
+
+@on_uvloop
+async def test_a_message_waits_for_the_address_of_an_unlisted_pod_which_is_forgotten_when_idle():
+    far = await start(replace(member("far", "eu-west"), role="decode", cell=1))
+    ann = await start(member("ann"), idle_limits=BRIEF)
+    ann.io.look_up = (asked := []).append
+    for message in drains(3):
+        ann.io.send("far", message)
+    ann.io.member_list.met(far.io.me)
+    ann.io.notify_members()
+    await until(lambda: len(far.heard) == 3 and "far" not in ann.members)
+    assert asked == ["far"] and not ann.io.troubles
+
+
+@on_uvloop
+async def test_a_pod_of_a_huge_region_sends_in_pieces_and_a_broken_connection_garbles_nothing():
+    bob = await start(member("bob", "eu-west"))
+    pod = await start(replace(member("pod"), role="decode"), bob.io.me, fleet=load_fleet("servers", 4))
+    large = LinkAsk(0, "x" * 5 * int(pod.io.pacers["eu-west"].burst_bytes), 0, 0.0, 0.0)
+    pod.io.send("bob", large)
+    await until(lambda: bob.heard == [("pod", large)])
+    pod.io.send("bob", large)
+    for channel in bob.io._callers["pod"]:
+        channel.drop(ConnectionAbortedError())
+    await until(lambda: pod.down)
+    pod.io.send("bob", Drain(1, 1))
+    await until(lambda: bob.heard[-1] == ("pod", Drain(1, 1)))
+    assert not bob.io.troubles

@@ -14,6 +14,7 @@ from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host
 
 IN_REGION_DELAY_S = 0.0003
+_FILLER = Message()  # No node has a handler for it.
 
 
 @dataclass(frozen=True)
@@ -72,9 +73,25 @@ class Network:
         else:
             pacer = sender.pacers.get(region)
             if pacer is None:
-                pacer = sender.pacers[region] = Pacer(sender, self._fleet, region, self._enter)
+                pacer = sender.pacers[region] = Pacer(
+                    sender, self._fleet, region, self._enter, None, self._enter_piece
+                )
             size_bytes = len(self._encode(message))
             pacer.send(size_bytes, size_bytes + FRAMING_BYTES, False, sender, receiver, message)
+
+    def _enter_piece(
+        self,
+        start: int,
+        end: int,
+        size_bytes: int,
+        bulk: bool,
+        sender: Host,
+        receiver: Host,
+        message: Message,
+    ) -> None:
+        """The message arrives with its last piece."""
+        is_last = end + FRAMING_BYTES == size_bytes
+        self._enter(end - start + FRAMING_BYTES, bulk, sender, receiver, message if is_last else _FILLER)
 
     def _enter(self, size_bytes: int, bulk: bool, sender: Host, receiver: Host, message: Message) -> None:
         pair = sender.me.region, receiver.me.region

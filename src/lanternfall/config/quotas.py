@@ -14,6 +14,13 @@ _MIN_SPARE_FRACTION = 0.05
 _MAX_FIXED_FRACTION = 0.75
 # The minimum sender quota is this many of the sender's largest messages: two for bursts, one for the steady rate.
 _MIN_MESSAGES = 3
+# Pods all have that minimum only while every sender's comes to no more than this fraction of the share.
+_MAX_MINIMUM_FRACTION = 0.5
+# Beyond that, a link must have room for this many pods' minimums for each cell, whose pods share them. A cell is
+# counted at its usual largest size, so that splitting or merging the real ones changes no quota.
+_MINIMUMS_PER_CELL = 32
+_CELL_QUOTA_PODS = 288
+_BURST_FRACTION = 0.1  # Of whatever part of a quota is not sized by the largest message.
 
 
 @dataclass(frozen=True)
@@ -45,7 +52,8 @@ _KIND_OF_ROLE = {
 @dataclass(frozen=True)
 class SenderQuota:
     bytes_per_s: float  # In any one second.
-    burst_bytes: float  # At one instant, and so the largest message.
+    burst_bytes: float  # At one instant.
+    largest_bytes: float  # Of any message. One that is larger than the burst is sent in pieces.
 
 
 def senders_in(fleet: Fleet, name: str) -> dict[str, int]:
@@ -69,6 +77,9 @@ class LinkQuotas:
     out for KV cache, less one spare quota. The parts add up to the share, so the link stays within it as long as
     every sender keeps to its part.
 
+    A quota usually has room to send a whole message at once. Thousands of pods cannot all have that, so each cell's
+    pods then share a part equally, and send a large message in pieces.
+
     The spare is for a node that runs twice under one name, as when a machine that was given up for dead is only cut
     off. Nothing can tell that one to stop, and it must be free to send without the store.
     """
@@ -87,8 +98,14 @@ class LinkQuotas:
             for kind, count in zip(self._senders, counts, strict=False):
                 self._senders[kind] = max(self._senders[kind], count)
         share = link.reserved_bytes_per_s
-        minimum = _MIN_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
-        self.min_reserved_bytes_per_s = minimum / _MAX_FIXED_FRACTION
+        minimums = {k: _MIN_MESSAGES * n * _KINDS[k].largest_message_bytes for k, n in self._senders.items()}
+        for_all_pods = minimums.pop("pod")
+        for_others = sum(minimums.values())
+        for_cells = for_all_pods * _MINIMUMS_PER_CELL / min(self._senders["pod"] or 1, _CELL_QUOTA_PODS)
+        for_pods = min(for_all_pods, max(for_cells, share * _MAX_MINIMUM_FRACTION - for_others))
+        self._pods_fraction = for_pods / for_all_pods if for_all_pods else 1.0  # Of each one's usual minimum.
+        minimum = for_others + for_pods
+        self.min_reserved_bytes_per_s = (for_others + min(for_all_pods, for_cells)) / _MAX_FIXED_FRACTION
         wanted = max(minimum + share * _MIN_SPARE_FRACTION, share * _USUAL_FIXED_FRACTION)
         self.fixed_bytes_per_s = min(wanted, share * _MAX_FIXED_FRACTION)
         self._squeeze = min(1.0, self.fixed_bytes_per_s / minimum)  # Below 1 only while counts change.
@@ -104,10 +121,15 @@ class LinkQuotas:
     def _quota_of(self, name: str) -> SenderQuota:
         kind, senders = _KINDS[name], self._senders[name]
         if not senders:
-            return SenderQuota(0.0, 0.0)
+            return SenderQuota(0.0, 0.0, 0.0)
         largest_bytes = kind.largest_message_bytes * self._squeeze
         spare = self._spare_per_weight * kind.weight / senders
-        return SenderQuota(_MIN_MESSAGES * largest_bytes + spare, largest_bytes + spare / 10)
+        if name == "pod" and self._pods_fraction < 1:
+            bytes_per_s = _MIN_MESSAGES * largest_bytes * self._pods_fraction + spare
+            burst_bytes = bytes_per_s * _BURST_FRACTION
+            return SenderQuota(bytes_per_s, burst_bytes, max(burst_bytes, kind.largest_message_bytes))
+        burst_bytes = largest_bytes + spare * _BURST_FRACTION
+        return SenderQuota(_MIN_MESSAGES * largest_bytes + spare, burst_bytes, burst_bytes)
 
     def by_kind(self) -> list[tuple[float, int]]:
         """The rate and the number of each kind's quotas."""

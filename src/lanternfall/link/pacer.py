@@ -100,8 +100,14 @@ class Pacer:
         to_region: str,
         transmit: Callable[..., None],
         quota_lease: QuotaLease | None = None,
+        transmit_piece: Callable[..., None] | None = None,
     ) -> None:
-        """A dynamic node has a `quota_lease`, and sends nothing while that is not held."""
+        """A dynamic node has a `quota_lease`, and sends nothing while that is not held.
+
+        A message that is larger than the burst goes to `transmit_piece(start, end, *args)`, a range at a time.
+        """
+        self._transmit_piece = transmit_piece
+        self._sent_bytes = 0  # Of the first message in the queue.
         self._quotas = partial(LinkQuotas, fleet, fleet.link_between[io.me.region, to_region])
         self._role = "guest" if quota_lease else io.me.role
         self.make_room_for(())
@@ -117,6 +123,7 @@ class Pacer:
         quotas = [self._quotas(counts).sender_quota(self._role) for counts in ((), stated_counts)]
         quota = min(quotas, key=lambda each: each.bytes_per_s)
         self.burst_bytes = quota.burst_bytes
+        self._largest_bytes = quota.largest_bytes if self._transmit_piece else quota.burst_bytes
         self.bytes_per_s = (quota.bytes_per_s - 2 * quota.burst_bytes) / CLOCK_RATE_MARGIN
 
     def send(self, size_bytes: int, *args: Any) -> None:
@@ -124,7 +131,7 @@ class Pacer:
         size_bytes += FRAMING_BYTES
         if not self._queue and self._take(size_bytes):
             self._transmit(*args)
-        elif size_bytes > self.burst_bytes or self._queued_bytes > self.bytes_per_s * _QUEUE_S:
+        elif size_bytes > self._largest_bytes or self._queued_bytes > self.bytes_per_s * _QUEUE_S:
             self.dropped += 1
         else:
             self._queue.append((size_bytes, args))
@@ -145,21 +152,35 @@ class Pacer:
         self._credited_at_s = now_s
         return enough
 
+    def _next_bytes(self) -> int:
+        """Returns the size of the next write. A piece is half a burst, so that a late timer wastes no credit."""
+        left_bytes = self._queue[0][0] - self._sent_bytes
+        return left_bytes if left_bytes <= self.burst_bytes else int(self.burst_bytes / 2) + FRAMING_BYTES
+
     def _wait(self) -> None:
-        wait_s = (self._queue[0][0] - self._credit_bytes) / self.bytes_per_s
+        wait_s = (self._next_bytes() - self._credit_bytes) / self.bytes_per_s
         self._io.call_at(self._credited_at_s + max(wait_s, _MIN_WAIT_S), self._release)
 
     def _release(self) -> None:
         while self._queue:
             size_bytes, args = self._queue[0]
-            fits = size_bytes <= self.burst_bytes  # The quota may have shrunk since it was queued.
-            if fits and not self._take(size_bytes):
+            if size_bytes > self._largest_bytes and not self._sent_bytes:
+                self.dropped += 1  # The quota has shrunk since it was queued.
+                self._dequeue()
+                continue
+            if not self._take(next_bytes := self._next_bytes()):
                 break
-            self._queue.popleft()
-            self._queued_bytes -= size_bytes
-            if fits:
+            start = self._sent_bytes
+            end = self._sent_bytes = start + next_bytes - FRAMING_BYTES
+            if start + next_bytes == size_bytes:
+                self._dequeue()
+            if next_bytes == size_bytes:
                 self._transmit(*args)
-            else:
-                self.dropped += 1
+            elif self._transmit_piece:
+                self._transmit_piece(start, end, *args)
         if self._queue:
             self._wait()
+
+    def _dequeue(self) -> None:
+        self._queued_bytes -= self._queue.popleft()[0]
+        self._sent_bytes = 0

@@ -69,6 +69,7 @@ class Outbox:
         self._dial_at_s = 0.0
         self._closed = False
         self.dialled_at_s = 0.0
+        self.takes_pieces = False  # Whether the frame that is being sent in pieces began on this connection.
         self.idle_s = 0.0  # Since the last flush, as counted by whoever sweeps.
 
     @property
@@ -145,6 +146,7 @@ class Outbox:
             else:
                 log.info("no connection to a peer", extra=facts)
         self._channel = self._transport = self._dialling = None
+        self.takes_pieces = False
         self.frames.clear()
         self.queued_bytes = 0
         self._wait_s = min(max(2 * self._wait_s, _FIRST_WAIT_S), _LONGEST_WAIT_S)

@@ -103,7 +103,7 @@ class SocketIO:
         remote_regions = self._fleet.region_named.keys() - {me.region}
         self.quota_lease = QuotaLease(self, self._fleet) if is_dynamic else None
         self.pacers = {
-            region: Pacer(self, self._fleet, region, self._post, self.quota_lease)
+            region: Pacer(self, self._fleet, region, self._post, self.quota_lease, self._post_piece)
             for region in remote_regions
         }
         self._unflushed: list[Outbox] = []
@@ -282,6 +282,13 @@ class SocketIO:
         outbox.frames.append(framed)
         outbox.queued_bytes += size_bytes
         self.sent_messages += 1
+
+    def _post_piece(self, start: int, end: int, outbox: Outbox, framed: bytes) -> None:
+        """The rest of a frame is dropped if its connection breaks, since the next would read it as a new one."""
+        if not start:
+            outbox.takes_pieces = outbox.is_open and outbox.has_room(len(framed))
+        if outbox.takes_pieces:
+            self._post(outbox, framed[start:end])
 
     def _flush(self) -> None:
         unflushed, self._unflushed = self._unflushed, []
