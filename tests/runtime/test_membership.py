@@ -205,10 +205,10 @@ class RestorableRecords(Records):
         self.entries, self.revision = self._backup
         self.connection.count += 1
 
-    async def _read_from(self, _, sequence, learn):
-        for entry in sorted(self.entries.values(), key=lambda each: each.revision):
-            if entry.revision >= sequence:
-                learn(msgspec.msgpack.decode(entry.value, type=MemberRecord), entry.revision)
+    async def _read_from(self, _, sequence, learn, limit=0):
+        entries = [entry for entry in self.entries.values() if entry.revision >= sequence]
+        for entry in sorted(entries, key=lambda each: each.revision)[: limit or None]:
+            learn(msgspec.msgpack.decode(entry.value, type=MemberRecord), entry.revision)
         return True
 
 
@@ -266,15 +266,15 @@ async def test_a_node_lists_itself_again_over_an_older_one_of_its_name(run_for, 
 
 
 async def test_vouching_does_not_keep_an_earlier_start_alive_in_a_restored_store(run_for, monkeypatch):
-    records, earlier = RestorableRecords(monkeypatch), replace(POD, incarnation=1)
-    scheduler = records.follower(ME, [POD], [POD])
+    records, earlier = RestorableRecords(monkeypatch), replace(NEIGHBOUR, incarnation=1)
+    scheduler = records.follower(ME, [NEIGHBOUR], [NEIGHBOUR])
     await records.list(earlier)
     records.back_up()
     await records.list(earlier, "expired")
     await run_for(3, scheduler.follow(), scheduler.vouch())
     records.restore()
     await run_for(3, scheduler.follow(), scheduler.vouch())
-    assert records.member_named(POD.name) == POD
+    assert records.member_named(NEIGHBOUR.name) == NEIGHBOUR
 
 
 async def test_a_running_node_whose_clock_was_ahead_does_not_evict_its_replacement(run_for, monkeypatch):
@@ -288,3 +288,24 @@ async def test_a_running_node_whose_clock_was_ahead_does_not_evict_its_replaceme
     await replacement._catch_up()
     replacement._give_way()
     assert records.member_named(POD.name) == POD
+
+
+async def test_a_reader_keeps_its_cursor_through_failed_reads_and_a_new_connection(run_for, monkeypatch):
+    records, given = RestorableRecords(monkeypatch), []
+    for number in range(50):
+        await records.list(replace(NEIGHBOUR, name=f"scheduler-{number}"))
+
+    async def read_ten_and_time_out(table, sequence, learn, limit=0):
+        def count(record, revision):
+            if revision >= sequence + 10:
+                raise StoreAway
+            given.append(revision)
+            learn(record, revision)
+
+        return await records._read_from(table, sequence, count, limit)
+
+    monkeypatch.setattr(membership, "_read_from", read_ten_and_time_out)
+    await run_for(5, (reader := records.follower(ME)).follow())
+    records.connection.count += 1
+    await run_for(3, reader.follow())
+    assert reader.in_touch and given == [*range(1, 52), 51]  # The last is read again, to check the history.

@@ -61,8 +61,8 @@ class MemberList:
         self.members = {member.name: member for member in known if self._belongs(member)} | {me.name: me}
         self.changes = 0
         self.my_successor = ""  # The address of a newer node that has taken this one's name.
-        self._listings: dict[str, dict[str, Member]] = {}  # By name, and then by source.
-        self._names_from: dict[str, set[str]] = {}  # By source.
+        self._lists: dict[str, dict[str, Member]] = {}  # By source, and then by name.
+        self._sources: dict[str, tuple[str, ...]] = {}  # By name.
         # By name: what a source lists instead, and since when.
         self._suspects: dict[str, tuple[Member | None, float]] = {}
         self._in_touch_since_s = 0.0
@@ -75,15 +75,15 @@ class MemberList:
     def hears(self, member: Member, now_s: float) -> bool:
         return now_s - self._heard_at_s(member) < _HEARD_S
 
-    def sources_of(self, name: str) -> Collection[str]:
-        return self._listings.get(name, ())
+    def sources_of(self, name: str) -> tuple[str, ...]:
+        return self._sources.get(name, ())
 
     def is_outsider(self, name: str) -> bool:
         member = self.members.get(name)
-        return member is not None and name not in self._listings and not self._is_watched(member)
+        return member is not None and name not in self._sources and not self._is_watched(member)
 
     def outsiders(self) -> set[str]:
-        return set(filter(self.is_outsider, self.members.keys() - self._listings.keys()))
+        return set(filter(self.is_outsider, self.members.keys() - self._sources.keys()))
 
     def forget(self, name: str) -> None:
         self._set(name, None)
@@ -102,15 +102,16 @@ class MemberList:
             self.expired(member.name, now_s, source)  # An earlier start of it may be listed here.
             return
         self.changes += self.is_outsider(member.name)
-        self._listings.setdefault(member.name, {})[source] = member
-        self._names_from.setdefault(source, set()).add(member.name)
+        self._lists.setdefault(source, {})[member.name] = member
+        if source not in self.sources_of(member.name):
+            self._sources[member.name] = (*self.sources_of(member.name), source)
         self.met(member)
         self._review(member.name, now_s)
 
     def left(self, member: Member) -> None:
         """Notes that the member shut down in good order."""
-        for source, listed in list(self._listings.get(member.name, {}).items()):
-            if listed == member:
+        for source in self.sources_of(member.name):
+            if self._lists[source][member.name] == member:
                 self._unlist(member.name, source)
         if self.members.get(member.name) == member != self._me:
             self._set(member.name, None)
@@ -125,7 +126,7 @@ class MemberList:
 
     def listed(self, names: Collection[str], now_s: float, source: str = STORE) -> None:
         """Notes that a source lists only these. The rest get longer than usual, since it may have lost its list."""
-        for name in self._names_from.get(source, set()).difference(names):
+        for name in self._lists.get(source, {}).keys() - names:
             self.expired(name, now_s + 2 * SUSPECT_S, source)
         if source == STORE:
             self._suspect_the_unlisted(now_s)
@@ -147,25 +148,25 @@ class MemberList:
 
     def _suspect_the_unlisted(self, now_s: float) -> None:
         """Those are known only from this node's disk, or from a handshake."""
-        for name in self.members.keys() - self._listings.keys() - self._suspects.keys() - {self._me.name}:
+        for name in self.members.keys() - self._sources.keys() - self._suspects.keys() - {self._me.name}:
             if self._is_watched(self.members[name]):
                 self._suspects[name] = None, now_s + 2 * SUSPECT_S
 
     def _review(self, name: str, since_s: float) -> None:
-        listed = self._listings.get(name, {}).values()
+        listed = [self._lists[source][name] for source in self.sources_of(name)]
         if name not in self.members or self.members[name] in listed:
             self._suspects.pop(name, None)
         else:  # What is listed, if anything, is a stale record, or a new start with its clock set back.
             self._suspects[name] = max(listed, key=lambda each: each.incarnation, default=None), since_s
 
     def _unlist(self, name: str, source: str) -> None:
-        if self._listings.get(name, {}).pop(source, None) is None:
+        if source not in self.sources_of(name):
             return
-        if not self._listings[name]:
-            del self._listings[name]
-        self._names_from[source].remove(name)
-        if not self._names_from[source]:
-            del self._names_from[source]
+        if others := tuple(each for each in self._sources.pop(name) if each != source):
+            self._sources[name] = others
+        del self._lists[source][name]
+        if not self._lists[source]:
+            del self._lists[source]
 
     def _belongs(self, member: Member) -> bool:
         is_in_region = self._regions is None or member.region in self._regions

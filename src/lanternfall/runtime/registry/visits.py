@@ -10,7 +10,7 @@ from lanternfall.runtime.process import rest
 from lanternfall.runtime.registry.registration import Registration
 
 # From all of a fleet's pods together. A pod that still has a registrar is serving, and is in less of a hurry.
-_VISITS_PER_S = 400
+VISITS_PER_S = 400
 _UNHURRIED_VISITS_PER_S = 20
 _CHECK_S = 0.25
 _VISIT_S = 3.0
@@ -49,7 +49,7 @@ class StoreVisits:
                 place = random() * self._fleet_pods
                 await rest(4 * _CHECK_S)
                 continue
-            per_s = _UNHURRIED_VISITS_PER_S if self._registration.registrar else _VISITS_PER_S
+            per_s = _UNHURRIED_VISITS_PER_S if self._registration.registrar else VISITS_PER_S
             await rest(min(place / per_s, _CHECK_S))
             place -= per_s * _CHECK_S
             if place <= 0 and not self._registration.in_touch:
