@@ -5,12 +5,14 @@ import shutil
 
 import msgspec
 import pytest
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall.config.loader import load_fleet
 from lanternfall.controller.policy import Decision, Snapshot
+from lanternfall.dashboard.picture import picture_of
+from lanternfall.dashboard.rates import ModelFigures
 from lanternfall.dashboard.server import history_point
 from lanternfall.dashboard.snapshot import SnapshotBuilder
 from tests.cluster.live import eventually, fetch
@@ -93,14 +95,18 @@ def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page):
     snapshot = replace(
         SnapshotBuilder(fleet).build(with_a_failing_pod(answers_of(fleet))),
         controller=Snapshot("c", {}, {}, decisions),
+        models=[ModelFigures(name, 1, 0, 0, 0, None, None) for name in ("<i>a</i>", "b")],
     )
-    body = msgspec.json.encode(asdict(snapshot) | {"history": [history_point(snapshot)], "unlocked": True})
+    body = msgspec.json.encode(
+        picture_of(snapshot) | {"history": [history_point(snapshot)], "unlocked": True}
+    )
     page.route("**/api/picture", lambda route: route.fulfill(body=body))
     page.goto(link_to(cluster))
     expect(page.locator("#pools .pod")).to_have_count(480)
     expect(page.locator("#health")).to_contain_text("Cannot serve: us-east-pod-0")
     expect(page.locator("#engines tbody tr").first).to_contain_text("its engine is away")
     expect(page.locator("#matrix .link")).to_have_count(30)
+    expect(page.locator("#models")).to_contain_text("<i>a</i>")
     expect(page.locator("#pools .pod").last).to_be_in_viewport()
     assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
     expect(page.locator("#controller")).to_contain_text("launch 40 in us-east (decode, spot)")

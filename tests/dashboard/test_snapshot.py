@@ -1,9 +1,12 @@
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.observe.stats import RequestStats
 from lanternfall.config.loader import load_fleet
-from lanternfall.dashboard.snapshot import Answers, RateWindow, SnapshotBuilder, figures, quantile_ms
+from lanternfall.dashboard.picture import picture_of
+from lanternfall.dashboard.rates import RateWindow, figures, quantile_ms
+from lanternfall.dashboard.snapshot import Answers, SnapshotBuilder
 from lanternfall.dashboard.text import print_status
 from lanternfall.protocol.links import Reading
 from lanternfall.protocol.sizing import Instance, LaunchOrder
@@ -161,3 +164,37 @@ def test_a_pod_whose_engine_is_still_loading_is_booting_and_one_behind_its_profi
     assert [pod.state for pod in snapshot.regions[0].pods] == ["booting", "slow", "serving"]
     print_status(snapshot)
     assert "by up to 2.5 times: us-east-pod-1" in capsys.readouterr().out
+
+
+def test_8640_servers_fit_a_screen_and_a_small_picture_which_keeps_the_failing_pod(capsys):
+    fleet = load_fleet("servers")
+    answers = answers_of(fleet)
+    pods = answers.snapshots["us-east-scheduler-39"].regions["us-east"].pods
+    pods[::2] = [replace(pod, streams=0) for pod in pods[::2]]
+    pods[-1] = replace(pods[-1], fault="its engine is away")
+    snapshot = SnapshotBuilder(fleet).build(answers)
+    print_status(snapshot)
+    said = capsys.readouterr().out
+    assert len(said) < 5000 and "8,640 pods" in said and "and 696 more" in said
+    picture = picture_of(snapshot)
+    home = picture["regions"][0]
+    assert home["totals"].states == {"serving": 1439, "failing": 1} and home["pods"][-1].name == pods[-1].name
+    assert len(msgspec.json.encode(picture)) < 300_000
+
+
+def test_each_model_has_its_own_rates_and_pods(capsys):
+    builder = SnapshotBuilder(LAPTOP)
+    for at_s in 0, 2:
+        answers = answers_of(LAPTOP, at_s)
+        counts = {
+            "rare": {"offered": at_s, "refused": at_s},
+            "usual": {"offered": 5 * at_s, "completed": at_s},
+        }
+        each = answers.snapshots["us-east-scheduler-1"]
+        answers.snapshots["us-east-scheduler-1"] = replace(each, models=counts)
+        each.regions["us-east"].pods[0] = replace(each.regions["us-east"].pods[0], model="usual")
+        snapshot = builder.build(answers)
+    seen = [(model.name, model.pods, model.offered_per_s, model.good_fraction) for model in snapshot.models]
+    assert seen == [("usual", 1, 5, 1), ("rare", 0, 1, 0)]
+    print_status(snapshot)
+    assert "rare" in capsys.readouterr().out

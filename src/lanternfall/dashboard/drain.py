@@ -15,7 +15,9 @@ from lanternfall.cluster.manifest import (
     NodeEntry,
 )
 from lanternfall.config.errors import InputError
+from lanternfall.config.fleet import Fleet
 from lanternfall.dashboard.poller import NoAnswer, Poller
+from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall.scheduler.state.reachability import MAX_PROBED, PROBING_S
 
@@ -23,6 +25,7 @@ _RESTART_S = 45.0
 _POLL_S = 0.2
 _LEAVING_S = 30.0  # By then the schedulers show that it drains.
 _MAX_ASKED = 32
+_MAX_SCHEDULERS = 48
 Outcome = Literal["ended", "restarted", "stopped"]
 _SCHEDULER_S, _POD_S = 15.0, 30.0  # How long streams have, unless the operator says.
 
@@ -52,9 +55,8 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
     if force:
         return node
     others = [other for other in others if other != name and other in nodes]
-    groups = _heirs_needed(
-        node, others, await _pods_reached(poller, [nodes[each] for each in schedulers], name)
-    )
+    nearest = _nearest(poller.manifest.fleet, node, [nodes[each] for each in schedulers])
+    groups = _heirs_needed(node, others, await _pods_reached(poller, nearest, name))
     asked = list({heir for group in groups for heir in group})
     answers = await asyncio.gather(*(_is_leaving(poller, nodes[heir]) for heir in asked))
     if any(set(group) <= set(compress(asked, answers)) for group in groups):
@@ -65,6 +67,17 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
             "so its streams would have nowhere to go; --force drains it anyway"
         )
     return node
+
+
+def _nearest(fleet: Fleet, node: NodeEntry, schedulers: list[NodeEntry]) -> list[NodeEntry]:
+    """Returns the schedulers that are likeliest to use a pod, or to take over from a scheduler."""
+    cell = cell_of(fleet, node.region, node.name)
+
+    def distance(other: NodeEntry) -> tuple[bool, bool, bool]:
+        is_counterpart = cell_of(fleet, other.region, other.name) == cell % fleet.cells_in(other.region)
+        return other != node, not is_counterpart, other.region != node.region
+
+    return sorted(schedulers, key=distance)[:_MAX_SCHEDULERS]
 
 
 async def _pods_reached(

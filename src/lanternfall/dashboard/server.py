@@ -26,7 +26,7 @@ import numpy as np
 import uvloop
 from aiohttp import web
 from msgspec import Meta, Struct, to_builtins
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from lanternfall.cluster.admin import AdminServer, json_response
 from lanternfall.cluster.local.layout import DASHBOARD_NODE, LOOPBACK, FreePorts, Setup
@@ -34,6 +34,7 @@ from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.cluster.manifest import MANIFEST_FILE, StoreAccess, fetch
 from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
+from lanternfall.dashboard.picture import picture_of
 from lanternfall.dashboard.poller import NoAnswer, Poller, Where, open_poller
 from lanternfall.dashboard.snapshot import ClusterSnapshot
 from lanternfall.protocol import reference
@@ -46,6 +47,7 @@ PAGE = Path(__file__).parent / "page"
 HISTORY_S = 180.0
 _WATCHED_POLL_S, _UNWATCHED_POLL_S = 1.0, 5.0
 _WATCHED_FOR_S = 30.0
+_MAX_POLLING_CORES = 0.25  # So a very large fleet is polled less often.
 _HEADERS = {
     "Content-Security-Policy": "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'",
     "X-Content-Type-Options": "nosniff",
@@ -254,7 +256,7 @@ class Dashboard:
         self._setup, self._where = setup, where
         self._keys = [key.encode() for key in (key_for("dashboard", setup.secret), setup.operator_key)]
         self._hosts = {host.lower() for host in (*setup.layout.hosts, LOOPBACK, "localhost")}
-        self._snapshot: ClusterSnapshot | None = None
+        self._picture: dict[str, Any] = {}
         self._history: deque[dict[str, Any]] = deque()
         self._watched_s = float("-inf")
         app.on_response_prepare.append(_add_headers)
@@ -278,16 +280,18 @@ class Dashboard:
             group.create_task(self._traffic.run())
             while True:
                 started_s = time.monotonic()
+                cpu_s = time.thread_time()
                 with suppress(InputError):  # The cluster manifest goes just before this process does.
                     self._keep(await self._poller.snapshot())
-                while time.monotonic() < started_s + self._poll_s():
+                least_s = (time.thread_time() - cpu_s) / _MAX_POLLING_CORES
+                while time.monotonic() < started_s + max(self._poll_s(), least_s):
                     await asyncio.sleep(0.1)
 
     def _poll_s(self) -> float:
         return _WATCHED_POLL_S if time.monotonic() < self._watched_s + _WATCHED_FOR_S else _UNWATCHED_POLL_S
 
     def _keep(self, snapshot: ClusterSnapshot) -> None:
-        self._snapshot = snapshot
+        self._picture = picture_of(snapshot)
         self._history.append(history_point(snapshot))
         while self._history[0]["at_s"] < snapshot.at_s - HISTORY_S:
             self._history.popleft()
@@ -301,7 +305,7 @@ class Dashboard:
             host = request.host.lower().partition(":")[0]
             if not self._has_key(request) and (needs_key or host not in self._hosts):
                 return json_response({"error": "this needs the key in the dashboard's link"}, 401)
-            if self._snapshot is None:
+            if not self._picture:
                 return json_response({"error": "the cluster is starting"}, 503)
             try:
                 return await handle(request)
@@ -313,11 +317,10 @@ class Dashboard:
         return guard
 
     async def _show_snapshot(self, request: web.Request) -> web.Response:
-        assert self._snapshot
         self._watched_s, unlocked = time.monotonic(), self._has_key(request)
-        snapshot = self._snapshot if unlocked else replace(self._snapshot, requests=[], tenants=[])
+        picture = self._picture if unlocked else self._picture | {"requests": [], "tenants": []}
         extras = {"history": list(self._history), "traffic": self._traffic.on, "unlocked": unlocked}
-        return json_response(asdict(snapshot) | extras)
+        return json_response(picture | extras)
 
     async def _show_request(self, request: web.Request) -> web.Response:
         return json_response(await self._poller.look_up(request.match_info["id"]))

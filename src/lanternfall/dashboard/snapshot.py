@@ -3,23 +3,28 @@
 What nobody answered for is `None` or absent, never an old value: an operator must be able to tell.
 """
 
-import math
 import re
-from collections import Counter, defaultdict, deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass, field
-from itertools import starmap
-from typing import Literal, TypeVar
+from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import asdict
 
-from lanternfall.api.observe.stats import PodStats, RegionStats, RequestStats, StatsSnapshot, TenantStats
-from lanternfall.api.tenants.accounts import TenantTotals
+from lanternfall.api.observe.stats import PodStats, RegionStats, RequestStats, StatsSnapshot
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
 from lanternfall.config.settings import SettingsStatus
 from lanternfall.controller.policy import Snapshot
+from lanternfall.dashboard.rates import (
+    Figures,
+    ModelFigures,
+    RateWindow,
+    Slope,
+    TenantFigures,
+    figures,
+    model_figures,
+    tenant_figures,
+)
 from lanternfall.protocol.links import Reading
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall.protocol.sizing import Instance, Listing
@@ -28,172 +33,8 @@ from lanternfall.records.settling import SettlerStatus
 
 _STALLED_S = 60.0  # A settler saves a checkpoint at least twice as often.
 
-WINDOW_S = 10.0
-
-
 _LISTED_REQUESTS = 12
 _SLOW = 1.5  # Times what its profile says, as for the alert `PodSlow`.
-
-Key = TypeVar("Key", bound=str)
-
-
-class Figures(Struct, frozen=True):
-    """`None` where there was no request to measure, or no scheduler answered."""
-
-    offered_per_s: float | None
-    good_per_s: float | None  # Completed, less those whose first token was late.
-    refused_per_s: float | None
-    failovers_per_s: float | None
-    output_tokens_per_s: float | None
-    good_fraction: float | None  # Of the requests that were settled, one way or the other.
-    forwarded_fraction: float | None
-    hit_ratio: float | None
-    host_hit_ratio: float | None  # The share of prompt tokens that came from host memory.
-    ttft_p50_ms: float | None
-    ttft_p99_ms: float | None
-    # Inter-token latency: each completed reply's mean time per token, after its first.
-    itl_p50_ms: float | None
-    itl_p99_ms: float | None
-    transports: dict[str, float]  # Requests a second.
-    streams: int | None
-
-
-class TenantFigures(Struct, frozen=True):
-    name: str
-    weight: float
-    max_requests_per_s: float | None  # At each scheduler.
-    max_streams: int | None  # At each scheduler.
-    streams: int
-    offered_per_s: float
-    completed_per_s: float
-    rate_limited_per_s: float  # Refused by its own limits.
-    refused_per_s: float  # Within its limits, but not accepted.
-    prompt_tokens_per_s: float
-    output_tokens_per_s: float
-    mean_ttft_ms: float | None
-
-
-@dataclass
-class RateWindow:
-    """One scheduler's stats snapshots, from just before the window to now, which turn its totals into rates.
-
-    Each scheduler is differenced against itself, on its own clock. So one that restarts, or misses a poll, makes
-    neither a spike nor a negative rate.
-    """
-
-    snapshots: deque[StatsSnapshot] = field(default_factory=deque)
-
-    def add(self, stats: StatsSnapshot) -> None:
-        if self.snapshots and self.snapshots[-1].incarnation != stats.incarnation:
-            self.snapshots.clear()
-        self.snapshots.append(stats)
-        while len(self.snapshots) > 2 and stats.uptime_s - self.snapshots[1].uptime_s >= WINDOW_S:
-            self.snapshots.popleft()
-
-
-@dataclass
-class Slope:
-    """How fast one total rises."""
-
-    totals: deque[tuple[float, float]] = field(default_factory=deque)
-
-    def add(self, at_s: float, total: float) -> float | None:
-        self.totals.append((at_s, total))
-        while len(self.totals) > 2 and at_s - self.totals[1][0] >= WINDOW_S:
-            self.totals.popleft()
-        then_s, then = self.totals[0]
-        # A process that was killed comes back with the total that it last saved.
-        return max(total - then, 0) / (at_s - then_s) if at_s > then_s else None
-
-
-def figures(windows: Iterable[RateWindow]) -> Figures:
-    rate: Counter[str] = Counter()
-    transports: Counter[str] = Counter()
-    first_tokens: Counter[str] = Counter()
-    token_times: Counter[str] = Counter()
-    streams = None
-    for window in windows:
-        old, new = window.snapshots[0], window.snapshots[-1]
-        streams = (streams or 0) + new.streams
-        if (span_s := new.uptime_s - old.uptime_s) > 0:
-            rate.update(_per_s(old.counts, new.counts, span_s))
-            transports.update(_per_s(old.transports, new.transports, span_s))
-            first_tokens.update(_per_s(old.first_tokens, new.first_tokens, span_s))
-            token_times.update(_per_s(old.token_times, new.token_times, span_s))
-    good_per_s = max(rate["completed"] - rate["late"], 0)
-    is_known = streams is not None
-    return Figures(
-        offered_per_s=rate["offered"] if is_known else None,
-        good_per_s=good_per_s if is_known else None,
-        refused_per_s=rate["refused"] if is_known else None,
-        failovers_per_s=rate["failovers"] if is_known else None,
-        output_tokens_per_s=rate["output_tokens"] if is_known else None,
-        good_fraction=_share(good_per_s, rate["completed"] + rate["unfinished"] + rate["refused"]),
-        forwarded_fraction=_share(rate["forwarded"], sum(transports.values())),
-        hit_ratio=_share(rate["cached_tokens"], rate["prompt_tokens"]),
-        host_hit_ratio=_share(rate["host_tokens"], rate["host_queries"]),
-        ttft_p50_ms=quantile_ms(first_tokens, 0.5),
-        ttft_p99_ms=quantile_ms(first_tokens, 0.99),
-        itl_p50_ms=quantile_ms(token_times, 0.5),
-        itl_p99_ms=quantile_ms(token_times, 0.99),
-        transports=dict(transports),
-        streams=streams,
-    )
-
-
-def tenant_figures(windows: Sequence[RateWindow]) -> list[TenantFigures]:
-    """The busiest first. A tenant counts at a scheduler that lists it at both ends of the window."""
-    rates: defaultdict[str, Counter[str]] = defaultdict(Counter)
-    in_force: dict[str, TenantStats] = {}
-    for window in windows:
-        old, new = window.snapshots[0], window.snapshots[-1]
-        in_force |= new.tenants
-        span_s = new.uptime_s - old.uptime_s
-        for name, tenant in new.tenants.items():
-            rates[name]["streams"] += tenant.streams
-            before = (
-                TenantTotals() if tenant.opened_s > old.uptime_s else old.tenants.get(name, tenant).totals
-            )
-            if span_s > 0 and before != tenant.totals:
-                rates[name].update(_per_s(asdict(before), asdict(tenant.totals), span_s))
-
-    def figures_of(name: str, tenant: TenantStats) -> TenantFigures:
-        rate = rates[name]
-        counted = ("offered", "completed", "rate_limited", "refused", "prompt_tokens", "output_tokens")
-        return TenantFigures(
-            name,
-            tenant.weight,
-            tenant.max_requests_per_s,
-            tenant.max_streams,
-            rate["streams"],
-            **{f"{what}_per_s": rate[what] for what in counted},
-            mean_ttft_ms=1000 * rate["ttft_s"] / rate["first_tokens"] if rate["first_tokens"] else None,
-        )
-
-    return sorted(
-        starmap(figures_of, in_force.items()), key=lambda each: (-each.offered_per_s, -each.streams)
-    )
-
-
-def quantile_ms(within: Mapping[str, float], quantile: float) -> float | None:
-    """From cumulative buckets, by a straight line across the one that it falls in, as Prometheus does."""
-    wanted = quantile * max(within.values(), default=0)
-    low_s = below = 0.0
-    for high_s, count in sorted((float(bound), count) for bound, count in within.items()):
-        if count >= wanted > 0:
-            width_s = 0.0 if math.isinf(high_s) else high_s - low_s
-            return 1000 * (low_s + width_s * (wanted - below) / (count - below))
-        low_s, below = high_s, count
-    return None
-
-
-def _per_s(old: Mapping[Key, float], new: Mapping[Key, float], span_s: float) -> dict[str, float]:
-    return {key: (count - old.get(key, 0)) / span_s for key, count in new.items()}
-
-
-def _share(part: float, whole: float) -> float | None:
-    return min(part / whole, 1.0) if whole else None
-
 
 PodState = Literal["serving", "slow", "booting", "leaving", "failing", "silent"]
 # A pod that may do both jobs decodes if it holds streams at this moment, whatever its role.
@@ -232,6 +73,7 @@ class PodSnapshot(Struct, frozen=True):
     waiting: int = 0  # Requests in its prefill queue.
     host_fraction: float | None = None  # How full its host memory is, if it has any.
     slowdown: float | None = None  # Its engine's measured time over its profile's.
+    model: str | None = None
 
 
 class RegionSnapshot(Struct, frozen=True):
@@ -278,6 +120,7 @@ class ClusterSnapshot(Struct, frozen=True):
     has_real_engines: bool
     nodes: dict[str, str]  # Each one's URL.
     settlers: dict[str, list[SettlerStatus]] = {}  # By the node that runs them.
+    models: list[ModelFigures] = []
 
 
 class SnapshotBuilder:
@@ -296,7 +139,8 @@ class SnapshotBuilder:
         readings = {(reading.source, reading.target): reading for reading in answers.readings}
         self._egress_usd |= {link: reading.egress_usd for link, reading in readings.items()}
         carried = {k: self._carrying[k].add(answers.at_s, each.carried_bytes) for k, each in readings.items()}
-        overall = figures(self._windows[name] for name in answers.snapshots)
+        windows = [self._windows[name] for name in answers.snapshots]
+        overall = figures(windows)
         spent_usd, usd_per_s = self._spend(answers)
         good_per_s = overall.good_per_s
         listed = [request for stats in answers.snapshots.values() for request in stats.requests]
@@ -321,7 +165,8 @@ class SnapshotBuilder:
             storage_troubles=_storage_troubles(answers) + _records_troubles(answers.records),
             settlers={name: each.settlers for name, each in answers.records.items() if each.settlers},
             requests=sorted(requests.values(), key=lambda request: -request.at_s)[:_LISTED_REQUESTS],
-            tenants=tenant_figures([self._windows[name] for name in answers.snapshots]),
+            tenants=tenant_figures(windows),
+            models=model_figures(windows, (pod for region in seen.values() for pod in region.pods)),
             settings_troubles=_settings_troubles(answers.settings) + _model_troubles(answers.nodes),
             provider_troubles=list(answers.listing.troubles) if answers.listing else [],
             needs_restart=sorted(node.name for node in answers.nodes if node.needs_restart),
@@ -436,6 +281,7 @@ def _pod(name: str, rented: Instance | None, heard: PodStats | None) -> PodSnaps
         waiting=heard.waiting,
         host_fraction=heard.host_fraction and round(heard.host_fraction, 3),
         slowdown=round(heard.slowdown, 2),
+        model=heard.model,
     )
 
 

@@ -8,11 +8,15 @@ from rich import box
 from rich.console import Console
 from rich.table import Column, Table
 
-from lanternfall.dashboard.snapshot import ClusterSnapshot, LinkSnapshot, RegionSnapshot, TenantFigures
+from lanternfall.dashboard.picture import totals_of
+from lanternfall.dashboard.rates import ModelFigures, TenantFigures
+from lanternfall.dashboard.snapshot import ClusterSnapshot, LinkSnapshot, RegionSnapshot
 
 _LISTED_DECISIONS = 5
 _LISTED_ACTIONS = 3
 _LISTED_TENANTS = 8
+_LISTED_TROUBLES = 8
+_MAX_RUNS = 24  # In one list of names.
 _MAX_WHOLE_NAMES = 3  # Up to this many names with one stem are spelled out, for `grep`.
 
 
@@ -27,7 +31,7 @@ def print_status(snapshot: ClusterSnapshot) -> None:
         f"Not answering: {in_runs(down)}" if down else "Every node that was asked answers",
         style="red" if down else "green",
     )
-    for fault in sorted({pod.fault for pod in pods if pod.state == "failing"}):
+    for fault in sorted({pod.fault for pod in pods if pod.state == "failing"})[:_LISTED_TROUBLES]:
         failing = in_runs([pod.name for pod in pods if pod.fault == fault])
         console.print(f"{failing} cannot serve: {fault}", style="red")
     if slow := [pod.name for pod in pods if pod.state == "slow"]:
@@ -35,7 +39,11 @@ def print_status(snapshot: ClusterSnapshot) -> None:
         console.print(
             f"Slower than their profile, by up to {worst:.1f} times: {in_runs(slow)}", style="yellow"
         )
-    for trouble in (*snapshot.storage_troubles, *snapshot.settings_troubles, *snapshot.provider_troubles):
+    for trouble in (
+        *snapshot.storage_troubles,
+        *snapshot.settings_troubles[:_LISTED_TROUBLES],
+        *snapshot.provider_troubles,
+    ):
         console.print(trouble, style="red")
     if snapshot.needs_restart:
         console.print(f"Restart for the published fleet: {in_runs(snapshot.needs_restart)}", style="yellow")
@@ -64,6 +72,7 @@ def print_status(snapshot: ClusterSnapshot) -> None:
         pending = sum(each.pending_requests for some in settlers.values() for each in some)
         console.print(f"Records      {pending:,} not final yet; settled at {in_runs(sorted(settlers))}")
     _print_pools(console, regions, is_tiered)
+    _print_models(console, snapshot.models)
     _print_tenants(console, snapshot.tenants)
     if snapshot.links:
         # Only the emulator counts every byte.
@@ -156,14 +165,13 @@ def _print_pools(console: Console, regions: list[RegionSnapshot], is_tiered: boo
     for region in regions:
         serving = [pod for pod in region.pods if pod.state in ("serving", "slow")]
         doing = Counter(pod.activity for pod in serving)
-        others = Counter(pod.state for pod in region.pods if pod.state != "serving")
-        host_fill = _mean([pod.host_fraction for pod in serving if pod.host_fraction is not None])
+        totals = totals_of(region.pods)
         pools.add_row(
             region.name,
             *(str(many) for many in (region.schedulers, doing["decode"], doing["prefill"], doing["idle"])),
-            ", ".join(f"{many} {state}" for state, many in others.items()),
-            _or_dash(_mean([min(pod.busy_fraction, 1) for pod in serving]), "{:.0%}"),
-            *([_or_dash(host_fill, "{:.0%}")] if is_tiered else []),
+            ", ".join(f"{many} {state}" for state, many in totals.states.items() if state != "serving"),
+            _or_dash(totals.busy_fraction, "{:.0%}"),
+            *([_or_dash(totals.host_fraction, "{:.0%}")] if is_tiered else []),
             _or_dash(region.figures.offered_per_s, "{:,.1f}"),
             _or_dash(region.spot_usd_per_hour, "{:,.0f}"),
         )
@@ -172,6 +180,21 @@ def _print_pools(console: Console, regions: list[RegionSnapshot], is_tiered: boo
     if any(decoding):
         console.print("Decoding now", style="bold")
         console.print("".join(f"  {in_runs(names)}\n" for names in decoding if names))
+
+
+def _print_models(console: Console, models: list[ModelFigures]) -> None:
+    if len(models) < 2:  # A lone model's figures are the fleet's.
+        return
+    table = _table("Model", "Pods", "Streams", "Req/s", "Refused", "Good", "Cache hits")
+    for model in models:
+        table.add_row(
+            model.name,
+            *(f"{many:,}" for many in (model.pods, model.streams)),
+            *(f"{per_s:,.1f}" for per_s in (model.offered_per_s, model.refused_per_s)),
+            _or_dash(model.good_fraction, "{:.1%}"),
+            _or_dash(model.hit_ratio, "{:.0%}"),
+        )
+    console.print(table)
 
 
 def _print_tenants(console: Console, tenants: list[TenantFigures]) -> None:
@@ -194,7 +217,10 @@ def _print_tenants(console: Console, tenants: list[TenantFigures]) -> None:
 
 
 def in_runs(names: list[str]) -> str:
-    """Writes pod-0, pod-1, pod-2 and pod-7 as pod-[0-2,7], so that dozens of names fit on a line."""
+    """Writes pod-0, pod-1, pod-2 and pod-7 as pod-[0-2,7], so that dozens of names fit on a line.
+
+    Beyond `_MAX_RUNS` runs, it only says how many more names there are.
+    """
     numbers: dict[str, list[int]] = {}
     stems = Counter(name.rpartition("-")[0] for name in names)
     for name in names:
@@ -204,16 +230,17 @@ def in_runs(names: list[str]) -> str:
         else:
             numbers[name] = []
     phrases = []
+    room = _MAX_RUNS
+    left_out = 0
     for stem, found in numbers.items():
         # Within a run, a number and its place in the list differ by the same amount.
         runs = [[n for _, n in run] for _, run in groupby(enumerate(sorted(found)), lambda at: at[1] - at[0])]
-        listed = ",".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)
-        phrases.append(f"{stem}[{listed}]" if len(found) > 1 else stem + listed)
-    return ", ".join(phrases)
-
-
-def _mean(values: list[float]) -> float | None:
-    return sum(values) / len(values) if values else None
+        left_out += sum(map(len, runs[room:])) if runs else not room
+        if room:
+            listed = ",".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs[:room])
+            phrases.append(f"{stem}[{listed}]" if len(found) > 1 else stem + listed)
+        room = max(room - max(len(runs), 1), 0)
+    return ", ".join(phrases) + (f" and {left_out:,} more" if left_out else "")
 
 
 def _link(link: LinkSnapshot | None, snapshot: ClusterSnapshot) -> str:
@@ -242,7 +269,7 @@ def _table(first: str, *others: str) -> Table:
 
 
 def _count(many: int, thing: str) -> str:
-    return f"{many} {thing}{'s' * (many != 1)}"
+    return f"{many:,} {thing}{'s' * (many != 1)}"
 
 
 def _or_dash(value: float | None, form: str) -> str:

@@ -8,12 +8,13 @@ from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
 
-from lanternfall.api.observe.metrics import Metrics
+from lanternfall.api.observe.metrics import Metrics, ModelMetrics
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.tenants.accounts import Account, Keyring, TenantTotals
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.placement import ReportedTransport
 from lanternfall.records.facts import Ending
+from lanternfall.scheduler.pool import Pool
 from lanternfall.scheduler.state.pods import PodState
 
 if TYPE_CHECKING:
@@ -41,6 +42,7 @@ class PodStats(Struct, frozen=True, array_like=True, gc=False):
     waiting: int = 0  # Requests in its prefill queue.
     is_prefilling: bool = False
     slowdown: float = 1.0  # Its engine's measured time over its profile's.
+    model: str = ""
 
 
 class RegionStats(Struct, frozen=True):
@@ -85,6 +87,7 @@ class StatsSnapshot(Struct, frozen=True):
     tenants: dict[str, TenantStats] = {}  # Only the busiest, and none that has been removed.
     tpot_objective_ms: float | None = None
     unreached: list[str] = []  # The probed pods that have yet to answer.
+    models: dict[str, dict[str, float]] = {}  # Each one's part of some of `counts`.
 
 
 def stats(
@@ -109,7 +112,7 @@ def stats(
     }
     regions = {
         name: RegionStats(
-            [_pod(pod) for pod in fleet_state.pods_in(name)],
+            [_pod(pod, fleet_state.fleet.default_model.name) for pod in fleet_state.pods_in(name)],
             list(region.links.values()),
         )
         for name, region in fleet_state.regions.items()
@@ -130,7 +133,24 @@ def stats(
         {each.name: _tenant(each, scheduler.started_s) for each in keyring.busiest(_LISTED_TENANTS)},
         fleet_state.fleet.objectives.tpot_ms,
         scheduler.reachability.probe(ask.probed),
+        {
+            name: _model_counts(pool, metrics.of_model[name])
+            for name, pool in scheduler.pools.items()
+            if name in metrics.of_model
+        },
     )
+
+
+def _model_counts(pool: Pool, metrics: ModelMetrics) -> dict[str, float]:
+    return {
+        "offered": pool.offered,
+        "refused": pool.refused,
+        "late": pool.late,
+        "completed": metrics.completed.total(),
+        "unfinished": metrics.unfinished.total(),
+        "prompt_tokens": metrics.cache_queries,
+        "cached_tokens": metrics.cache_hits,
+    }
 
 
 def _tenant(account: Account, started_s: float) -> TenantStats:
@@ -139,7 +159,7 @@ def _tenant(account: Account, started_s: float) -> TenantStats:
     return TenantStats(account.totals, account.open_streams, *limits, account.opened_s - started_s)
 
 
-def _pod(pod: PodState) -> PodStats:
+def _pod(pod: PodState, default_model: str) -> PodStats:
     load = pod.load
     busy_fraction = load.decode_fill + load.busy_lanes / pod.profile.lanes
     return PodStats(
@@ -155,6 +175,7 @@ def _pod(pod: PodState) -> PodStats:
         load.waiting,
         bool(load.busy_lanes or load.waiting),
         load.slowdown,
+        load.model_name or default_model,
     )
 
 

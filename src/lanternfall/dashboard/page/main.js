@@ -5,9 +5,9 @@ import { chat, converse, drawChat, markFault } from "./chat.js";
 import { byId, count, draw, html, number, sum } from "./draw.js";
 import { drawFigures } from "./figures.js";
 import { drawLinks } from "./links.js";
-import { drawController, drawPools, isServing } from "./pools.js";
+import { drawController, drawPools, podsIn } from "./pools.js";
 import { drawNoRequest, drawRequest, drawRequests } from "./requests.js";
-import { drawEngines, drawTenants } from "./tables.js";
+import { drawEngines, drawModels, drawTenants } from "./tables.js";
 
 const POLL_MS = 1000;
 const KILLED_FOR_S = 5;
@@ -24,7 +24,7 @@ function redraw() {
   if (!snapshot) return;
   const { regions, figures, unlocked } = snapshot;
   const pods = regions.flatMap((region) => region.pods);
-  draw("fleet", `${snapshot.fleet} fleet · ${count(regions.length, "region")} · ${count(pods.length, "pod")} ·
+  draw("fleet", `${snapshot.fleet} fleet · ${count(regions.length, "region")} · ${count(podsIn(regions), "pod")} ·
     ${count(sum(regions.map((region) => region.schedulers)), "scheduler")}`);
   drawHealth(snapshot, pods);
   document.body.classList.toggle("real-links", !snapshot.is_emulated);
@@ -38,6 +38,7 @@ function redraw() {
   drawFigures(snapshot);
   drawPools(snapshot, picked.pod, chat.pod);
   drawEngines(snapshot, picked.pod);
+  drawModels(snapshot);
   drawTenants(snapshot);
   drawLinks(snapshot, picked.link);
   drawController(snapshot);
@@ -48,12 +49,12 @@ function redraw() {
 function drawHealth(snapshot, pods) {
   const down = [...new Set([...snapshot.down, ...pods.filter((pod) => pod.state === "silent").map((pod) => pod.name)])];
   const cut = snapshot.links.filter((link) => link.estimated_gbps === 0).length;
-  const who = down.length > MAX_NAMED_DOWN ? count(down.length, "node") : down.join(", ");
+  const who = down.length > MAX_NAMED_DOWN ? count(snapshot.not_answering, "node") : down.join(", ");
   const failing = pods.filter((pod) => pod.state === "failing");
   const troubles = [
     down.length && `Not answering: ${who}`,
-    failing.length && `Cannot serve: ${failing.length > MAX_NAMED_DOWN ? count(failing.length, "pod") : failing.map((pod) => pod.name).join(", ")}`,
-    !pods.some(isServing) && "No pod is serving",
+    failing.length && `Cannot serve: ${failing.length > MAX_NAMED_DOWN ? count(podsIn(snapshot.regions, "failing"), "pod") : failing.map((pod) => pod.name).join(", ")}`,
+    !podsIn(snapshot.regions, "serving", "slow") && "No pod is serving",
     ...snapshot.storage_troubles,
     ...snapshot.settings_troubles.slice(0, 1),
     ...snapshot.provider_troubles,

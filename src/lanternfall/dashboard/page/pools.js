@@ -8,7 +8,11 @@ const MAX_LARGE_PODS = 30;
 const MAX_MEDIUM_PODS = 72;
 const NOTICE_S = 30;
 
-export const isServing = (pod) => pod.state === "serving" || pod.state === "slow";
+const isServing = (pod) => pod.state === "serving" || pod.state === "slow";
+
+/** Counts the regions' pods, drawn or not, that are in any of those states. With no state, it counts them all. */
+export const podsIn = (regions, ...states) => sum(regions.flatMap(({ totals }) =>
+  Object.entries(totals.states).filter(([state]) => !states.length || states.includes(state)).map(([, many]) => many)));
 
 export function drawPools({ regions, is_emulated }, picked, chatting) {
   const pods = regions.flatMap((region) => region.pods);
@@ -22,16 +26,15 @@ export function drawPools({ regions, is_emulated }, picked, chatting) {
   const square = (pod) => html`<button data-pod="${pod.name}" title="${pod.name}: ${describe(pod)}"
     class="pod ${pod.activity} ${pod.state} ${pod === chosen && "picked"} ${pod.name === chatting && "chatting"}"
     style="--fill:${Math.ceil(100 * Math.min(pod.busy_fraction, 1))}%">${size === "labelled" && label(pod)}</button>`;
-  const row = ({ name, cloud, schedulers, figures, pods, ...prices }) => {
-    const serving = pods.filter(isServing);
-    const busy = mean(serving.map((pod) => Math.min(pod.busy_fraction, 1)));
-    const host = mean(serving.map((pod) => pod.host_fraction).filter((fraction) => fraction != null));
+  const row = ({ name, cloud, schedulers, figures, pods, totals, ...prices }) => {
+    const all = podsIn([{ totals }]);
     // Pods stay in the order of their names, so that a square does not jump when its work changes.
     return html`<tr>
       <td><b>${name}</b><small>${cloud} · <span class="${!schedulers && "bad"}">${count(schedulers, "scheduler")}</span></small>
       <td class="left"><div class="pods ${size}">${pods.map(square)}</div>
-      <td>${pods.filter((pod) => pod.streams).length} of ${serving.length}<small>${percent(busy)} busy</small>
-      ${tiered && html`<td>${percent(host)}<small>full</small>`}
+        ${all > pods.length && html`<small>The least healthy ${pods.length} of ${count(all, "pod")}</small>`}
+      <td>${whole(totals.decoding)} of ${whole(podsIn([{ totals }], "serving", "slow"))}<small>${percent(totals.busy_fraction)} busy</small>
+      ${tiered && html`<td>${percent(totals.host_fraction)}<small>full</small>`}
       <td>${number(figures.offered_per_s)}<small class="${(figures.good_fraction ?? 1) < 0.95 && "bad"}">${percent(figures.good_fraction)} good</small>
       <td>${dollars(prices.spot_usd_per_hour)}<small>${dollars(prices.on_demand_usd_per_hour)} on demand</small>`;
   };
@@ -46,13 +49,11 @@ export function drawPools({ regions, is_emulated }, picked, chatting) {
     ${button(0, "Preempt now")}${button(NOTICE_S, `Preempt in ${NOTICE_S} s`)}`);
 }
 
-const mean = (values) => (values.length ? sum(values) / values.length : null);
-
 function describe(pod) {
   const load = [`${percent(pod.busy_fraction)} busy`, count(pod.streams, "stream"), `${whole(pod.waiting)} waiting for prefill`,
     `${percent(pod.memory_fraction)} of GPU memory held`, ...(pod.host_fraction == null ? [] : [`host memory ${percent(pod.host_fraction)} full`])];
   const measured = isServing(pod) || pod.state === "leaving";
-  return [pod.role === "decode" ? "may decode" : "prefill only", pod.on_demand ? "on demand" : "spot", pod.state, ...(measured ? load : []), ...(pod.fault ? [pod.fault] : [])].join(" · ");
+  return [...(pod.model ? [pod.model] : []), pod.role === "decode" ? "may decode" : "prefill only", pod.on_demand ? "on demand" : "spot", pod.state, ...(measured ? load : []), ...(pod.fault ? [pod.fault] : [])].join(" · ");
 }
 
 export function drawController({ controller }) {

@@ -1,6 +1,7 @@
-// Two tables that put the few rows worth reading first: engines by their health, and tenants by their traffic.
+// Tables that put the few rows worth reading first: engines by their health, and models and tenants by their traffic.
 
-import { count, draw, duration, html, number, percent, whole } from "./draw.js";
+import { byId, count, draw, duration, html, number, percent, whole } from "./draw.js";
+import { podsIn } from "./pools.js";
 
 const LISTED_ENGINES = 6;
 const LISTED_TENANTS = 10;
@@ -10,9 +11,9 @@ export function drawEngines({ regions, has_real_engines }, picked) {
   const states = Object.keys(STATE_TONES);
   const pods = regions.flatMap((region) => region.pods).sort((one, other) =>
     states.indexOf(one.state) - states.indexOf(other.state) || Math.round(10 * other.memory_fraction) - Math.round(10 * one.memory_fraction));
-  const inState = (state) => pods.filter((pod) => pod.state === state).length;
-  draw("engine-counts", html`<span>${count(pods.length, has_real_engines ? "vLLM engine" : "simulated engine")}</span>
-    ${states.filter(inState).map((state) => html`<span class="${STATE_TONES[state]}">${inState(state)} ${state}</span>`)}`);
+  const inState = (state) => podsIn(regions, state);
+  draw("engine-counts", html`<span>${count(podsIn(regions), has_real_engines ? "vLLM engine" : "simulated engine")}</span>
+    ${states.filter(inState).map((state) => html`<span class="${STATE_TONES[state]}">${whole(inState(state))} ${state}</span>`)}`);
   const row = (pod) => html`<tr data-pod="${pod.name}" class="${pod.name === picked && "picked"}"><td>${pod.name}
     <td class="left ${STATE_TONES[pod.state]}">${pod.state}${pod.slowdown == null
       ? html`<td colspan="4" class="left fault">${pod.fault || (pod.state === "silent" && "No scheduler hears from it")}`
@@ -21,6 +22,16 @@ export function drawEngines({ regions, has_real_engines }, picked) {
     <th>Streams<th title="For prefill">Waiting<th title="GPU memory that requests hold">KV cache</thead>
     <tbody>${pods.slice(0, LISTED_ENGINES).map(row)}</tbody></table>
     ${pods.length > LISTED_ENGINES && html`<small>The least healthy ${LISTED_ENGINES}. Pick any other pod above.</small>`}`);
+}
+
+export function drawModels({ models }) {
+  byId("models-card").hidden = models.length < 2;
+  const row = (model) => html`<tr><td>${model.name}<td class="${!model.pods && model.offered_per_s > 0 && "bad"}">${whole(model.pods)}
+    <td>${whole(model.streams)}<td>${number(model.offered_per_s)}
+    <td class="${model.refused_per_s > 0 && "bad"}">${number(model.refused_per_s)}
+    <td>${percent(model.good_fraction)}<td>${percent(model.hit_ratio)}`;
+  draw("models", html`<table><thead><tr><th>Model<th>Pods<th>Streams<th>Offered<th>Refused<th>Good<th>Cache hits</thead>
+    <tbody>${models.map(row)}</tbody></table>`);
 }
 
 export function drawTenants({ tenants, unlocked }) {
