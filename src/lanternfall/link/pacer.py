@@ -131,7 +131,10 @@ class Pacer:
         size_bytes += FRAMING_BYTES
         if not self._queue and self._take(size_bytes):
             self._transmit(*args)
-        elif size_bytes > self._largest_bytes or self._queued_bytes > self.bytes_per_s * _QUEUE_S:
+        elif (
+            size_bytes > self._largest_bytes
+            or self._queued_bytes - self._sent_bytes > self.bytes_per_s * _QUEUE_S
+        ):
             self.dropped += 1
         else:
             self._queue.append((size_bytes, args))
