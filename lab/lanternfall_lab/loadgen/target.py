@@ -1,5 +1,6 @@
 """The cluster that a live run loads: one of its own, or one that is running already."""
 
+import asyncio
 import dataclasses
 import hashlib
 import secrets
@@ -14,6 +15,8 @@ from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import load_fleet, with_models, with_shed
 from lanternfall_lab.emulation.live_cluster import Cluster, ClusterError
+from lanternfall.config.tenants import key_digest
+from lanternfall_lab.loadgen.tenants import keys_for
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.workloads.scenario import Scenario
 
@@ -32,7 +35,7 @@ def own_cluster(options: Options, state: Path | None = None) -> Iterator[Target]
     scenario = prepare(options, fleet)
     keys = {tenant: secrets.token_hex(16) for tenant in scenario.tenants}
     tenants = tuple(
-        replace(t, key_sha256=(hashlib.sha256(keys[t.name].encode()).hexdigest(),)) if t.name in keys else t
+        replace(t, key_sha256=(key_digest(keys[t.name].encode()),)) if t.name in keys else t
         for t in scenario.fleet.tenants
     )
     with Cluster.start(
@@ -46,7 +49,7 @@ def own_cluster(options: Options, state: Path | None = None) -> Iterator[Target]
 
 @contextmanager
 def running_cluster(options: Options, path: Path) -> Iterator[Target]:
-    """Its own fleet, policy and sizer hold, and all requests come from the tenant of its one key."""
+    """Its own fleet, policy and sizer hold. A workload's only tenant uses the cluster's own key."""
     for name in ("fleet", "scale", "policy", "sizer", "models"):
         if getattr(options, name) != getattr(Options(), name):
             raise InputError(
@@ -66,7 +69,7 @@ def running_cluster(options: Options, path: Path) -> Iterator[Target]:
         )
     if scenario.staging:
         raise InputError(f"workload {options.workload} places streams itself, so it cannot use --cluster")
-    if len(scenario.tenants) > 1:
-        notice = f"the cluster sees one tenant, not {len(scenario.tenants):,}, since {path} has one key"
-        scenario = dataclasses.replace(scenario, notices=[*scenario.notices, notice])
-    yield Target(cluster, cluster.fleet, scenario, dict.fromkeys(scenario.tenants, cluster.api_key))
+    keys = dict.fromkeys(scenario.tenants, cluster.api_key)
+    if len(keys) > 1:
+        keys = asyncio.run(keys_for(scenario.tenants, path))
+    yield Target(cluster, cluster.fleet, scenario, keys)

@@ -23,12 +23,13 @@ class TellTenants(Message, tag="TellTenants"):
 
 
 class Work(Struct, array_like=True, gc=False):
-    """What pods have granted to one tenant, by the cost model. All four are in lanes that are kept busy."""
+    """What pods have granted to one tenant, by the cost model. All are in lanes that are kept busy."""
 
     prefill: Quantity = 0.0  # Over the last second.
     short_prefill: Quantity = 0.0  # The part of that which went to short prefills and to resumes.
     resumed_prefill: Quantity = 0.0
     decode: Quantity = 0.0  # What its running streams need.
+    asked: Quantity = 0.0  # All the work of the last second's new requests, refused ones included.
 
 
 class Usage(Struct, array_like=True, gc=False):

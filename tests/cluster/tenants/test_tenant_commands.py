@@ -1,5 +1,6 @@
 """`lanternfall tenants` on a real cluster, and what it refuses before it asks one."""
 
+import asyncio
 import json
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from typer.testing import CliRunner
 from lanternfall.cli.main import app
 from lanternfall.config.errors import InputError
 from lanternfall_lab.emulation.live_cluster import Cluster
+from lanternfall_lab.loadgen.tenants import keys_for
 from tests.api.rig import tenant
 from tests.cluster.live import eventually, fetch, small_fleet
 
@@ -60,4 +62,8 @@ def test_commands_outlast_a_restart_on_the_unchanged_fleet_file_with_only_the_st
             row["name"]: (row.get("weight"), len(row["key_sha256"]))
             for row in json.loads(run("list", "--json"))
         }
+        bench_keys = asyncio.run(keys_for(["a", "b"], cluster.path))
+        run("remove", "bench-a")
+        later_keys = asyncio.run(keys_for(["a", "b"], cluster.path))
+        assert [works(cluster, key) for key in (*bench_keys.values(), *later_keys.values())] == [False, True, True, True]
     assert listed == {"acme": (2, 1), "first": (None, 2), "leaked": (None, 0)}

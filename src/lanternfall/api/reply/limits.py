@@ -87,6 +87,8 @@ class StreamLimits:
         account.quota.prompt_bytes.add(-stream.parsed.held_bytes)
         account.open_streams -= 1
         self.tokens.close(stream, was_accepted=stream.accepted)
+        if not stream.accepted and (limits := limits_of(account.tenant, stream.parsed.request.model)):
+            stream.connection.limit_headers = self.tokens.headers(limits)
         self._deferrable[account].pop(stream, None)
         if not account.open_streams:
             del self._deferrable[account]

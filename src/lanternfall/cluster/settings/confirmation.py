@@ -12,6 +12,7 @@ from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.manifest import (
     StoreAccess,
 )
+from lanternfall.cluster.tenants.client import NotDone, TenantClient
 from lanternfall.config.settings import (
     SettingsStatus,
 )
@@ -34,6 +35,7 @@ class Publication:
     overtaken: list[str] = field(default_factory=list)  # They have settings with a higher serial.
     unsaved: list[str] = field(default_factory=list)  # They have these in force, but not on their disks.
     out_of_touch: list[str] = field(default_factory=list)  # Schedulers that may be serving without the store.
+    overridden: list[str] = field(default_factory=list)  # Tenants for which a command overrules the file.
     is_stored: bool = True  # If not, the store had no majority, and the schedulers were given it directly.
 
     @property
@@ -91,3 +93,7 @@ async def await_nodes(publication: Publication, access: StoreAccess) -> None:
 
     async with aclosing(AdminClient(access)) as client:
         await asyncio.gather(*map(confirm, publication.members))
+        schedulers = [each for each in publication.members if each.role == "scheduler"]
+        urls = {each.name: each.url for each in schedulers if each.name not in publication.unconfirmed}
+        with suppress(NotDone):
+            publication.overridden = await TenantClient(client, urls).overridden()

@@ -8,13 +8,18 @@ from enum import Enum, auto
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.protocol.tenants import EVERYONE, Usage, Work
 from lanternfall.protocol.tokens import TOKEN_BYTES
-from lanternfall.scheduler.admission.usage import plus, trimmed
+from lanternfall.protocol.request import Request
+from lanternfall.scheduler.admission.floods import Floods, StreamLives
+from lanternfall.scheduler.routing.scoring import cached_tokens_of
+from lanternfall.scheduler.admission.usage import plus, sum_of, trimmed
 from lanternfall.scheduler.state.pods import ClusterState
 from lanternfall.scheduler.streams.stream import Stream
 
 # A tenant's prefill is a leaky bucket that drains at its share of the lanes. These are in seconds of draining.
 _BURST_S, _MAX_BACKLOG_S = 1.0, 30.0
 _SHORT_PREFILL_S = 0.6
+_LONG_LIFE_S = 30.0
+_LEAST_SPARE = 0.02  # A flood's backlog drains at this share of the lanes, even if nothing is spare.
 _ACTIVE_S = 60.0  # A tenant that asked for something this recently is expected back.
 _HELD_BACK_LASTS_S = 1.5  # From one report to the next.
 _CLAIMED_POD_KEPT_S = 2.0  # As long as the pod keeps the room.
@@ -58,6 +63,8 @@ class FairShareLimiter:
         self._now_s = now_s
         self._cluster_state = cluster_state
         self._tenants = tenants
+        self._floods = Floods(tenants.weight_of)
+        self._lives = StreamLives()
         self._asked: dict[str, tuple[float, float]] = {}  # The two weightiest tenants here: weight, and when.
         self._rivals: dict[str, float] = {}  # The same two of the whole fleet, by weight.
         self._unreported: defaultdict[str, Work] = defaultdict(Work)
@@ -92,6 +99,34 @@ class FairShareLimiter:
             return QuotaStatus.DOMINANT
         return QuotaStatus.WITHIN_SHARE
 
+    def has_no_spare_for(self, request: Request) -> bool:
+        """Whether it is long work of a flood that already has all that the other tenants leave.
+
+        Pods would take it as best effort, and could not give the room back when it was next needed.
+        """
+        if not self.floods(request.tenant):
+            return False
+        spare, granted = self._floods.spare[request.tenant], self._granted[request.tenant]
+        is_room_scarce = self._granted[EVERYONE].decode > _SCARCE * self._room_lanes
+        decode_lanes = spare.decode * (self._room_lanes if is_room_scarce else self._lanes)
+        if granted.decode > decode_lanes and self._life_s(request) > _LONG_LIFE_S:
+            return True
+        allowed_s = spare.prefill * self._lanes * (_BURST_S + self._now_s() - self._reviewed_s)
+        return granted.prefill > allowed_s and self._prefill_s(request) > _SHORT_PREFILL_S
+
+    def _prefill_s(self, request: Request) -> float:
+        cached_tokens = cached_tokens_of(self._cluster_state, request)
+        cold_tokens = max(len(request.tokens) // TOKEN_BYTES - cached_tokens, 0)
+        return self._cluster_state.fleet.default_profile.work_s(cold_tokens, cached_tokens)
+
+    def floods(self, tenant: str) -> bool:
+        return tenant in self._floods.spare and self._share_of(tenant) is not None
+
+    def is_blameless(self, tenant: str) -> bool:
+        """Whether there is a shortage only because other tenants flood."""
+        floods = self._floods
+        return bool(floods.spare) and floods.others_fit and tenant not in floods.spare
+
     def _share_of(self, tenant: str) -> float | None:
         """Returns None if it has no rival, or if no pod is in sight, since a refusal must give that reason."""
         rival_weight = max([weight for rival, weight in self._rivals.items() if rival != tenant], default=0.0)
@@ -122,6 +157,22 @@ class FairShareLimiter:
             self._claimed_pods[tenant] = pod, now_s
         return is_allowed
 
+    def note_refused(self, request: Request) -> None:
+        if self._tenants.has_several:
+            asked_s = self._prefill_s(request) + self._decode_s(request)
+            self._unreported[request.tenant].asked += asked_s
+            self._unreported[EVERYONE].asked += asked_s
+
+    def _decode_s(self, request: Request) -> float:
+        """Returns the lane time that the request's reply is expected to take."""
+        step_s = self._cluster_state.fleet.objectives.step_target_s
+        life_s = self._life_s(request)
+        return life_s * self._lanes_for(len(request.tokens) // TOKEN_BYTES + life_s / step_s / 2)
+
+    def _life_s(self, request: Request) -> float:
+        step_s = self._cluster_state.fleet.objectives.step_target_s
+        return step_s * request.known_tokens or min(self._lives.life_s(request.tenant), step_s * request.max_tokens)
+
     def note_granted(self, stream: Stream, context_tokens: int, cached_tokens: int) -> None:
         request = stream.request
         prefill_s = stream.pool.profile.work_s(max(context_tokens - cached_tokens, 0), cached_tokens)
@@ -130,6 +181,9 @@ class FairShareLimiter:
             # Only a failure entitles it to a share of the lanes that decode, so a hang-up costs that much more.
             factor = max(self._lanes / self._prefill_lanes, 1) if stream.running.was_hung_up else 1
             work.resumed_prefill = factor * prefill_s
+        else:
+            work.asked = prefill_s + self._decode_s(request)
+        self._lives.note_started(request.tenant)
         known_tokens = len(request.tokens) // TOKEN_BYTES + request.known_tokens
         decode_lanes = self._lanes_for(max(context_tokens, known_tokens))
         for tenant in request.tenant, EVERYONE:
@@ -146,6 +200,7 @@ class FairShareLimiter:
         )
         self._unreported[request.tenant].decode += lanes
         self._unreported[EVERYONE].decode += lanes
+        self._lives.note_running(request.tenant, count)
 
     def take_report(self) -> Usage:
         """Returns what this scheduler has granted since it was last asked."""
@@ -175,22 +230,27 @@ class FairShareLimiter:
             self._granted[tenant] = plus(self._granted[tenant], work)
         for tenant, work in own.work.items():
             self._granted[tenant].decode += work.decode
+        self._lives.review()
+        self._floods.review(sum_of([own, others]).work, self._lanes)
 
     def _drained(self, tenant: str, granted: Work) -> Work:
         """Returns the tenant's backlog of prefill after another second of its share."""
         share = self._share_of(tenant) or 1.0
+        prefill_lanes = self._prefill_lanes
+        if spare := self._floods.spare.get(tenant):
+            prefill_lanes = min(prefill_lanes, max(spare.prefill, _LEAST_SPARE) * self._lanes / share)
 
         def left_s(backlog_s: float, lanes: float) -> float:
             return min(max(backlog_s - share * lanes, 0.0), share * lanes * _MAX_BACKLOG_S)
 
         # A recovery may prefill on any lane, and after a failure there may be none that only prefills.
         return Work(
-            left_s(granted.prefill, self._prefill_lanes),
+            left_s(granted.prefill, prefill_lanes),
             left_s(granted.short_prefill, self._prefill_lanes),
             left_s(granted.resumed_prefill, self._lanes),
         )
 
-    def _lanes_for(self, context_tokens: int) -> float:
+    def _lanes_for(self, context_tokens: float) -> float:
         fleet = self._cluster_state.fleet
         profile = fleet.default_profile
         return profile.decode_load_s(1, context_tokens) / fleet.objectives.decode_room_s(profile)

@@ -38,7 +38,7 @@ class Verdict(Enum):
 
     # These are offered as best effort, which pods take only where it delays nobody.
     OVER_SHARE = auto()  # Requests are being refused, and its tenant asks most for its weight.
-    DOMINANT = auto()  # Its tenant has most of the fleet, and another is active.
+    DOMINANT = auto()  # Its tenant floods the fleet or has most of it, and another is active.
 
     # These are refused before they are planned.
     SHED = auto()  # It is among the costliest in an overload.
@@ -92,14 +92,17 @@ class Admission:
         tokens = len(request.tokens) // TOKEN_BYTES
         is_over_share = pool.fairness.note_asked(tenant, tokens)
         pool.fair_share.note_asked(tenant)
-        if pool.availability.has_pods() and pool.shedder.sheds(request):
+        is_spared = pool.fair_share.is_blameless(tenant)
+        if not is_spared and pool.availability.has_pods() and pool.shedder.sheds(request):
             return Verdict.SHED
-        is_throttled = is_over_share and self._throttles(request, pool)
+        is_throttled = is_over_share and not is_spared and self._throttles(request, pool)
         quota_status = self._quota_status(request, pool)
-        if quota_status is QuotaStatus.FULL:
+        if quota_status is QuotaStatus.FULL or pool.fair_share.has_no_spare_for(request):
             return Verdict.TOO_MANY_STREAMS
         if pool.fair_share.is_holding_back(tenant):
             return Verdict.RESUMES_FIRST
+        if pool.fair_share.floods(tenant):
+            return Verdict.DOMINANT
         # A short prefill commits no lane for long, so the finer choice of throttling or shedding stands.
         is_already_judged = (is_over_share or pool.shedder.is_coping) and tokens <= SHORT_PROMPT_TOKENS
         if quota_status is QuotaStatus.DOMINANT and not is_already_judged:

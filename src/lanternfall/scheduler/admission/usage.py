@@ -9,7 +9,7 @@ only make the figures low.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from heapq import nlargest
 from typing import Any, NamedTuple
 
@@ -29,16 +29,20 @@ class _Report(NamedTuple):
     usage: ByModel
 
 
-def summed(reports: Iterable[ByModel]) -> ByModel:
+def summed(reports: Sequence[ByModel]) -> ByModel:
+    models = dict.fromkeys(model for report in reports for model in report)
+    return {model: sum_of([report[model] for report in reports if model in report]) for model in models}
+
+
+def sum_of(usages: Iterable[Usage]) -> Usage:
     """Returns their sum, in which only the heaviest tenants are named."""
-    totals = defaultdict[str, Usage](Usage)
-    for model, usage in (each for report in reports for each in report.items()):
-        total = totals[model]
+    total = Usage()
+    for usage in usages:
         for tenant, work in usage.work.items():
             total.work[tenant] = plus(total.work[tenant], work) if tenant in total.work else work
         total.rivals |= usage.rivals
         total.held_back += usage.held_back
-    return {model: trimmed(total) for model, total in totals.items()}
+    return trimmed(total)
 
 
 def trimmed(usage: Usage) -> Usage:
@@ -50,7 +54,8 @@ def trimmed(usage: Usage) -> Usage:
 
 def _heaviest(work_of: dict[str, Work]) -> dict[str, Work]:
     def size(tenant: str) -> tuple[bool, float]:
-        return tenant == EVERYONE, work_of[tenant].prefill + work_of[tenant].decode
+        work = work_of[tenant]
+        return tenant == EVERYONE, max(work.prefill + work.decode, work.asked)
 
     return {tenant: work_of[tenant] for tenant in nlargest(_NAMED_TENANTS + 1, work_of, key=size)}
 
@@ -61,6 +66,7 @@ def plus(one: Work, other: Work, sign: int = 1) -> Work:
         max(one.short_prefill + sign * other.short_prefill, 0.0),
         max(one.resumed_prefill + sign * other.resumed_prefill, 0.0),
         max(one.decode + sign * other.decode, 0.0),
+        max(one.asked + sign * other.asked, 0.0),
     )
 
 

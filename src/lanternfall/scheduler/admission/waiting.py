@@ -124,6 +124,7 @@ class WaitingRoom:
         pool = self._pool
         is_stranded = verdict is Verdict.NO_ROOM and not (stream.throttled or pool.shedder.is_coping)
         self._pool.fairness.note_refused(is_stranded=is_stranded)
+        pool.fair_share.note_refused(stream.request)
         self._lifecycle.close(stream)
         self._counters.refused += 1
         pool.refused += 1
@@ -233,8 +234,9 @@ class WaitingRoom:
         if stream in self._late_queue:
             self._expired_s = self._io.now_s()
         self._admission.retry_debt.note_no_room(request.tenant)
-        is_dominant = (
-            stream.throttled and self._pool.fair_share.quota_status(request.tenant) is QuotaStatus.DOMINANT
+        fair_share = self._pool.fair_share
+        is_dominant = stream.throttled and (
+            fair_share.floods(request.tenant) or fair_share.quota_status(request.tenant) is QuotaStatus.DOMINANT
         )
         self._pool.shedder.note_no_room(request, was_best_effort=is_dominant or request.flex)
         self.refuse(stream, Verdict.NO_ROOM)

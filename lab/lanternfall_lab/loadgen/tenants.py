@@ -1,0 +1,55 @@
+"""Gives each of a workload's tenants a real one on a cluster that is running already.
+
+Their keys follow from the operator's, so the shards of one run, and later runs, find the same tenants and keys.
+"""
+
+import hmac
+from collections.abc import Sequence
+from pathlib import Path
+
+from lanternfall.cluster.manifest import read_users_manifest
+from lanternfall.cluster.tenants.client import NotDone, open_tenants
+from lanternfall.cluster.tenants.edits import Action, Edit
+from lanternfall.config.errors import InputError
+from lanternfall.config.tenants import key_digest
+from lanternfall_lab.options import CACHE_DOMAIN
+
+PREFIX = "bench-"  # So that a run never takes over one of the cluster's own tenants.
+_KEYS_FOR_EACH = 20  # Removing a tenant revokes its key for good, and the next run then needs another.
+
+
+async def keys_for(tenants: Sequence[str], path: Path) -> dict[str, str]:
+    """Returns a working key for each of those tenants, and adds the ones that the cluster lacks."""
+    secret = read_users_manifest(path).operator_key.encode()
+    keys: dict[str, str] = {}
+    obstacle = ""
+    async with open_tenants(path) as client:
+        for number in range(_KEYS_FOR_EACH):
+            wanted = {
+                PREFIX + tenant: hmac.digest(secret, f"{PREFIX}{tenant} {number}".encode(), "sha256").hex()
+                for tenant in tenants
+                if PREFIX + tenant not in keys
+            }
+            digests = {name: key_digest(key.encode()) for name, key in wanted.items()}
+            try:
+                present = {row.tenant.name: row.tenant for row in await client.tenants(list(wanted))}
+                keys |= {name: wanted[name] for name in present if digests[name] in present[name].key_sha256}
+                edits = [
+                    Edit(
+                        Action.ADD_KEY if name in present else Action.ADD,
+                        name,
+                        frozenset([digests[name]]),
+                        {"cache_domain": CACHE_DOMAIN},
+                    )
+                    for name in wanted
+                    if name not in keys
+                ]
+                async for name in client.edit(edits):
+                    keys[name] = wanted[name]
+                return {tenant: keys[PREFIX + tenant] for tenant in tenants}
+            except InputError as error:
+                obstacle = str(error)
+            except NotDone as error:
+                obstacle = str(error)
+                break
+    raise InputError(f"cluster {path} would not take the workload's tenants: {obstacle}")

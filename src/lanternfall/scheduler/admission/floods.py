@@ -1,0 +1,158 @@
+"""Tells a flood from heavy use, by the work that each tenant asks of one model's pods.
+
+Work is lane time: a request's prefill, and its part of every decode step for as long as its tenant's streams last.
+Refused requests count too. The lanes are divided by weight, and what one tenant does not ask for goes to the others
+(max-min fairness). A tenant *floods* while it asks for far more than that gives it, and is the cause of the shortage:
+it asks several times as much as any other, or the rest would fit easily without it. When everybody asks too much,
+nobody floods. Throttling and shedding do better then, since they pick requests by their cost.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from lanternfall.protocol.tenants import EVERYONE, Work
+
+_TIMES_ITS_SHARE = 1.4  # The cost model is not exact, and a fleet that is merely full keeps its largest tenant.
+_TIMES_THE_NEXT = 3.0
+_REST_FITS = 0.7  # Of the lanes.
+# Less than this fits in what `FairShareLimiter` always keeps from a dominant tenant, who may then have the rest.
+_REST_MATTERS = 0.12  # Of the lanes, and half a lane more.
+_SMALLEST_FLOOD = 0.2  # Of the lanes, and one lane more.
+_STILL_FLOODING = 1.4  # What a flood asks counts this many times in those tests, so that it does not come and go.
+# A flood's streams may fill the lanes up to this share, with all other work. They grow after they are admitted.
+_FILLED_BY_STREAMS = 0.82
+_KEPT_FREE = 0.8  # Times the square root of the lanes, since that is how the others' bursts grow with a pool.
+_REMEMBERED_S = 10
+_ASKED_KEPT = 0.7  # From one second to the next.
+_MAX_ASKED = 2.0  # Times the lanes, in one second, so that one long prompt in a small pool is no flood.
+_NEGLIGIBLE = 0.001
+
+_TIMED_TENANTS = 16
+_LIFE_KEPT = 0.97
+_USUAL_LIFE_S, _USUAL_LIFE_WEIGHT = 15.0, 5.0  # A first guess, which counts as that many streams.
+
+
+@dataclass(slots=True)
+class _Turnover:
+    running: int
+    started: int = 0  # In this second.
+    stream_s: float = 0.0  # These two fade.
+    ended: float = 0.0
+
+
+class StreamLives:
+    """Estimates how long the streams last of the tenants that have most of them here.
+
+    That is the time that they have run for each one that has ended. An average over ended replies would learn of a
+    flood of long ones only minutes later, when it had filled the fleet.
+    """
+
+    def __init__(self) -> None:
+        self._running: Counter[str] = Counter()
+        self._turnovers: dict[str, _Turnover] = {}
+
+    def life_s(self, tenant: str) -> float:
+        if not (seen := self._turnovers.get(tenant)):
+            return _USUAL_LIFE_S
+        return (seen.stream_s + _USUAL_LIFE_WEIGHT * _USUAL_LIFE_S) / (max(seen.ended, 0.0) + _USUAL_LIFE_WEIGHT)
+
+    def note_started(self, tenant: str) -> None:
+        if seen := self._turnovers.get(tenant):
+            seen.started += 1
+
+    def note_running(self, tenant: str, count: int) -> None:
+        self._running[tenant] += count
+
+    def review(self) -> None:
+        """Called each second, after the running streams have been noted."""
+        before = self._turnovers
+        self._turnovers = {}
+        for tenant, running in self._running.most_common(_TIMED_TENANTS):
+            last = before.get(tenant) or _Turnover(running)
+            ended = _LIFE_KEPT * last.ended + last.running + last.started - running
+            self._turnovers[tenant] = _Turnover(running, 0, _LIFE_KEPT * last.stream_s + running, ended)
+        self._running.clear()
+
+
+class Spare(NamedTuple):
+    """The share of all lanes that the other tenants leave to a flood's long prefills, or to its long streams."""
+
+    prefill: float
+    decode: float
+
+
+class Floods:
+    def __init__(self, weight_of: Callable[[str], float]) -> None:
+        self._weight_of = weight_of
+        self._asked_lanes: dict[str, float] = {}  # By each heavy tenant, averaged over a few seconds.
+        self._unnamed_lanes = 0.0  # By all the others.
+        self._rest_granted_lanes = 0.0  # To all but the tenant that asks most.
+        self._seconds_left: dict[str, int] = {}  # Until each flood is taken to be over.
+        self.spare: dict[str, Spare] = {}  # For each tenant that floods.
+        self.others_fit = True  # Whether the lanes are enough for all who do not flood.
+
+    def review(self, work_of: Mapping[str, Work], lanes: float) -> None:
+        """Called each second, with the whole fleet's work in it for the heaviest tenants and for `EVERYONE`."""
+        named = {tenant: work.asked for tenant, work in work_of.items() if tenant != EVERYONE}
+        total = work_of.get(EVERYONE, Work())
+        unnamed = max(total.asked - sum(named.values()), 0.0)
+        self._unnamed_lanes = _averaged(self._unnamed_lanes, unnamed)
+        averages = {
+            tenant: _averaged(self._asked_lanes.get(tenant, 0.0), min(named.get(tenant, 0.0), _MAX_ASKED * lanes))
+            for tenant in self._asked_lanes | named
+        }
+        self._asked_lanes = {t: asked for t, asked in averages.items() if lanes and asked > _NEGLIGIBLE * lanes}
+        first = work_of.get(max(self._asked_lanes, key=self._asked_for_its_weight, default=EVERYONE), Work())
+        rest = total.prefill + total.decode - first.prefill - first.decode
+        self._rest_granted_lanes = _averaged(self._rest_granted_lanes, rest)
+        self._seconds_left = {tenant: left - 1 for tenant, left in self._seconds_left.items() if left and lanes}
+        self._seconds_left |= dict.fromkeys(self._flooding(lanes), _REMEMBERED_S)
+        others = [asked for tenant, asked in self._asked_lanes.items() if tenant not in self._seconds_left]
+        self.others_fit = self._unnamed_lanes + sum(others) < lanes
+        insatiable = self._asked_lanes | dict.fromkeys(self._seconds_left, math.inf)
+        usable_lanes = lanes - _KEPT_FREE * math.sqrt(lanes)
+        prefill = self._lanes_for_each_weight(insatiable, usable_lanes)
+        decode = self._lanes_for_each_weight(insatiable, min(usable_lanes, _FILLED_BY_STREAMS * lanes))
+        self.spare = {
+            tenant: Spare(prefill * self._weight_of(tenant) / lanes, decode * self._weight_of(tenant) / lanes)
+            for tenant in self._seconds_left
+        }
+
+    def _flooding(self, lanes: float) -> list[str]:
+        fair_lanes = self._lanes_for_each_weight(self._asked_lanes, lanes)
+        in_order = sorted(self._asked_lanes, key=self._asked_for_its_weight, reverse=True)
+        rest_lanes = self._unnamed_lanes + sum([self._asked_lanes[tenant] for tenant in in_order[1:]])
+        if self._rest_granted_lanes < _REST_MATTERS * lanes + 0.5:
+            return []
+        count = 0
+        for number, tenant in enumerate(in_order, start=1):
+            factor = _STILL_FLOODING if tenant in self._seconds_left else 1.0
+            asked = factor * self._asked_for_its_weight(tenant)
+            is_large = factor * self._asked_lanes[tenant] > _SMALLEST_FLOOD * lanes + 1
+            if not (is_large and asked > _TIMES_ITS_SHARE * fair_lanes):
+                break
+            next_asked = sum(map(self._asked_for_its_weight, in_order[number : number + 1]))
+            if asked > _TIMES_THE_NEXT * next_asked or rest_lanes < _REST_FITS * lanes:
+                count = number
+        return in_order[:count]
+
+    def _asked_for_its_weight(self, tenant: str) -> float:
+        return self._asked_lanes[tenant] / self._weight_of(tenant)
+
+    def _lanes_for_each_weight(self, asked_lanes: Mapping[str, float], lanes: float) -> float:
+        """Returns the most that a tenant of weight 1 gets of those lanes, or infinity if everything fits."""
+        left = lanes - self._unnamed_lanes
+        unserved = sorted(asked_lanes, key=lambda tenant: -asked_lanes[tenant] / self._weight_of(tenant))
+        while unserved:
+            level = max(left, 0.0) / sum(map(self._weight_of, unserved))
+            if asked_lanes[unserved[-1]] > level * self._weight_of(unserved[-1]):
+                return level
+            left -= asked_lanes[unserved.pop()]
+        return math.inf
+
+
+def _averaged(before: float, latest: float) -> float:
+    return _ASKED_KEPT * before + (1 - _ASKED_KEPT) * latest

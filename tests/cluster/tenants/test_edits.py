@@ -1,0 +1,107 @@
+"""How commands combine with each other, and with the fleet file."""
+
+from itertools import permutations
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.cluster.tenants.edits import edited
+from lanternfall.config.directory import TenantDirectory
+from lanternfall.config.errors import InputError
+from lanternfall.config.tenant_records import decode_record
+from lanternfall.config.tenants import key_digest
+from tests.api.rig import tenant
+from tests.cluster.tenants.rig import FLEET, edit
+
+
+def after(*edits, directory=None):
+    directory = directory or TenantDirectory(FLEET)
+    for each in edits:
+        directory.merge([edited(each, directory, FLEET, now_ms=0)])
+    return directory
+
+
+def owners(directory, *keys):
+    return [(owner := directory.owner_of(key_digest(key.encode()))) and owner.name for key in keys]
+
+
+def publish(directory, *tenants):
+    directory.set_fleet(replace(FLEET, tenants=tenants))
+
+
+REFUSED = {
+    "a name in the file": ([edit("add", "ada", "new")], "exists already"),
+    "a name that was added": ([edit("add", "x", "one"), edit("add", "x", "two")], "exists already"),
+    "another tenant's key": ([edit("add", "x", "ada")], "belongs to ada"),
+    "a revoked key": ([edit("revoke", "ada"), edit("add", "x", "ada")], "was revoked"),
+    "no such tenant": ([edit("remove", "x")], "no tenant named x"),
+    "no such key": ([edit("revoke", "ada", "bob")], "ada has no key"),
+    "no such setting": ([edit("set", "ada", key_sha256="0")], "no setting"),
+    "no such model": ([edit("set", "ada", **{"model_tokens_per_min.gpt-4.1": "5"})], "names gpt-4.1"),
+    "not a number": ([edit("set", "ada", weight="nan")], "weight"),
+    "out of range": ([edit("set", "ada", max_tokens_per_min="0")], "max_tokens_per_min"),
+    "an objective that cannot be met": ([edit("set", "ada", **{"objectives.ttft_base_ms": "1"})], "must be above"),
+}
+
+
+@pytest.mark.parametrize(("edits", "complaint"), REFUSED.values(), ids=REFUSED)
+def test_a_wrong_edit_is_refused(edits, complaint):
+    directory = after(*edits[:-1])
+    with pytest.raises(InputError, match=complaint):
+        after(edits[-1], directory=directory)
+
+
+def test_a_setting_by_command_goes_before_the_files_until_it_is_given_up():
+    directory = after(edit("set", "ada", weight="3", max_streams="none", **{"objectives.shed": "0"}))
+    publish(directory, tenant("ada", weight=2, max_streams=5, max_tokens_per_min=9))
+    ada = directory.in_force["ada"]
+    assert (ada.weight, ada.max_streams, ada.max_tokens_per_min) == (3, None, 9)
+    assert directory.objectives_of("ada").shed == 0
+    assert after(edit("set", "ada", weight=""), directory=directory).weight_of("ada") == 2
+
+
+def test_no_file_brings_back_a_revoked_key_or_a_removed_tenant():
+    directory = after(edit("revoke", "ada", "ada"), edit("remove", "bob"))
+    publish(directory, replace(tenant("ada"), name="renamed"), replace(tenant("fresh"), name="bob"))
+    assert owners(directory, "ada", "bob", "fresh") == [None, None, None]
+
+
+def test_a_tenant_that_the_file_drops_loses_the_keys_that_commands_gave_it():
+    directory = after(edit("add-key", "bob", "extra"), edit("add", "x", "x"))
+    publish(directory, tenant("ada"))
+    assert owners(directory, "extra", "x") == [None, "x"]
+    assert owners(after(edit("add", "bob", "new"), directory=directory), "extra", "new") == [None, "bob"]
+
+
+def test_a_key_that_the_file_gives_to_a_second_tenant_works_for_neither():
+    directory = after(edit("add", "x", "shared"))
+    publish(directory, tenant("shared"))
+    assert owners(directory, "shared") == [None]
+
+
+def test_edits_may_be_repeated_and_their_records_may_arrive_in_any_order():
+    directory, records = TenantDirectory(FLEET), []
+    for each in (
+        edit("add", "x", "one", weight="5"),
+        edit("remove", "x"),
+        edit("add", "x", "two"),
+        edit("add-key", "x", "three"),
+        edit("revoke", "x", "two"),
+        edit("set", "x", max_streams="4"),
+    ):
+        records.append(after(each, directory=directory).record_of("x"))
+        assert after(each, directory=directory).record_of("x") == records[-1]
+    assert owners(directory, "one", "two", "three") == [None, None, "x"] and directory.weight_of("x") == 1
+    for order in permutations(records):
+        (other := TenantDirectory(FLEET)).merge(order)
+        assert other.encoded == directory.encoded
+
+
+def test_a_record_of_the_first_version_is_read():
+    keys, revoked = key_digest(b"new"), key_digest(b"ada")
+    content = (
+        f'{{"version":1,"name":"ada","generation":2,"is_added":true,"keys":["{keys}"],"revoked":["{revoked}"],'
+        '"settings":{"weight":"2"},"settings_at_ms":7}'
+    )
+    (directory := TenantDirectory(FLEET)).merge([decode_record(content)])
+    assert (owners(directory, "ada", "new"), directory.weight_of("ada")) == ([None, "ada"], 2)

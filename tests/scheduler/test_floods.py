@@ -1,0 +1,64 @@
+"""One tenant floods a fleet that many others use half of. None of them has a large share."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import asdict
+
+from lanternfall.config.loader import load_fleet
+from lanternfall.protocol.tenants import EVERYONE, Work
+from lanternfall.scheduler.admission.floods import Floods
+from tests.scheduler.rig import Rig
+
+ASKED = {  # Of 100 lanes: what the named tenants ask, what the unnamed do, and who floods.
+    "a full fleet": ({"a": 50, "b": 25, "c": 15, "d": 10}, 0, []),
+    "everybody asks twice too much": ({"a": 100, "b": 50, "c": 30, "d": 20}, 0, []),
+    "thousands ask too much": ({"a": 15, "b": 4}, 150, []),
+    "one among thousands": ({"a": 94, "b": 12, "c": 8}, 36, ["a"]),
+    "one beside one": ({"a": 94, "b": 56}, 0, ["a"]),
+    "three together": ({"a": 40, "b": 35, "c": 30, "d": 8}, 48, ["a", "b", "c"]),
+    "one whose weight entitles it": ({"weighty": 80, "b": 12, "c": 12, "d": 12, "e": 12}, 0, []),
+}
+
+
+@pytest.mark.parametrize(("named", "unnamed", "flooding"), ASKED.values(), ids=ASKED)
+def test_a_flood_is_told_from_an_overload_and_is_forgotten_once_it_ends(named, unnamed, flooding):
+    floods = Floods(lambda tenant: 10.0 if tenant == "weighty" else 1.0)
+    for _ in range(10):
+        asked = named | {EVERYONE: sum(named.values()) + unnamed}
+        floods.review({tenant: Work(prefill=lanes / 2, asked=lanes) for tenant, lanes in asked.items()}, 100)
+    assert list(floods.spare) == flooding
+    for _ in range(15):
+        floods.review({EVERYONE: Work(prefill=50, asked=50)}, 100)
+    assert not floods.spare
+
+
+FLOODS = {  # Requests a second, and the tokens of each one's prompt and reply.
+    "long replies": (12, 300, 2500),
+    "cold prompts": (2, 40_000, 50),
+    "tiny calls": (400, 250, 10),
+}
+
+
+def run_flood(kind, seed=0, others_per_s=18):
+    """Returns the other tenants' share of first tokens on time, and the flooder's share of requests accepted."""
+    profile = asdict(load_fleet("servers", 0.0125).default_profile)
+    rig, rng, others, flood = Rig(decode=8, schedulers=2, seed=seed, **profile), Random(seed), [], []
+    per_s, prompt_tokens, reply_tokens = FLOODS[kind]
+    for _ in range(500 * (15 if kind == "tiny calls" else 100)):
+        if rng.random() < others_per_s / 500:
+            others.append(rig.ask(rng.randrange(500, 3500), 150, tenant=f"team-{int(rng.paretovariate(0.3))}"))
+        if rng.random() < per_s / 500:
+            flood.append(rig.ask(prompt_tokens, 2 * reply_tokens, ignore_eos=False, sim_output_tokens=reply_tokens))
+        rig.run_for(1 / 500)
+    rig.run_for(3)
+    assert rig.clients.breaches == []
+    limit_s = rig.cluster.config.fleet.ttft_s
+    on_time = [c for c in others if c.deliveries_s and c.deliveries_s[0] - c.sent_s < limit_s("", len(c.ask.prompt))]
+    return len(on_time) / len(others), sum(client.accepted for client in flood) / len(flood)
+
+
+@pytest.mark.parametrize("kind", FLOODS)
+def test_the_others_stay_on_time_and_the_flooder_gets_what_is_spare(kind):
+    on_time, accepted = run_flood(kind)
+    assert on_time > 0.97 and accepted > 0.1

@@ -1,0 +1,44 @@
+"""What schedulers tell each other of tenants, through each region's aggregator."""
+
+from collections import Counter
+
+import msgspec
+import pytest
+
+from lanternfall.protocol.tenants import FleetUsage, RegionUsage, SchedulerUsage
+from lanternfall.scheduler.admission.token_buckets import BUCKET_S
+from tests.scheduler.rig import Rig
+
+LIMIT = "large", "", 60_000
+
+
+def test_a_scheduler_sends_one_small_report_a_second_however_many_tenants_ask():
+    def count(sender, to, message):
+        if isinstance(message, SchedulerUsage | RegionUsage | FleetUsage):
+            sent[type(message)] += 1
+            sizes.append(len(msgspec.msgpack.encode(message)))
+        return message
+
+    rig, sent, sizes = Rig(regions=2, schedulers=6), Counter(), []
+    rig.run_for(3)
+    rig.tamper = count
+    for number in range(2000):
+        rig.ask(50, 2, tenant=f"team-{number}")
+        rig.run_for(0.005)
+    assert sent == {SchedulerUsage: 100, FleetUsage: 100, RegionUsage: 20}
+    assert max(sizes) < 1000
+
+
+@pytest.mark.parametrize("fault", ["none", "killed", "frozen"])
+def test_a_tenant_that_asks_everywhere_for_five_times_its_limit_gets_its_limit(fault):
+    rig, tokens, lost = Rig(regions=3, schedulers=4, decode=1), 0, None
+    for tick in range(1250):  # Five minutes.
+        if tick == 500 and fault != "none":
+            lost = rig.schedulers()[0].admission.exchange.aggregator()
+            rig.cluster.kill(lost) if fault == "killed" else rig.cluster.hosts[lost].pause()
+        for scheduler in rig.schedulers():
+            if scheduler.io.me.name != lost and scheduler.token_buckets.used_s(LIMIT) <= BUCKET_S - 0.1:
+                scheduler.token_buckets.spend(LIMIT, 100)
+                tokens += 100
+        rig.run_for(0.24)
+    assert tokens == pytest.approx(6 * 60_000, rel=0.04)  # Its bucket was whole at the start.
