@@ -27,7 +27,9 @@ def asking(prompt_tokens, max_tokens=10, **fields):
 
 
 def limit_headers(heard):
-    return [heard.response.headers.get(f"x-ratelimit-{each}-tokens") for each in ("limit", "remaining", "reset")]
+    return [
+        heard.response.headers.get(f"x-ratelimit-{each}-tokens") for each in ("limit", "remaining", "reset")
+    ]
 
 
 @pytest.mark.parametrize("stream", [True, False])
@@ -37,7 +39,8 @@ async def test_prompts_and_replies_count_and_a_refusal_says_when_to_come_back(ri
     refused = await site.run(asking(50))
     assert (refused.response.status_code, limit_headers(refused)) == (429, ["120", "30", "45s"])
     assert refused.response.json()["error"]["code"] == "rate_limit_exceeded"
-    assert 10_000 < (wait_ms := int(refused.response.headers["retry-after-ms"])) <= 11_100
+    wait_ms = int(refused.response.headers["retry-after-ms"])
+    assert 10_000 < wait_ms <= 11_100
     clock.now_s = 9.9
     assert (await site.run(asking(50))).response.status_code == 429
     clock.now_s = wait_ms / 1000

@@ -12,6 +12,7 @@ from tests.scheduler.rig import Rig
 
 ASKED = {  # Of 100 lanes: what the named tenants ask, what the unnamed do, and who floods.
     "a full fleet": ({"a": 50, "b": 25, "c": 15, "d": 10}, 0, []),
+    "everybody asks a little too much": ({"a": 65, "b": 32, "c": 20, "d": 13}, 0, []),
     "everybody asks twice too much": ({"a": 100, "b": 50, "c": 30, "d": 20}, 0, []),
     "thousands ask too much": ({"a": 15, "b": 4}, 150, []),
     "one among thousands": ({"a": 94, "b": 12, "c": 8}, 36, ["a"]),
@@ -47,14 +48,20 @@ def run_flood(kind, seed=0, others_per_s=18):
     per_s, prompt_tokens, reply_tokens = FLOODS[kind]
     for _ in range(500 * (15 if kind == "tiny calls" else 100)):
         if rng.random() < others_per_s / 500:
-            others.append(rig.ask(rng.randrange(500, 3500), 150, tenant=f"team-{int(rng.paretovariate(0.3))}"))
+            others.append(
+                rig.ask(rng.randrange(500, 3500), 150, tenant=f"team-{int(rng.paretovariate(0.3))}")
+            )
         if rng.random() < per_s / 500:
-            flood.append(rig.ask(prompt_tokens, 2 * reply_tokens, ignore_eos=False, sim_output_tokens=reply_tokens))
+            flood.append(
+                rig.ask(prompt_tokens, 2 * reply_tokens, ignore_eos=False, sim_output_tokens=reply_tokens)
+            )
         rig.run_for(1 / 500)
     rig.run_for(3)
     assert rig.clients.breaches == []
     limit_s = rig.cluster.config.fleet.ttft_s
-    on_time = [c for c in others if c.deliveries_s and c.deliveries_s[0] - c.sent_s < limit_s("", len(c.ask.prompt))]
+    on_time = [
+        c for c in others if c.deliveries_s and c.deliveries_s[0] - c.sent_s < limit_s("", len(c.ask.prompt))
+    ]
     return len(on_time) / len(others), sum(client.accepted for client in flood) / len(flood)
 
 

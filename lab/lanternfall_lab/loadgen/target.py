@@ -1,8 +1,6 @@
 """The cluster that a live run loads: one of its own, or one that is running already."""
 
 import asyncio
-import dataclasses
-import hashlib
 import secrets
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -14,8 +12,8 @@ from msgspec.structs import replace
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import load_fleet, with_models, with_shed
-from lanternfall_lab.emulation.live_cluster import Cluster, ClusterError
 from lanternfall.config.tenants import key_digest
+from lanternfall_lab.emulation.live_cluster import Cluster, ClusterError
 from lanternfall_lab.loadgen.tenants import keys_for
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.workloads.scenario import Scenario

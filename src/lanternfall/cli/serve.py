@@ -408,7 +408,9 @@ def publish(
             "If one is running, it takes the old keys until it reaches the store or another node."
         )
     if done.overridden:
-        print(f"`lanternfall tenants` has overruled the file for {in_runs(done.overridden)}; see `tenants list`.")
+        print(
+            f"`lanternfall tenants` has overruled the file for {in_runs(done.overridden)}; see `tenants list`."
+        )
     if done.needs_restart:
         print(f"The rest needs a restart of {in_runs(done.needs_restart)}.")
     if done.refusals:

@@ -40,7 +40,10 @@ REFUSED = {
     "no such model": ([edit("set", "ada", **{"model_tokens_per_min.gpt-4.1": "5"})], "names gpt-4.1"),
     "not a number": ([edit("set", "ada", weight="nan")], "weight"),
     "out of range": ([edit("set", "ada", max_tokens_per_min="0")], "max_tokens_per_min"),
-    "an objective that cannot be met": ([edit("set", "ada", **{"objectives.ttft_base_ms": "1"})], "must be above"),
+    "an objective that cannot be met": (
+        [edit("set", "ada", **{"objectives.ttft_base_ms": "1"})],
+        "must be above",
+    ),
 }
 
 

@@ -1,4 +1,4 @@
-"""A key that was added works, and one that was revoked never does again, whatever becomes of the store or a disk."""
+"""An added key works, and a revoked one never does again, whatever becomes of the store or a disk."""
 
 import asyncio
 import sqlite3
@@ -65,7 +65,9 @@ def test_of_two_who_add_one_name_at_once_only_one_gets_it(tmp_path):
 
         outcomes = await asyncio.gather(*map(add, world.schedulers))
         assert outcomes.count(["acme"]) == 1
-        assert [await world.takers(key) for key in world.schedulers] == [ALL if each else NONE for each in outcomes]
+        assert [await world.takers(key) for key in world.schedulers] == [
+            ALL if each else NONE for each in outcomes
+        ]
 
     TenantWorld(tmp_path).run(story)
 
@@ -102,7 +104,9 @@ def test_a_restored_store_is_given_back_what_it_lost(renumbered, tmp_path):
 
 
 @pytest.mark.parametrize("disk", ["whole", "empty", "damaged", "full"])
-def test_a_scheduler_that_restarts_alone_serves_from_a_whole_copy_and_otherwise_waits(disk, tmp_path, monkeypatch):
+def test_a_scheduler_that_restarts_alone_serves_from_a_whole_copy_and_otherwise_waits(
+    disk, tmp_path, monkeypatch
+):
     def refuse(*_):
         raise sqlite3.OperationalError("database or disk is full")
 
@@ -161,12 +165,17 @@ def test_random_commands_under_random_faults(seed, tmp_path):
             world.emulation.boot(name, "scheduler", "here")
 
     async def command(world, new_key):
-        name, action = rng.choice(["bob", "x", "y", "z"]), rng.choice(["add", "add", "add-key", "revoke", "remove"])
+        name, action = (
+            rng.choice(["bob", "x", "y", "z"]),
+            rng.choice(["add", "add", "add-key", "revoke", "remove"]),
+        )
         ended = [key for key, owner in working.items() if owner == name and action in ("revoke", "remove")]
         for key in ended:
             del working[key]
         with suppress(InputError, NotDone):
-            done = await world.make(edit(action, name, *(ended if action in ("revoke", "remove") else [new_key])))
+            done = await world.make(
+                edit(action, name, *(ended if action in ("revoke", "remove") else [new_key]))
+            )
             savers = set(world.schedulers) - done.unconfirmed
             if action == "revoke" and savers - {world.schedulers[0]}:
                 revoked_at.update({key: set(savers) for key in ended})

@@ -65,5 +65,10 @@ def test_commands_outlast_a_restart_on_the_unchanged_fleet_file_with_only_the_st
         bench_keys = asyncio.run(keys_for(["a", "b"], cluster.path))
         run("remove", "bench-a")
         later_keys = asyncio.run(keys_for(["a", "b"], cluster.path))
-        assert [works(cluster, key) for key in (*bench_keys.values(), *later_keys.values())] == [False, True, True, True]
+        assert [works(cluster, key) for key in (*bench_keys.values(), *later_keys.values())] == [
+            False,
+            True,
+            True,
+            True,
+        ]
     assert listed == {"acme": (2, 1), "first": (None, 2), "leaked": (None, 0)}

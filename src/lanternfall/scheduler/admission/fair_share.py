@@ -6,12 +6,12 @@ from collections.abc import Callable
 from enum import Enum, auto
 
 from lanternfall.config.directory import TenantDirectory
+from lanternfall.protocol.request import Request
 from lanternfall.protocol.tenants import EVERYONE, Usage, Work
 from lanternfall.protocol.tokens import TOKEN_BYTES
-from lanternfall.protocol.request import Request
 from lanternfall.scheduler.admission.floods import Floods, StreamLives
-from lanternfall.scheduler.routing.scoring import cached_tokens_of
 from lanternfall.scheduler.admission.usage import plus, sum_of, trimmed
+from lanternfall.scheduler.routing.scoring import cached_tokens_of
 from lanternfall.scheduler.state.pods import ClusterState
 from lanternfall.scheduler.streams.stream import Stream
 
@@ -171,7 +171,9 @@ class FairShareLimiter:
 
     def _life_s(self, request: Request) -> float:
         step_s = self._cluster_state.fleet.objectives.step_target_s
-        return step_s * request.known_tokens or min(self._lives.life_s(request.tenant), step_s * request.max_tokens)
+        return step_s * request.known_tokens or min(
+            self._lives.life_s(request.tenant), step_s * request.max_tokens
+        )
 
     def note_granted(self, stream: Stream, context_tokens: int, cached_tokens: int) -> None:
         request = stream.request

@@ -1,10 +1,11 @@
 """Tells a flood from heavy use, by the work that each tenant asks of one model's pods.
 
-Work is lane time: a request's prefill, and its part of every decode step for as long as its tenant's streams last.
-Refused requests count too. The lanes are divided by weight, and what one tenant does not ask for goes to the others
-(max-min fairness). A tenant *floods* while it asks for far more than that gives it, and is the cause of the shortage:
-it asks several times as much as any other, or the rest would fit easily without it. When everybody asks too much,
-nobody floods. Throttling and shedding do better then, since they pick requests by their cost.
+Work is lane time: a request's prefill, and its part of every decode step for as long as its tenant's streams
+last. Refused requests count too. The lanes are divided by weight, and what one tenant does not ask for goes to
+the others (max-min fairness). A tenant *floods* while it asks for far more than that gives it, and is the cause
+of the shortage: it asks several times as much as any other, or far more than all of them together. When
+everybody asks too much, nobody floods. Throttling and shedding do better then, since they pick requests by their
+cost.
 """
 
 import math
@@ -15,13 +16,17 @@ from typing import NamedTuple
 
 from lanternfall.protocol.tenants import EVERYONE, Work
 
-_TIMES_ITS_SHARE = 1.4  # The cost model is not exact, and a fleet that is merely full keeps its largest tenant.
+_TIMES_ITS_SHARE = (
+    1.4  # The cost model is not exact, and a fleet that is merely full keeps its largest tenant.
+)
 _TIMES_THE_NEXT = 3.0
-_REST_FITS = 0.7  # Of the lanes.
+_TIMES_THE_REST = 1.5
 # Less than this fits in what `FairShareLimiter` always keeps from a dominant tenant, who may then have the rest.
 _REST_MATTERS = 0.12  # Of the lanes, and half a lane more.
 _SMALLEST_FLOOD = 0.2  # Of the lanes, and one lane more.
-_STILL_FLOODING = 1.4  # What a flood asks counts this many times in those tests, so that it does not come and go.
+_STILL_FLOODING = (
+    1.4  # What a flood asks counts this many times in those tests, so that it does not come and go.
+)
 # A flood's streams may fill the lanes up to this share, with all other work. They grow after they are admitted.
 _FILLED_BY_STREAMS = 0.82
 _KEPT_FREE = 0.8  # Times the square root of the lanes, since that is how the others' bursts grow with a pool.
@@ -57,7 +62,9 @@ class StreamLives:
     def life_s(self, tenant: str) -> float:
         if not (seen := self._turnovers.get(tenant)):
             return _USUAL_LIFE_S
-        return (seen.stream_s + _USUAL_LIFE_WEIGHT * _USUAL_LIFE_S) / (max(seen.ended, 0.0) + _USUAL_LIFE_WEIGHT)
+        return (seen.stream_s + _USUAL_LIFE_WEIGHT * _USUAL_LIFE_S) / (
+            max(seen.ended, 0.0) + _USUAL_LIFE_WEIGHT
+        )
 
     def note_started(self, tenant: str) -> None:
         if seen := self._turnovers.get(tenant):
@@ -101,14 +108,20 @@ class Floods:
         unnamed = max(total.asked - sum(named.values()), 0.0)
         self._unnamed_lanes = _averaged(self._unnamed_lanes, unnamed)
         averages = {
-            tenant: _averaged(self._asked_lanes.get(tenant, 0.0), min(named.get(tenant, 0.0), _MAX_ASKED * lanes))
+            tenant: _averaged(
+                self._asked_lanes.get(tenant, 0.0), min(named.get(tenant, 0.0), _MAX_ASKED * lanes)
+            )
             for tenant in self._asked_lanes | named
         }
-        self._asked_lanes = {t: asked for t, asked in averages.items() if lanes and asked > _NEGLIGIBLE * lanes}
+        self._asked_lanes = {
+            t: asked for t, asked in averages.items() if lanes and asked > _NEGLIGIBLE * lanes
+        }
         first = work_of.get(max(self._asked_lanes, key=self._asked_for_its_weight, default=EVERYONE), Work())
         rest = total.prefill + total.decode - first.prefill - first.decode
         self._rest_granted_lanes = _averaged(self._rest_granted_lanes, rest)
-        self._seconds_left = {tenant: left - 1 for tenant, left in self._seconds_left.items() if left and lanes}
+        self._seconds_left = {
+            tenant: left - 1 for tenant, left in self._seconds_left.items() if left and lanes
+        }
         self._seconds_left |= dict.fromkeys(self._flooding(lanes), _REMEMBERED_S)
         others = [asked for tenant, asked in self._asked_lanes.items() if tenant not in self._seconds_left]
         self.others_fit = self._unnamed_lanes + sum(others) < lanes
@@ -135,7 +148,10 @@ class Floods:
             if not (is_large and asked > _TIMES_ITS_SHARE * fair_lanes):
                 break
             next_asked = sum(map(self._asked_for_its_weight, in_order[number : number + 1]))
-            if asked > _TIMES_THE_NEXT * next_asked or rest_lanes < _REST_FITS * lanes:
+            if (
+                asked > _TIMES_THE_NEXT * next_asked
+                or self._asked_lanes[tenant] > _TIMES_THE_REST * rest_lanes
+            ):
                 count = number
         return in_order[:count]
 

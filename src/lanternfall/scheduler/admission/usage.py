@@ -8,7 +8,6 @@ aggregator is lost, all the others take its place for a second, and then the old
 only make the figures low.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from heapq import nlargest
 from typing import Any, NamedTuple

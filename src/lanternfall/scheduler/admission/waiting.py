@@ -236,7 +236,8 @@ class WaitingRoom:
         self._admission.retry_debt.note_no_room(request.tenant)
         fair_share = self._pool.fair_share
         is_dominant = stream.throttled and (
-            fair_share.floods(request.tenant) or fair_share.quota_status(request.tenant) is QuotaStatus.DOMINANT
+            fair_share.floods(request.tenant)
+            or fair_share.quota_status(request.tenant) is QuotaStatus.DOMINANT
         )
         self._pool.shedder.note_no_room(request, was_best_effort=is_dominant or request.flex)
         self.refuse(stream, Verdict.NO_ROOM)
