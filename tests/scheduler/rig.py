@@ -5,6 +5,7 @@ from random import Random
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Link, Region
+from lanternfall.config.loader import with_models
 from lanternfall.config.tenants import Tenant
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
@@ -23,7 +24,18 @@ def memory_of(blocks):
 
 class Rig(Stage):
     def __init__(
-        self, *, decode=2, prefill=0, schedulers=1, regions=1, rtt_ms=40, cores=None, seed=0, **profile
+        self,
+        *,
+        decode=2,
+        prefill=0,
+        schedulers=1,
+        regions=1,
+        rtt_ms=40,
+        cores=None,
+        seed=0,
+        cell_pods=144,
+        models=1,
+        **profile,
     ):
         names = [f"r{n}" for n in range(regions)]
         pods = {"prefill_pods": prefill, "decode_pods": decode, "schedulers": schedulers}
@@ -36,9 +48,10 @@ class Rig(Stage):
             profiles={"default": Profile(**profile)},
             tenants=(Tenant(name="large"), Tenant(name="small")),
             controllers=0,
+            cell_pods=cell_pods,
         )
         self.tamper = lambda sender, to, message: message  # May change a message, or lose it by giving None.
-        super().__init__(fleet, cores or Cores(), seed)
+        super().__init__(with_models(fleet, models), cores or Cores(), seed)
         self.run_for(2.5)
 
     def send(self, sender, to, message):

@@ -68,6 +68,14 @@ class RelayedLoad(Struct, frozen=True, array_like=True, gc=False):
     age_s: Quantity
 
 
+class Room(Struct, frozen=True, array_like=True):
+    """Where a cell has room for one model's work. Pods are given by their places in the digest."""
+
+    occupancy: Quantity
+    for_prefills: list[Amount]
+    for_streams: list[Amount]
+
+
 class CellDigest(Message, tag="CellDigest"):
     """The pods that report to the sender, for its followers in the other cells of its region."""
 
@@ -77,6 +85,7 @@ class CellDigest(Message, tag="CellDigest"):
     stamps: list[Id]  # A pod's stamp changes when its load must be read at once, as when it closes.
     loads: list[bytes]  # Each is a packed `RelayedLoad`. Most are never read.
     changes: list[KeyChanges]
+    rooms: dict[str, Room]  # By model.
     decoders: Amount
     lacks_pods: bool  # Some of the cell's pods do not report to the sender, so another may know more.
 

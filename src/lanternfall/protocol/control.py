@@ -105,7 +105,9 @@ class Unshown(Struct, frozen=True, array_like=True):
     """What a summary says of the pods that it leaves out, in a region of several cells."""
 
     extent: tuple[Amount, Amount]  # The whole region's decoders, and its pods.
-    sizes: dict[str, Amount]  # The whole region's open pods, by model.
+    rests: dict[
+        str, tuple[Amount, Quantity]
+    ]  # By model: how many open pods it leaves out, and their occupancy.
     holders: list[Holder]  # The pods that its key changes name, and that it has no load for.
     lost: list[str]  # In the last few seconds.
 

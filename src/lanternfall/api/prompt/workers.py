@@ -362,7 +362,8 @@ class EngineRendering:
     def _usable_pods(self, model: str) -> list["PodState"]:
         """A draining pod will do."""
         state = self._scheduler.fleet_state.of_model.get(model)
-        return [pod for pod in state.pods.values() if pod.up and not pod.load.fault] if state else []
+        regions = state.regions.values() if state else ()
+        return [pod for region in regions for pod in region.working_set if pod.up and not pod.load.fault]
 
     def _choose_pod(self, pods: list["PodState"], asked: list[str]) -> str | None:
         """One of the nearest, among those that have been asked least and are not busy."""

@@ -6,7 +6,7 @@ other pods are known by hearsay, if they hold a prefix that this region's client
 Such a pod is only fetched from.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from lanternfall.protocol.control import Holder, KeyChanges, Summary, Unshown
@@ -14,7 +14,7 @@ from lanternfall.protocol.node import Node
 from lanternfall.scheduler.cells.siblings import PodEvents, by_model
 from lanternfall.scheduler.cells.subscription import SILENT_S, Extent, Followers, Subscription
 from lanternfall.scheduler.state.fleet_state import FleetState
-from lanternfall.scheduler.state.pods import Knowledge, PodState
+from lanternfall.scheduler.state.pods import Knowledge, PodState, RestOfRegion
 
 _MAX_FORWARDED_BYTES = 400_000  # A summary must fit the sender's quota on the link. Keys are only hints.
 _BYTES_PER_CHANGE = 80  # Beside its keys.
@@ -98,7 +98,8 @@ class RemoteRegions:
             else:
                 self._events.lose(pod, False)
         remote.shown = pods
-        fleet_state.rank(region, pods, [], unshown.sizes if unshown else {})
+        rests = {model: RestOfRegion(*rest) for model, rest in unshown.rests.items()} if unshown else None
+        fleet_state.rank(region, pods, rests)
         fleet_state.set_links(region, summary.links, now_s)
         if unshown:
             self._hear_of(region, unshown, now_s)
@@ -163,9 +164,13 @@ class SummaryPublisher:
     def _unshown(self, extent: Extent, shown: set[PodState], changes: list[KeyChanges]) -> Unshown:
         fleet_state = self._fleet_state
         named = [fleet_state.pods.get(name) for name in dict.fromkeys([each.pod for each in changes])]
+        counts = Counter([pod.load.model_name for pod in shown if pod.usable])
         return Unshown(
             extent=extent,
-            sizes={model: state.local.size for model, state in fleet_state.of_model.items()},
+            rests={
+                model: (max(state.local.size - counts[model], 0), state.local.occupancy)
+                for model, state in fleet_state.of_model.items()
+            },
             holders=[holder_of(pod) for pod in named if pod and pod.up and pod not in shown],
             lost=[pod.name for pod in self._lost_s][-_MAX_LOSSES_TOLD:],
         )

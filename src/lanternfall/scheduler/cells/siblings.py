@@ -12,7 +12,7 @@ from math import ceil, inf
 
 import msgspec
 
-from lanternfall.protocol.cells import CellDigest, MissedKeys, pack_load, unpack_keys, unpack_load
+from lanternfall.protocol.cells import CellDigest, MissedKeys, Room, pack_load, unpack_keys, unpack_load
 from lanternfall.protocol.control import Follow, KeyChanges, Load
 from lanternfall.protocol.node import NodeIO
 from lanternfall.scheduler.cells.subscription import SILENT_S, Extent, Followers, Subscription
@@ -22,6 +22,7 @@ from lanternfall.scheduler.state.pods import Knowledge, PodState
 # Digests go out at every tick in a region of up to this many cells, and at every second tick in a larger one.
 _CELLS_PER_TICK = 16
 _MAX_TICKS = 2
+_ROOMY_FILL = 0.95
 _HISTORY_S = 60.0  # Most conversations go on within this long.
 _HISTORY_CELLS = 10  # More cells keep a shorter history, so that a new scheduler has no more to read.
 
@@ -44,7 +45,11 @@ class Sibling:
     stamps: list[int] = field(default_factory=list)
     pods: dict[str, PodState] = field(default_factory=dict)  # In the order of `names`.
     open_pods: dict[str, list[PodState]] = field(default_factory=dict)  # By model.
+    rooms: dict[str, Room] = field(default_factory=dict)
     lacks_pods: bool = False
+
+    def pod_at(self, place: int) -> PodState:
+        return self.pods[self.names[place % len(self.names)]]
 
 
 class Siblings:
@@ -94,6 +99,7 @@ class Siblings:
             return
         if not cell.subscription.accepts(sender, digest.number, (digest.decoders, len(digest.pods))):
             return
+        cell.rooms = digest.rooms
         cell.lacks_pods = digest.lacks_pods
         is_same = digest.stamps == cell.stamps and digest.pods == cell.names
         if not (is_same and self._set_loads(cell, digest.loads)):
@@ -253,9 +259,26 @@ class DigestPublisher:
                 for pod, load in zip(pods, loads, strict=True)
             ],
             changes=changes,
+            rooms=_rooms(pods),
             decoders=extent_of(pods)[0],
             lacks_pods=len(pods) < max(self.listed_pods, 1),
         )
+
+
+def _rooms(pods: list[PodState]) -> dict[str, Room]:
+    places = {pod: place for place, pod in enumerate(pods)}
+    return {
+        model: Room(
+            region.near_occupancy,
+            [places[pod] for pod in region.light_pods if pod in places],
+            [
+                places[pod]
+                for pod in region.decode_pool + region.next_decoders
+                if pod in places and pod.decode_fill < _ROOMY_FILL
+            ],
+        )
+        for model, region in {pod.load.model_name: pod.region for pod in pods}.items()
+    }
 
 
 def _stamp(load: Load, number: int) -> int:

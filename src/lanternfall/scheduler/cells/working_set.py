@@ -4,19 +4,21 @@ Streams decode in the scheduler's *group*, which is usually its own cell. That k
 few. A handful of servers cannot be divided well between prefill and decode, so for a model that is spread thinly,
 neighbouring cells form one group. Every scheduler derives the same groups from the same digests.
 
-Prefills may go anywhere in the region, since only the decode pod speaks to the prefill pod. So a few pods from
-outside the group are drawn at each tick. They even out the cells' loads, and take the streams of a full group.
+Prefills may go anywhere in the region, since only the decode pod speaks to the prefill pod. So at each tick a few
+of the lightest pods outside the group are drawn. They even out the cells' loads, and take a full group's streams.
 """
 
+from itertools import chain
 from random import Random
 
-from lanternfall.scheduler.cells.siblings import Siblings, by_model
+from lanternfall.scheduler.cells.siblings import Sibling, Siblings, by_model
 from lanternfall.scheduler.state.fleet_state import FleetState
-from lanternfall.scheduler.state.pods import Knowledge, PodState
+from lanternfall.scheduler.state.pods import Knowledge, PodState, RestOfRegion
 
 _MIN_GROUP_SHARE = 1 / 6  # Of `cell_pods`.
 _DRAWN_SHARE = 0.25  # Of the group.
 _MIN_DRAWN = 6
+_DRAWN_DECODERS = 3
 
 
 def groups_of(cells: dict[int, list[PodState]], min_pods: int) -> list[list[int]]:
@@ -50,23 +52,20 @@ class WorkingSet:
         for pod in self.borrowed:
             pod.is_far = pod.knowledge is Knowledge.DIGEST
         self.borrowed = []
-        drawn: list[PodState] = []
-        sizes: dict[str, int] = {}
+        rests: dict[str, RestOfRegion] = {}
         if self._siblings.cells:
             own_by_model = by_model(pod for pod in own if pod.usable)
             for model in fleet_state.of_model:
                 cells = self._cells_with(model, own_by_model.get(model, []))
-                group = self._group_among(cells)
-                self.borrowed += [pod for number in group if number != self._cell for pod in cells[number]]
-                drawn += self._draw(cells, group)
-                sizes[model] = sum(map(len, cells.values()))
+                for number in self._group_among(cells):
+                    self.borrowed += cells.pop(number)
+                rests[model] = self._rest_of_region(model, [self._siblings.cells[number] for number in cells])
         # A pod that is being adopted, or given back, is in two cells for a moment.
         self.borrowed = [pod for pod in dict.fromkeys(self.borrowed) if pod.knowledge is Knowledge.DIGEST]
         for pod in self.borrowed:
             pod.is_far = False
-        drawn = [pod for pod in dict.fromkeys(drawn) if pod.is_far]
-        fleet_state.refresh(self.borrowed + drawn)
-        fleet_state.rank(fleet_state.local.spec.name, own + self.borrowed, drawn, sizes)
+        fleet_state.refresh(chain(self.borrowed, *[rest.drawn for rest in rests.values()]))
+        fleet_state.rank(fleet_state.local.spec.name, own + self.borrowed, rests)
 
     def _cells_with(self, model: str, own: list[PodState]) -> dict[int, list[PodState]]:
         siblings = self._siblings.cells.items()
@@ -77,10 +76,18 @@ class WorkingSet:
         groups = groups_of(cells, self._min_pods)
         return next((group for group in groups if self._cell in group), groups[self._cell % len(groups)])
 
-    def _draw(self, cells: dict[int, list[PodState]], group: list[int]) -> list[PodState]:
-        others = [pods for number, pods in cells.items() if number not in group]
-        sizes = [len(pods) for pods in others]
-        count = max(round(_DRAWN_SHARE * sum([len(cells[number]) for number in group])), _MIN_DRAWN)
+    def _rest_of_region(self, model: str, siblings: list[Sibling]) -> RestOfRegion:
+        rooms = {cell: cell.rooms[model] for cell in siblings if model in cell.rooms}
+        size = sum([len(cell.open_pods[model]) for cell in rooms])
+        occupancy = sum([len(cell.open_pods[model]) / size * room.occupancy for cell, room in rooms.items()])
+        count = max(round(_DRAWN_SHARE * len(self._fleet_state.of_model[model].local.pods)), _MIN_DRAWN)
+        drawn = self._draw({cell: room.for_prefills for cell, room in rooms.items()}, count)
+        drawn += self._draw({cell: room.for_streams for cell, room in rooms.items()}, _DRAWN_DECODERS)
+        return RestOfRegion(size, occupancy, list(dict.fromkeys(drawn)))
+
+    def _draw(self, places: dict[Sibling, list[int]], count: int) -> list[PodState]:
+        sizes = [len(each) for each in places.values()]
         if sum(sizes) <= count:
-            return [pod for pods in others for pod in pods]
-        return [self._rng.choice(pods) for pods in self._rng.choices(others, sizes, k=count)]
+            return [cell.pod_at(place) for cell, each in places.items() for place in each]
+        cells = self._rng.choices(list(places), sizes, k=count)
+        return [cell.pod_at(self._rng.choice(places[cell])) for cell in cells]

@@ -18,7 +18,7 @@ from lanternfall.protocol.control import Holder, Load
 from lanternfall.protocol.links import LinkState
 from lanternfall.protocol.sizing import Prices
 from lanternfall.scheduler.routing.backpressure import RegionBackpressure
-from lanternfall.scheduler.state.pods import ClusterState, Knowledge, PodState, prefix_index_for
+from lanternfall.scheduler.state.pods import ClusterState, Knowledge, PodState, RestOfRegion, prefix_index_for
 from lanternfall.scheduler.state.prefix_index import PodNumbers
 
 
@@ -137,20 +137,13 @@ class FleetState:
                 by_state[self.of_pod[pod.name]].append(pod)
         return by_state
 
-    def rank(
-        self,
-        name: str,
-        pods: list[PodState],
-        far: Sequence[PodState] = (),
-        sizes: Mapping[str, int] | None = None,
-    ) -> None:
-        """Redraws a region's short lists and prices, as `ClusterState.rank` does. `sizes` are by model."""
+    def rank(self, name: str, pods: list[PodState], rests: Mapping[str, RestOfRegion] | None = None) -> None:
+        """Redraws a region's short lists and prices, as `ClusterState.rank` does. `rests` are by model."""
         by_state = self._by_state(pods)
-        far_by_state = self._by_state(far)
         parts = []
         for model, state in self.of_model.items():
             if (part := state.regions[name]).pods or part.decoders or state in by_state:
-                state.rank(part, by_state[state], far_by_state[state], sizes.get(model, 0) if sizes else 0)
+                state.rank(part, by_state[state], rests.get(model) if rests else None)
                 parts.append(part)
             else:
                 part.stall_s = 0.0

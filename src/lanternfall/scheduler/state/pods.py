@@ -73,6 +73,7 @@ class RegionState:
     pods: list["PodState"] = field(default_factory=list)  # The working set's that are answering and open.
     size: int = 0  # How many are, in all of its cells.
     cells: int = 1
+    working_set: list["PodState"] = field(default_factory=list)  # Even those that are closed or down.
     decoders: list["PodState"] = field(default_factory=list)
     light_pods: list["PodState"] = field(default_factory=list)  # The least occupied third.
     light_decoders: list["PodState"] = field(default_factory=list)
@@ -81,6 +82,7 @@ class RegionState:
     next_decoders: list["PodState"] = field(default_factory=list)  # Racks, and then the servers on standby.
     has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
     occupancy: float = 0.0
+    near_occupancy: float = 0.0  # That of its working set alone, and not smoothed.
     idle: float = 1.0  # The share of its lanes with nothing to do.
     prefill_idle: float = 1.0  # The share of its servers with no stream that have nothing to do.
     congestion: float = 1.0
@@ -226,6 +228,15 @@ class PodState:
         )
 
 
+@dataclass(frozen=True, slots=True)
+class RestOfRegion:
+    """A model's open pods that are outside a region's working set."""
+
+    size: int
+    occupancy: float
+    drawn: Sequence[PodState] = ()  # A few that have room, with their roles set.
+
+
 class ClusterState:
     """The pods of one model. `fleet` is as `Fleet.for_model` gives it."""
 
@@ -255,6 +266,9 @@ class ClusterState:
         self.models = ServedModels()
         self._numbers = numbers or PodNumbers()
         self._pods_by_window: Counter[int] = Counter()  # So that no request has to look at every pod.
+        self._adapters: dict[
+            str, tuple[list[PodState], set[str]]
+        ] = {}  # Likewise. It lasts until a pod changes.
 
     def report(self, region: RegionState, load: Load, now_s: float) -> PodState:
         pod, load = self.pods.get(load.pod), self.models.judge(load)
@@ -265,6 +279,8 @@ class ClusterState:
         if pod.load.window_tokens != load.window_tokens:
             self._pods_by_window[load.window_tokens] += 1
             self._pods_by_window[pod.load.window_tokens] -= 1
+        if pod.load.model != load.model or pod.load.open != load.open:
+            self._adapters.clear()
         if load.model and (load.open or not pod.adapters):
             pod.adapters = load.model.adapters
         pod.load_for_others = load if pod.is_deaf else None
@@ -322,13 +338,20 @@ class ClusterState:
 
     def decoders_with(self, adapter: str) -> list[PodState]:
         """Even those that are out of service, since a pause cannot be told from a death."""
-        return [pod for pod in self.pods.values() if adapter in pod.adapters and pod.load.decodes]
+        return self._pods_by(adapter)[0]
 
     def lacking(self, adapter: str) -> set[str]:
         """The pods whose engines do not have it. None if no decode pod's has, so that their error is heard."""
-        if not self.decoders_with(adapter):
-            return set()
-        return {pod.name for pod in self.pods.values() if pod.load.model and adapter not in pod.adapters}
+        decoders, lacking = self._pods_by(adapter)
+        return lacking if decoders else set()
+
+    def _pods_by(self, adapter: str) -> tuple[list[PodState], set[str]]:
+        if adapter not in self._adapters:
+            self._adapters[adapter] = (
+                [pod for pod in self.pods.values() if adapter in pod.adapters and pod.load.decodes],
+                {pod.name for pod in self.pods.values() if pod.load.model and adapter not in pod.adapters},
+            )
+        return self._adapters[adapter]
 
     def starved_regions(self) -> list[RegionState]:
         return [region for region in self.regions.values() if region.is_starved]
@@ -342,29 +365,22 @@ class ClusterState:
     def drop(self, pod: PodState) -> None:
         """Forgets a pod. Its number is free again once its keys have been swept from the prefix index."""
         pod.up = False
+        self._adapters.clear()
         self.waking.discard(pod.name)
         self._pods_by_window[pod.load.window_tokens] -= 1
         del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]
         self.prefix_index.retire(pod.number, partial(self._numbers.give_back, pod.number))
 
-    def rank(
-        self, region: RegionState, pods: list[PodState], far: Sequence[PodState] = (), size: int = 0
-    ) -> None:
-        """Redraws a region's short lists and prices. `far` are a few pods of other cells, with their roles set."""
+    def rank(self, region: RegionState, pods: list[PodState], rest: RestOfRegion | None = None) -> None:
+        """Redraws a region's short lists and prices. `pods` are its working set."""
+        region.working_set = pods
         region.pods = usable = [pod for pod in pods if pod.up and pod.load.open]
-        region.size = max(size, len(usable)) if usable else 0
+        region.size = len(usable) + (rest.size if rest and usable else 0)
         region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
         hurried = [pod for pod in decoders if pod.load.is_hurried]
         region.hurried = hurried if 2 * len(hurried) <= len(decoders) else []
         region.stall_s = median_low([pod.load.stall_s for pod in pods if pod.up] or [0.0])
         prefillers = self._assign_roles(region)
-        if far := [pod for pod in far if pod.usable]:
-            prefillers = prefillers + [pod for pod in far if pod.current_role is not CurrentRole.DECODE]
-            # They come last in line, so they take a stream only if no nearer pod has room.
-            region.decoders += [pod for pod in far if pod.load.decodes]
-            region.next_decoders += [
-                pod for pod in far if pod.load.decodes and pod.current_role is not CurrentRole.PREFILL
-            ]
         region.light_pods = _lightest(prefillers, "occupancy")
         if not usable:
             self._weigh_regions()
@@ -374,6 +390,10 @@ class ClusterState:
             occupancy = max(
                 occupancy, 3 * sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders) - 1.8
             )
+        region.near_occupancy = occupancy
+        if rest:
+            occupancy += (rest.occupancy - occupancy) * rest.size / region.size
+            _add_far_pods(region, [pod for pod in rest.drawn if pod.usable and pod.is_far])
         region.occupancy += _SMOOTHING * (occupancy - region.occupancy)
         idle = sum([1 - pod.occupancy for pod in usable if pod.occupancy < 1]) / len(usable)
         region.idle += _SMOOTHING * (idle - region.idle)
@@ -419,8 +439,11 @@ class ClusterState:
         """Takes the controller's prices, within bounds, so that a mistake cannot stop a region from being used."""
         self.delay_factor = min(max(prices.delay_factor, 0.1), 100.0)
         self.unit_factor = _bounded(prices.unit_factor)
-        for name, region in self.regions.items():
-            region.price_factor = _bounded(prices.factors.get(name, 1.0))
+        factors = {region: _bounded(prices.factors.get(name, 1.0)) for name, region in self.regions.items()}
+        if all(region.price_factor == factor for region, factor in factors.items()):
+            return
+        for region, factor in factors.items():
+            region.price_factor = factor
         for pod in self.pods.values():
             self._set_price(pod)
 
@@ -436,6 +459,7 @@ class ClusterState:
         return pod
 
     def _set_profile(self, pod: PodState, load: Load) -> None:
+        self._adapters.clear()
         spec = pod.region.spec
         pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
         pod.is_server = (
@@ -459,6 +483,16 @@ def prefix_index_for(fleet: Fleet) -> PrefixIndex:
     )
     pods = max(region.pods for region in fleet.regions)
     return PrefixIndex(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
+
+
+def _add_far_pods(region: RegionState, far: list[PodState]) -> None:
+    """They compete for prefills. For streams they are last in line, and so take one only if no nearer pod can."""
+    prefillers = [pod for pod in far if pod.current_role in (CurrentRole.PREFILL, CurrentRole.BOTH)]
+    count = max(len(region.light_pods) + len(prefillers) // 2, len(prefillers))
+    region.light_pods = sorted(region.light_pods + prefillers, key=attrgetter("occupancy"))[:count]
+    decoders = [pod for pod in far if pod.load.decodes]
+    region.decoders += decoders
+    region.next_decoders += [pod for pod in decoders if pod.current_role is not CurrentRole.PREFILL]
 
 
 def _bounded(factor: float) -> float:
