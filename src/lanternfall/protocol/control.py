@@ -93,6 +93,7 @@ class Follow(Message, tag="Follow"):
 
     if_over: tuple[int, int] | None = None  # Only if they would show more decoders than that, or else pods.
     missed_s: Quantity = 0.0  # Since it last heard from that cell.
+    incarnation: Id = 0
 
 
 class Holder(Struct, frozen=True, array_like=True, gc=False):

@@ -15,6 +15,7 @@ from lanternfall.records.settler import Settler
 from lanternfall.records.verdicts import Due
 from lanternfall.records.writer import Writer
 from lanternfall_lab.fuzz.api.run import CALM_EVERY, ENGINES, run_api_seed
+from lanternfall_lab.fuzz.run import SEEDS_OF_CELLS
 
 RARE = ("final cancelled", "final unknown in doubt", "waived", *ENGINES)
 NOT_REPEATING = [seed for seed in range(800) if ENGINES[seed % len(ENGINES)] == ENGINES[-1]]
@@ -27,6 +28,11 @@ def test_a_short_campaign_keeps_every_promise_and_reaches_the_rare_paths():
     assert {report.seed: report.breaches for report in reports if report.breaches} == {}
     seen = sum((report.seen for report in reports), Counter())
     assert [path for path in RARE if not seen[path]] == []
+
+
+@pytest.mark.parametrize("seed", SEEDS_OF_CELLS[:4])
+def test_records_stay_true_in_regions_of_several_cells(seed):
+    assert run_api_seed(seed).breaches == []
 
 
 def test_a_seed_repeats_exactly():

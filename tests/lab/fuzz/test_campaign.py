@@ -8,7 +8,7 @@ from lanternfall.pod import decode, replay
 from lanternfall.pod.jobs import Jobs
 from lanternfall.scheduler.admission.flex import FlexQueue
 from lanternfall_lab.fuzz import run
-from lanternfall_lab.fuzz.run import FIRST_WIDE_SEED, run_seed
+from lanternfall_lab.fuzz.run import FIRST_WIDE_SEED, SEEDS_OF_CELLS, run_seed
 
 RARE_PATHS = (
     "resumes",
@@ -38,6 +38,12 @@ def test_a_short_campaign_keeps_every_promise_and_reaches_the_rare_paths():
     for paths, among in (RARE_PATHS, reports[:60]), (RARER_PATHS, reports):
         seen = sum((report.seen for report in among), Counter())
         assert [path for path in paths if not seen[path]] == []
+
+
+def test_regions_of_several_cells_keep_every_promise_and_survive_forgeries():
+    reports = [run_seed(seed) for seed in SEEDS_OF_CELLS[:15]]
+    assert failures(reports + [run_seed(seed, hostile=True) for seed in SEEDS_OF_CELLS[15:18]]) == {}
+    assert all(report.seen["CellDigest"] for report in reports)
 
 
 @pytest.mark.parametrize("seed", [180024, 901453, 902139, 904044, 904691])

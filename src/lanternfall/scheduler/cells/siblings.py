@@ -8,7 +8,7 @@ its pod. So a pod of another cell costs a small part of what a pod that reports 
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from math import ceil, inf
+from math import ceil
 
 import msgspec
 
@@ -202,7 +202,7 @@ class DigestPublisher:
         self._every_ticks = min(ceil(cells / _CELLS_PER_TICK), _MAX_TICKS)
         self._history_s = _HISTORY_S * min(_HISTORY_CELLS / cells, 1.0) if cells > 1 else 0.0
         self._history: deque[tuple[float, MissedKeys]] = deque()
-        self._replayed_s: dict[str, float] = {}
+        self._incarnations: dict[str, int] = {}  # Of its followers.
         self._changes: list[KeyChanges] = []
         self._ticks = 0
         self._number = 0
@@ -218,11 +218,8 @@ class DigestPublisher:
         is_new = sender not in self._followers.current()
         self._followers.add(sender)
         # One that is only slow has the digests still to read, and must not be sent more.
-        has_restarted = (
-            follow.missed_s > _HISTORY_S and now_s > self._replayed_s.get(sender, -inf) + _HISTORY_S
-        )
-        if is_new or has_restarted:
-            self._replayed_s[sender] = now_s
+        if is_new or self._incarnations[sender] != follow.incarnation:
+            self._incarnations[sender] = follow.incarnation
             self._io.send(sender, self._digest([]))
             for sent_s, missed in self._history:
                 if sent_s > now_s - follow.missed_s:

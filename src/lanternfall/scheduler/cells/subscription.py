@@ -44,7 +44,10 @@ class Subscription:
             others = [name for name in group if name != self.followed] if self.followed else preferred
             self.followed = self._io.rng.choice(others or group)
             self._chosen_s = now_s
-        self._io.send(self.followed, Follow(missed_s=min(now_s - self.heard_s, 1e6)))
+        self._io.send(
+            self.followed,
+            Follow(missed_s=min(now_s - self.heard_s, 1e6), incarnation=self._io.me.incarnation),
+        )
 
     def seek_more(self, group: Sequence[str], turn: int) -> None:
         if others := [name for name in group if name != self.followed]:
