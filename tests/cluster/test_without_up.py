@@ -64,7 +64,7 @@ def test_settings_change_in_place_and_a_revoked_key_stays_revoked_through_a_rest
         assert "`objectives.tpot_ms`" in bare.publish(
             replace(old, objectives=Objectives(tpot_ms=1)), status=2
         )
-        assert "`model` cannot change" in bare.publish(replace(old, model="other"), status=2)
+        assert "the model lanternfall" in bare.publish(replace(old, revision="other"), status=2)
         assert "must begin with" in bare.publish(replace(new, tenants=new.tenants[::-1]), status=2)
         assert "Would publish" in bare.publish(old, "--check")
         seen = bare.status()

@@ -72,9 +72,7 @@ def test_only_what_nodes_read_at_their_start_calls_for_a_restart_and_only_some_o
     fleet = load_fleet("laptop")
     assert startup_digest(replace(fleet, objectives=OBJECTIVES, tenants=TENANTS)) == startup_digest(fleet)
     assert startup_digest(replace(fleet, boot_s=1.0)) != startup_digest(fleet)
-    assert list(incompatibilities(fleet, replace(fleet, boot_s=1.0, tokenizer="other.json"))) == [
-        "`tokenizer`"
-    ]
+    assert list(incompatibilities(fleet, replace(fleet, boot_s=1.0, stores=5))) == ["`stores`"]
 
 
 def test_one_key_cannot_belong_to_two_tenants():

@@ -137,6 +137,7 @@ class FakeVllm:
         self.reports_hits = self.takes_chat_tokens = True
         self.has_render_route, self.parses_reasoning = True, False
         self.default_max_tokens = self.max_tokens_cap = WINDOW_TOKENS
+        self.served_name = "base"
         self.renders, self.model_source = 0, "maker/model"
         self.word_caches = [set[str](), set[str]()]  # Of its two tokenizers, which take turns.
         self.renderer = asyncio.Lock()  # It has one thread for chats.
@@ -247,13 +248,23 @@ class FakeVllm:
                 labels = 'handler="/v1/unload_lora_adapter",method="POST",status="2xx"'
                 counter.append(f"http_requests_total{{{labels}}} {self.unloads}.0")
             return web.Response(text="\n".join([*lines, *counter]))
-        adapter = {"id": "adapter", "root": self.adapter_source, "parent": "base", "max_model_len": None}
+        adapter = {
+            "id": "adapter",
+            "root": self.adapter_source,
+            "parent": self.served_name,
+            "max_model_len": None,
+        }
         return web.json_response(
             {
                 "data": [
                     *[adapter] * self.has_adapter,
                     *[adapter | {"id": name} for name in self.other_adapters],
-                    {"id": "base", "root": self.model_source, "parent": None, "max_model_len": WINDOW_TOKENS},
+                    {
+                        "id": self.served_name,
+                        "root": self.model_source,
+                        "parent": None,
+                        "max_model_len": WINDOW_TOKENS,
+                    },
                 ]
             }
         )
@@ -377,7 +388,11 @@ class FakeVllm:
                 await asyncio.sleep(self.prompt_token_s * (len(prompt) - cached_tokens))
         is_seeded = "seed" in body and body.get("temperature") != 0 and self.cache_config == CPU_CONFIG
         self.is_dead |= (is_seeded and step_tokens > self.step_tokens) or prompt == self.dies_of
-        if body["model"] not in ("base", "adapter") or self.is_dead or (self.fails_with and not is_probe):
+        if (
+            body["model"] not in (self.served_name, "adapter")
+            or self.is_dead
+            or (self.fails_with and not is_probe)
+        ):
             return web.json_response(_error("a secret of the operator's"), status=self.fails_with or 500)
         if body.get("top_p") == 0:
             return web.json_response(_error("top_p must be in (0, 1]", "top_p"), status=400)

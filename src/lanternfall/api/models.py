@@ -21,7 +21,9 @@ from lanternfall.api.errors import NO_PODS, ApiError
 from lanternfall.api.prompt.template import ChatEncoder, template_for
 from lanternfall.api.prompt.tokenizer import Tokenizer, load_tokenizer, text_digest
 from lanternfall.api.resume.ids import model_tag_of
+from lanternfall.config.catalog import meaning_digest
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import Aliases, ModelSpec
 
@@ -60,19 +62,23 @@ class Offering(NamedTuple):
     aliases: Aliases
 
 
-def meaning_digest(fleet: Fleet, model: ModelSpec) -> str:
-    """Covers all that decides a model's tokens, text and KV cache. It reads this machine's copy of its files."""
-    profile = model.profile
-    cache_shape = profile.kv_bytes_per_token, profile.layers
-    facts = model.declaration, model.engines_parse_reasoning, model.max_context_tokens, cache_shape
-    content = msgspec.json.encode([facts, text_digest(fleet.for_model(model))])
-    return blake2s(content, digest_size=8).hexdigest()
+def model_digests(fleet: Fleet) -> dict[str, str]:
+    """Returns each model's `meaning_digest`, by this machine's copy of its files."""
+    return {
+        name: meaning_digest(spec, text_digest(fleet.for_model(spec)))
+        for name, spec in fleet.model_named.items()
+    }
 
 
 def load_offering(fleet: Fleet) -> Offering:
     """Takes a second or two for each tokenizer that is new to this process. Raises `InputError` for a bad file."""
     named = {}
-    for spec in fleet.model_named.values():
+    for name, digest in model_digests(fleet).items():
+        if fleet.model_digests.get(name, digest) != digest:
+            raise InputError(
+                f"the tokenizer's files or the template of {name} differ here from those published"
+            )
+        spec = fleet.model_named[name]
         tokenizer = load_tokenizer(spec.tokenizer)
         tokenizer.warm(fleet)
         model = named[spec.name] = ApiModel(
@@ -81,7 +87,7 @@ def load_offering(fleet: Fleet) -> Offering:
             template_for(fleet.for_model(spec), tokenizer.encoder),
             _escape_vocabulary(tokenizer),
             list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]],
-            meaning_digest(fleet, spec),
+            digest,
         )
         named |= {adapter: replace(model, adapter=adapter) for adapter in spec.adapters}
     return Offering(named, fleet.aliases)

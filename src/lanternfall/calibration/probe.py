@@ -15,6 +15,7 @@ from collections.abc import AsyncIterator, Callable, Sized
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
+from operator import itemgetter
 from pathlib import Path
 from random import Random
 from typing import Any, NamedTuple
@@ -241,10 +242,7 @@ _CHECKED_TOKENS, _TOKENS_AT_ONCE = 200, 1000
 _TIDIED = re.compile(r" +(?=[.?!,']|n't)|(?<=') +")
 _FLEET = """# `lanternfall up --engine` writes this anew each time. To change it, copy it and use --fleet.
 name = "engines"
-model = {model}
-adapters = {adapters}
-tokenizer = {tokenizer}
-controllers = 0  # These engines are fixed.
+{only_model}controllers = 0  # These engines are fixed.
 stores = {stores}  # They are all on this machine's disk. A state directory keeps the number that it began with.
 
 [objectives]
@@ -260,6 +258,10 @@ engines = {engines}
 engines_hand_off = {hands_off}
 
 """
+_ONLY_MODEL = "model = {model}\nadapters = {adapters}\ntokenizer = {tokenizer}\n"
+_ONE_OF_MODELS = (
+    "[[models]]\nname = {model}\nadapters = {adapters}\ntokenizer = {tokenizer}\nprofile = {profile}\n\n"
+)
 
 
 class _Engine(NamedTuple):
@@ -287,38 +289,59 @@ class _Detokenized(Struct):
 async def fleet_file_for(
     urls: list[str], tokenizer: Path | None, report: Callable[[str], None], stores: int = 1
 ) -> str:
-    """A fleet file in TOML. The first engine is timed, and should be idle."""
-    urls, key = [_without_v1(url) for url in urls], os.environ.get(KEY_VARIABLE)
+    """A fleet file in TOML. The first engine of each model is timed, and should be idle."""
+    urls = [_without_v1(url) for url in urls]
     engines = [await _examine(url, tokenizer) for url in urls]
     _check_alike(engines)
-    first, hands_off = engines[0], len(engines) > 1 and all(engine.hands_off for engine in engines)
-    report(f"Timing {first.model} at {first.url}. That takes about a minute.")
-    peer = urls[1] if hands_off else None
-    settings = await describe(urls[0], peer, key, _MAX_CONTEXT_TOKENS, None, None)
-    if not settings:
+    hands_off = len(engines) > 1 and all(engine.hands_off for engine in engines)
+    urls_of: dict[str, list[str]] = {}
+    for url, engine in zip(urls, engines, strict=True):
+        urls_of.setdefault(engine.model, []).append(url)
+    only_model, tables, objectives = "", [], []
+    for number, (first_url, *others) in enumerate(urls_of.values()):
+        engine = engines[urls.index(first_url)]
+        report(f"Timing {engine.model} at {engine.url}. That takes about a minute.")
+        profile = f"model-{number}" if number else "default"
+        fits, table = await _time(
+            engine, first_url, others[0] if others and hands_off else None, profile, report
+        )
+        keys = _in_toml(
+            model=engine.model, adapters=engine.adapters, tokenizer=str(engine.tokenizer), profile=profile
+        )
+        if len(urls_of) == 1:
+            only_model = _ONLY_MODEL.format(**keys)
+        tables.append(("" if only_model else _ONE_OF_MODELS.format(**keys)) + table + "\n")
+        objectives.append(_objectives_for(fits))
+    slowest = max(objectives, key=itemgetter("tpot_ms"))
+    facts = _in_toml(stores=stores, pods=len(urls), engines=urls, hands_off=hands_off, **slowest)
+    return _FLEET.format(only_model=only_model, **facts) + "\n".join(tables)
+
+
+def _in_toml(**values: object) -> dict[str, str]:
+    return {name: msgspec.json.encode(value).decode() for name, value in values.items()}
+
+
+async def _time(
+    engine: _Engine, url: str, peer: str | None, profile: str, report: Callable[[str], None]
+) -> tuple[dict[str, Fit], str]:
+    """Returns the engine's timings, and its profile in TOML. `url` has the settings that `engine.url` lacks."""
+    key = os.environ.get(KEY_VARIABLE)
+    if not (settings := await describe(url, peer, key, _MAX_CONTEXT_TOKENS, None, None)):
         raise InputError(
-            f"--engine {first.url} does not report the size of its KV cache in /metrics, as vLLM does"
+            f"--engine {engine.url} does not report the size of its KV cache in /metrics, as vLLM does"
         )
     fits = fit_phases(
         await measure(
-            urls[0],
+            url,
             key,
-            first.model,
+            engine.model,
             _MAX_CONTEXT_TOKENS,
             _MAX_BATCH,
             lambda line: report(f"  {line}"),
             within_s=_TIMING_S,
         )
     )
-    values = {
-        "model": first.model,
-        "adapters": first.adapters,
-        "tokenizer": str(first.tokenizer),
-        "stores": stores,
-    }
-    facts = values | {"pods": len(urls), "engines": urls, "hands_off": hands_off} | _objectives_for(fits)
-    in_toml = {name: msgspec.json.encode(value).decode() for name, value in facts.items()}
-    return _FLEET.format(**in_toml) + as_toml("default", fits, settings) + "\n"
+    return fits, as_toml(profile, fits, settings)
 
 
 def _without_v1(url: str) -> str:
@@ -350,14 +373,15 @@ async def _examine(url: str, tokenizer: Path | None) -> _Engine:
 
 
 def _check_alike(engines: list[_Engine]) -> None:
-    first = engines[0]
     if len({engine.url for engine in engines}) < len(engines):
         raise InputError("--engine names one server twice")
-    for engine in engines[1:]:
+    first_of: dict[str, _Engine] = {}
+    for engine in engines:
+        first = first_of.setdefault(engine.model, engine)
         ours, theirs = ([each.model, *sorted(each.adapters)] for each in (first, engine))
         if ours != theirs:
             served = f"{first.url} serves {', '.join(ours)}, and {engine.url} {', '.join(theirs)}"
-            raise InputError(f"a fleet has one base model and one set of adapters, but {served}")
+            raise InputError(f"the engines of one model need the same adapters, but {served}")
 
 
 def _find_tokenizer(source: str) -> Path:

@@ -16,6 +16,7 @@ from lanternfall.cli.options import (
     ClusterSecret,
     Fleet,
     Json,
+    Models,
     RunningState,
     Store,
     TlsDirectory,
@@ -288,6 +289,8 @@ def reference(
     prompt: Annotated[str | None, Option(help="Print the reply to this text.")] = None,
     chat: Annotated[bool, Option("--chat", help="Take the prompt as a user's chat message.")] = False,
     max_tokens: Annotated[int, Option(min=1, max=128_000, help="The reply's token limit.")] = 16,
+    models: Models = None,
+    model: Annotated[str, Option(help="Which of the fleet's models. By default, the first.")] = "",
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Never stop before the limit.")] = False,
     fleet: Fleet = "laptop",
 ) -> None:
@@ -297,22 +300,24 @@ def reference(
     from lanternfall.api.dialects.openai import ChatMessage
     from lanternfall.api.prompt.template import template_for
     from lanternfall.api.prompt.tokenizer import load_tokenizer
-    from lanternfall.config.loader import load_fleet
+    from lanternfall.config.loader import load_fleet, with_models
     from lanternfall.protocol.reference import reply
 
     if alphabet == bool(prompt):
         raise InputError("give either --alphabet or a --prompt")
-    chosen = load_fleet(fleet)
-    tokenizer = load_tokenizer(chosen.tokenizer)
+    chosen = with_models(load_fleet(fleet), models)
+    if not (spec := chosen.model_named.get(model or chosen.default_model.name)):
+        raise InputError(f"--model must be one of {', '.join(chosen.model_named)}, not {model}")
+    tokenizer = load_tokenizer(spec.tokenizer)
     if not prompt:
         print(json.dumps(tokenizer.alphabet.tolist()))
         return
     if chat:
-        template = template_for(chosen, tokenizer.encoder)
+        template = template_for(chosen.for_model(spec), tokenizer.encoder)
         packed = template.encode_chat([ChatMessage("user", prompt)], True, False, time.time())
     else:
         packed = tokenizer.encoder.encode(prompt, add_special_tokens=True)
     ids = np.frombuffer(packed, np.uint32)
-    tokens, finish_reason = reply(ids, tokenizer.alphabet, max_tokens, ignore_eos=ignore_eos)
+    tokens, finish_reason = reply(ids, tokenizer.alphabet, max_tokens, ignore_eos=ignore_eos, salt=spec.salt)
     answer = {"text": tokenizer.decode(tokens), "token_ids": tokens, "finish_reason": finish_reason}
     print(json.dumps(answer | {"prompt_token_ids": ids.tolist()}))

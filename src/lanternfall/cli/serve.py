@@ -142,7 +142,7 @@ def up(
         print(f"  Keys and every node's address are in {state / 'cluster.json'}. Ctrl-C stops.", flush=True)
         if engine:
             print(
-                f"  The model is {chosen.model}. To start again without timing it: --fleet {fleet}",
+                f"  It serves {', '.join(chosen.model_named)}. To start again without timing it: --fleet {fleet}",
                 flush=True,
             )
 
@@ -352,6 +352,7 @@ def publish(
     secret_file: ClusterSecret = None,
     tls: TlsDirectory = None,
     scale: Annotated[float, Option(help="The --scale that `up` was given.")] = 1.0,
+    models: Models = None,
     # Gain: a dry run; not measured. Why off: it publishes nothing. Turn on: before changing a running fleet. No
     # journal entry covers it; see docs/operations.md.
     check: Annotated[bool, Option("--check", help="Only say what would happen.")] = False,
@@ -362,14 +363,15 @@ def publish(
         bool, Option("--force", help="Assume that the nodes the store lists have all stopped.")
     ] = False,
 ) -> None:
-    """Write a fleet to the store. Running nodes apply its tenants, keys, limits and SLOs at once."""
+    """Write a fleet to the store. Running nodes apply its models, tenants, keys, limits and SLOs at once."""
     from msgspec.structs import replace
 
     from lanternfall.cluster.settings import publish as publishing
-    from lanternfall.config.loader import is_built_in, load_fleet
+    from lanternfall.config.loader import is_built_in, load_fleet, with_models
     from lanternfall.dashboard.text import in_runs
 
-    chosen, access = load_fleet(fleet, scale), find_cluster(state, store, secret_file, tls)
+    chosen = with_models(load_fleet(fleet, scale), models)
+    access = find_cluster(state, store, secret_file, tls)
     is_under_up = isinstance(access, Path)
     if isinstance(access, Path):
         access = store_of(access, secret_file)

@@ -1,16 +1,32 @@
-"""Builds a pod around a real engine, and says whether any pod can serve."""
+"""Builds a pod around a real engine, chooses any pod's model, and says whether a pod can serve."""
 
 import asyncio
+from collections.abc import Callable
+from contextlib import aclosing, suppress
+from dataclasses import replace
 from functools import partial
+from operator import attrgetter
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
+from lanternfall.cluster.local.layout import Setup
+from lanternfall.cluster.settings.copies import newest_copy_in
+from lanternfall.config.catalog import founder_of
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.settings import Settings
 from lanternfall.engine.remote.engine import RemoteEngine
+from lanternfall.engine.remote.errors import EngineError, Refused
 from lanternfall.engine.remote.identity_records import IdentityRecords
 from lanternfall.engine.vllm.backend import VllmBackend
+from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.process import read_if_present, write_if_room
+
+_ASK_ENGINE_S = 3.0
+_CHECK_MODEL_S = 1.0
 
 
 class _DiskCopy:
@@ -24,14 +40,74 @@ class _DiskCopy:
         await asyncio.to_thread(write_if_room, self._path, content)
 
 
-def vllm_pod(
-    io: NodeIO, config: ClusterConfig, url: str, disk: Path | None = None, launched_ms: int = 0
-) -> Pod:
-    """Returns a pod for the vLLM server at that URL. `launched_ms` is as in `IdentityRecords`."""
-    spec = config.fleet.model_named.get(config.pod_model) or config.fleet.default_model
-    copy = _DiskCopy(disk / "identities.json") if disk else None
-    records = IdentityRecords(spec, io.store, copy, launched_ms)
-    return Pod(io, config, partial(RemoteEngine, VllmBackend, url, records))
+class VllmPod(Pod):
+    """A pod for one vLLM server. It runs one model for as long as it lives, and refuses an engine of another."""
+
+    engine: RemoteEngine
+
+    def __init__(
+        self, io: NodeIO, config: ClusterConfig, url: str, disk: Path | None = None, launched_ms: int = 0
+    ) -> None:
+        """`launched_ms` is as in `IdentityRecords`."""
+        spec = config.fleet.model_named.get(config.pod_model) or config.fleet.default_model
+        self.engines_model = spec.name  # The fleet's name for what the engine last said that it serves.
+        copy = _DiskCopy(disk / "identities.json") if disk else None
+        records = IdentityRecords(spec, io.store, copy, launched_ms)
+        super().__init__(
+            io, config, partial(RemoteEngine, VllmBackend, url, records, self._check_served_name)
+        )
+
+    def _check_served_name(self, served_name: str) -> None:
+        self.engines_model = model_of_engine(self.config, served_name)
+        if self.engines_model != self.model.name:
+            raise Refused(
+                f"it serves {served_name}, and not {self.model.name}. Its --served-model-name must be one of "
+                "the fleet's `models`"
+            )
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        super().reconfigure(fleet)
+        self.engine.add_adapters(fleet.model_named.get(self.model.name, self.model).adapters)
+
+
+def model_of_engine(config: ClusterConfig, served_name: str) -> str:
+    """Returns the fleet's name for the model that an engine serves under that name. Empty if it has none.
+
+    An engine may have a name of its own only where no other model could be meant.
+    """
+    fleet = config.fleet
+    if served_name in fleet.model_named or served_name in fleet.model_digests:
+        return served_name
+    return config.pod_model or founder_of(fleet)
+
+
+async def starting_config(setup: Setup, engine_url: str) -> ClusterConfig:
+    """Returns a pod's config, with the models that were last published and with its engine's model."""
+    config = setup.config
+    if setup.layout.nodes:  # Under `up`, the layout has the fleet file, which publications do not change.
+        known = [newest_copy_in(setup.state / "settings", setup.secret)]
+        known += [msgspec.msgpack.decode(setup.published, type=Settings)] if setup.published else []
+        newest = max(filter(None, known), key=attrgetter("serial"), default=None)
+        if newest and newest.catalog and newest.serial >= setup.settings_serial:
+            config = replace(config, fleet=newest.catalog.over(config.fleet))
+    if engine_url and list(config.fleet.model_named) != [founder_of(config.fleet)]:
+        with suppress(EngineError, TimeoutError):
+            async with asyncio.timeout(_ASK_ENGINE_S), aclosing(VllmClient(engine_url)) as client:
+                await client.check()
+                config = replace(config, pod_model=model_of_engine(config, client.model))
+    return config
+
+
+async def restart_for_another_model(
+    pod: Pod, is_saved: Callable[[], bool], stop: Callable[[str], None]
+) -> None:
+    """Stops a pod that should run another of the fleet's models, once its disk has the settings that list it."""
+    while True:
+        await asyncio.sleep(_CHECK_MODEL_S)
+        wanted = pod.engines_model if isinstance(pod, VllmPod) else pod.config.pod_model
+        if wanted != pod.model.name and wanted in pod.config.fleet.model_named and is_saved():
+            stop(f"this pod is to run {wanted}; a restart takes that up")
+            return
 
 
 def pod_health(pod: Pod) -> dict[str, Any]:

@@ -24,7 +24,7 @@ from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.local.supervisor import HURRY, Supervisor, SupervisorPipe
 from lanternfall.cluster.manifest import BootstrapConfig, keep_published
-from lanternfall.cluster.pods import pod_health, vllm_pod
+from lanternfall.cluster.pods import VllmPod, pod_health, restart_for_another_model, starting_config
 from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
 from lanternfall.cluster.store.server import store_site
 from lanternfall.cluster.store.start import become_store
@@ -118,15 +118,16 @@ def check_up_can_run(fleet: Fleet) -> None:
         require_emulation("unless the fleet has `controllers = 0`, `up` emulates a cloud, which")
 
 
-def build_pod(
+async def build_pod(
     setup: Setup, io: NodeIO, admin: AdminServer, pipe: SupervisorPipe
 ) -> tuple[Node, list[BackgroundJob], Reconfigure | None]:
     """The core, the tasks that must run beside it, and how its own API takes up new tenants, if it has one."""
-    config = setup.config
+    url = setup.engine_url or engine_urls(setup.config.fleet).get(io.me.name, "")
+    config = await starting_config(setup, url)
     node: Node
     reconfigure_frontend = None
-    if url := engine_urls(config.fleet).get(io.me.name):
-        node = vllm_pod(io, config, url, setup.directory("disks", io.me.name), setup.launched_ms)
+    if url:
+        node = VllmPod(io, config, url, setup.directory("disks", io.me.name), setup.launched_ms)
     elif config.fleet.pod_doors:
         node, reconfigure_frontend = require_emulation("a fleet with `pod_doors`").build_pod(setup, io, admin)
     else:
@@ -307,7 +308,7 @@ async def _run_behind_admin_server(
         else:
             node = Node(runtime.io, setup.config)
     elif me.role in POD_ROLES:
-        node, jobs, reconfigure_frontend = build_pod(setup, runtime.io, server, pipe)
+        node, jobs, reconfigure_frontend = await build_pod(setup, runtime.io, server, pipe)
     else:
         node = setup.cores.for_role(me.role)(runtime.io, setup.config)
     REGISTRY.register(CoreMetrics(node))
@@ -316,6 +317,8 @@ async def _run_behind_admin_server(
         server.offer("snapshot", node.snapshot)
         server.offer("listing", node.listing)
     settings = _follow_settings(setup, runtime, node, reconfigure_frontend, stopping)
+    if isinstance(node, Pod):
+        jobs.append(restart_for_another_model(node, lambda: settings.status().is_saved, stopping.give_up))
     _offer_operations(server, settings, stopping)
     await settings.load_copy()
     async with (

@@ -1,29 +1,117 @@
-"""The part of a fleet that says which models it serves, and that a running cluster takes up with no restart."""
+"""The part of a fleet that says which models it serves, and that a running cluster takes up with no restart.
 
+Nodes hear of a change at different times, and one that is cut off may not hear for hours. That is safe because a
+name keeps its meaning: while nodes run, other weights, files or limits can be published only under another name.
+"""
+
+from hashlib import blake2s
+
+import msgspec
 from msgspec import Struct
+from msgspec.structs import asdict, replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.models import DEFAULT_PROFILE, Aliases, Model
+from lanternfall.config.models import (
+    DEFAULT_MODEL,
+    DEFAULT_PROFILE,
+    TOP_LEVEL_KEYS,
+    Aliases,
+    Lineage,
+    Model,
+    ModelSpec,
+)
 
 
 class Catalog(Struct, frozen=True, kw_only=True):
-    """This is stored with the live settings, and must open in every later release."""
+    """Some fields of a `Fleet`. This is stored with the live settings, and must open in every later release."""
 
     models: tuple[Model, ...]
     aliases: Aliases
     profiles: dict[str, Profile]  # Those that only models name.
+    first_model: str
+    model_digests: dict[str, str]
+    lineage: Lineage | None
+
+    def over(self, fleet: Fleet) -> Fleet:
+        return replace(fleet, **asdict(self) | {"profiles": regions_profiles(fleet) | self.profiles})
 
 
 def catalog_of(fleet: Fleet) -> Catalog:
-    own = {model.profile_name for model in fleet.served_models} - _regions_profiles(fleet).keys()
+    own = {model.profile_name for model in fleet.served_models} - regions_profiles(fleet).keys()
     return Catalog(
         models=fleet.served_models,
         aliases=fleet.aliases,
         profiles={name: fleet.profiles[name] for name in sorted(own)},
+        first_model=fleet.first_model or fleet.default_model.name,
+        model_digests=fleet.model_digests,
+        lineage=fleet.lineage,
     )
 
 
-def _regions_profiles(fleet: Fleet) -> dict[str, Profile]:
+def without_catalog(fleet: Fleet) -> Fleet:
+    """Returns the same for any two fleets that differ only in their models and aliases."""
+    plain = Model(name=DEFAULT_MODEL)
+    empty = Catalog(models=(), aliases={}, profiles={}, first_model="", model_digests={}, lineage=None)
+    return replace(
+        empty.over(fleet), model=plain.name, **{key: getattr(plain, key) for key in TOP_LEVEL_KEYS}
+    )
+
+
+def regions_profiles(fleet: Fleet) -> dict[str, Profile]:
     names = {name for region in fleet.regions for name in (region.prefill_profile, region.decode_profile)}
-    return {name: fleet.profiles[name] for name in sorted({DEFAULT_PROFILE, *names})}
+    return {name: profile for name, profile in fleet.profiles.items() if name in {DEFAULT_PROFILE, *names}}
+
+
+def meaning_digest(model: ModelSpec, text_digest: str) -> str:
+    """Covers all that decides a model's tokens, text and KV cache."""
+    cache_shape = model.profile.kv_bytes_per_token, model.profile.layers
+    return _digest(
+        model.declaration, model.engines_parse_reasoning, model.max_context_tokens, cache_shape, text_digest
+    )
+
+
+def founded(fleet: Fleet, model_digest: str, model_digests: dict[str, str]) -> Fleet:
+    """Returns the fleet as the first of a lineage."""
+    lineage = Lineage(
+        model_digest=model_digest,
+        frame_digest=_digest(fleet.stores, fleet.cache_shrink, fleet.has_real_engines),
+        founder=founder_of(fleet),
+    )
+    return replace(fleet, lineage=lineage, model_digests=model_digests)
+
+
+def founder_of(fleet: Fleet) -> str:
+    if fleet.lineage:
+        return fleet.lineage.founder
+    return fleet.default_model.name if len(fleet.model_named) == 1 else ""
+
+
+def succeeding(old: Fleet, new: Fleet, *, is_running: bool) -> Fleet:
+    """Returns the new fleet, in the old one's lineage if that one's nodes can take it up.
+
+    A cluster that has stopped and keeps none of its models begins anew, so a node that missed the change stops.
+    """
+    new = replace(new, first_model=catalog_of(old).first_model)
+    is_related = is_running or not old.model_named.keys().isdisjoint(new.model_named)
+    has_same_frame = old.lineage and new.lineage and old.lineage.frame_digest == new.lineage.frame_digest
+    if is_related and has_same_frame and not redefined_models(old, new):
+        return replace(new, lineage=old.lineage, model_digests=old.model_digests | new.model_digests)
+    return new
+
+
+def redefined_models(old: Fleet, new: Fleet) -> list[str]:
+    """Returns the names that mean another model in the new fleet. For a simulated one, the salt counts too."""
+
+    def is_redefined(model: ModelSpec) -> bool:
+        has_other_salt = (
+            old.model_named.get(model.name, model).salt != model.salt and not new.has_real_engines
+        )
+        return has_other_salt or old.model_digests[model.name] != new.model_digests[model.name]
+
+    known = old.model_digests.keys() & new.model_digests.keys()
+    return [name for name, model in new.model_named.items() if name in known and is_redefined(model)]
+
+
+def _digest(*facts: object) -> str:
+    return blake2s(msgspec.json.encode(facts), digest_size=8).hexdigest()

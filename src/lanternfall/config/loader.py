@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from lanternfall.config.catalog import regions_profiles
 from lanternfall.config.engines import device_in, endpoints_in, step_tokens_in, weights_are_fixed
 from lanternfall.config.errors import InputError
 from lanternfall.config.files import read_settings_file
@@ -54,6 +55,7 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
         names = ", ".join(sorted([*BUILT_IN, *DERIVED]))
         raise InputError(f"fleet {name_or_path}: No such file or directory; the built-in fleets are {names}")
     fleet = _with_top_level_model(read_settings_file(path, Fleet, f"fleet {name_or_path}"))
+    fleet = replace(fleet, model_digests={}, lineage=None)  # The file may be a copy of a published fleet.
     if problem := next(problems(fleet), None):
         raise InputError(f"fleet {name_or_path}: {problem}")
     return checked(fleet.scaled(scale), f"fleet {name_or_path}")
@@ -170,9 +172,7 @@ def _model_problems(fleet: Fleet) -> Iterator[str]:
             yield f"`models[{index}].profile` runs on the same pods, so it needs the default `engine` and `lanes`"
     names = [name for model in models for name in (model.name, *set(model.adapters))]
     yield from _repeats("models", names)
-    own = {model.profile_name for model in models} - {DEFAULT_PROFILE}
-    own -= {name for region in fleet.regions for name in (region.prefill_profile, region.decode_profile)}
-    shared = [profile for name, profile in fleet.profiles.items() if name not in own]
+    shared = (regions_profiles(fleet) if fleet.models else fleet.profiles).values()
     if len({(profile.kv_bytes_per_token, profile.layers) for profile in shared}) > 1:
         yield "`profiles` that serve one model must agree on `kv_bytes_per_token` and `layers`"
     for alias, weights in fleet.aliases.items():

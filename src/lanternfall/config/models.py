@@ -87,5 +87,13 @@ class ModelSpec(Model, frozen=True, kw_only=True):
         return self.max_context_tokens or (DEFAULT_CONTEXT_TOKENS if is_simulated else MAX_CONTEXT_TOKENS)
 
 
+class Lineage(Struct, frozen=True, kw_only=True):
+    """What a running cluster keeps through every change of its models. Nodes of two lineages never speak."""
+
+    model_digest: str  # Of the fleet that it began with.
+    frame_digest: str  # Of the keys that no change of models may touch.
+    founder: str  # The model that it began with, if that was its only one.
+
+
 def salt_of(name: str, first_model: str) -> int:
     return 0 if name == first_model else int.from_bytes(sha256(name.encode()).digest()[:8], "little")

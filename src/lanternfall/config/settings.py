@@ -7,23 +7,14 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lanternfall.config.catalog import Catalog, catalog_of, redefined_models, without_catalog
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.objectives import Objectives
 from lanternfall.config.tenants import Tenant
 
-LIVE_KEYS = ("tenants", "objectives")
-_FIXED_KEYS = (
-    "model",
-    "revision",
-    "config_sha256",
-    "weights_sha256",
-    "tokenizer",
-    "chat_template",
-    "stores",
-    "cache_shrink",
-    "adapters",
-    "engines_parse_reasoning",
-)
+LIVE_KEYS = ("tenants", "objectives", "models", "aliases")
+_MEANING = "its revision, window or KV cache, or the content of `tokenizer` or `chat_template`"
+_FIXED_KEYS = ("stores", "cache_shrink")
 
 
 class FileVersion(Struct, frozen=True):
@@ -32,11 +23,11 @@ class FileVersion(Struct, frozen=True):
 
 
 class Settings(Struct, frozen=True):
-    """The *live settings*, tenants and SLOs, which a running cluster takes up with no restart.
+    """The *live settings*, tenants, SLOs and models, which a running cluster takes up with no restart.
 
-    They only steer decisions, so nodes that briefly disagree about them still give right answers. Most other keys
-    of a fleet file size something at a node's start, such as its quota on a link. A few (`_FIXED_KEYS`) decide
-    what a token or a stored record means, and nodes that disagree about those must never run together.
+    Nodes that briefly disagree about them still give right answers. Most other keys of a fleet file size something
+    at a node's start, such as its quota on a link. A few (see `incompatibilities`) decide what a token or a stored
+    record means, and nodes that disagree about those must never run together.
     """
 
     serial: int  # Rises with each publication, so an old copy or a lagging replica never undoes a newer one.
@@ -48,8 +39,10 @@ class Settings(Struct, frozen=True):
     revoked_sha256: frozenset[str] = frozenset()  # Under `up`, whose fleet file may list them still.
     # Random ids of the latest publications that it is known to follow, and last its own. 0.2.0 kept none.
     history: tuple[int, ...] = ()
+    catalog: Catalog | None = None  # Earlier releases published none, and the fleet's own model then stands.
 
     def over(self, fleet: Fleet) -> Fleet:
+        fleet = self.catalog.over(fleet) if self.catalog else fleet
         return replace(fleet, tenants=self.tenants, objectives=self.objectives)
 
 
@@ -70,14 +63,16 @@ def digest(fleet: Fleet | dict[str, object]) -> str:
 
 def startup_digest(fleet: Fleet) -> str:
     """Covers all that a node reads only as it starts."""
-    return digest(replace(fleet, tenants=(), objectives=Objectives()))
+    return digest(replace(without_catalog(fleet), tenants=(), objectives=Objectives()))
 
 
 def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:
     """Covers what a token or a block of KV cache means, and which shard of the request log has a page.
 
-    A fleet that 0.2.0 published has no `text_digest`.
+    A fleet that 0.2.0 published has no `text_digest`. One whose models changed while it ran keeps its first digest.
     """
+    if fleet.lineage:
+        return fleet.lineage.model_digest
     profile = fleet.default_profile
     model = fleet.model, fleet.adapters, fleet.engines_parse_reasoning, fleet.has_real_engines
     declared = fleet.top_level_model.declaration
@@ -96,14 +91,16 @@ def models_agree(one: str, other: str) -> bool:
 
 
 def changed_keys(old: Fleet, new: Fleet) -> list[str]:
-    return [key for key in Fleet.__struct_fields__ if getattr(old, key) != getattr(new, key)]
+    models = [(each.models, each.profiles) for each in map(catalog_of, (old, new))]
+    changes = ["models"] * (models[0] != models[1]) + ["aliases"] * (old.aliases != new.aliases)
+    old, new = without_catalog(old), without_catalog(new)
+    return [key for key in Fleet.__struct_fields__ if getattr(old, key) != getattr(new, key)] + changes
 
 
 def incompatibilities(old: Fleet, new: Fleet) -> Iterator[str]:
     """Why a node of the new fleet could not run beside one of the old."""
     yield from (f"`{key}`" for key in changed_keys(old, new) if key in _FIXED_KEYS)
-    for key in ("kv_bytes_per_token", "layers"):
-        if getattr(old.default_profile, key) != getattr(new.default_profile, key):
-            yield f"`profiles.default.{key}`"
+    for name in redefined_models(old, new):
+        yield f"the model {name} ({_MEANING})"
     if old.has_real_engines != new.has_real_engines:
         yield "whether its engines are real"

@@ -1,6 +1,7 @@
 """Real schedulers, HTTP servers and pods in one process, in front of servers that behave as vLLM does."""
 
 import asyncio
+import dataclasses
 from collections.abc import AsyncIterator
 from random import Random
 from typing import Any
@@ -11,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.server import ApiServer
-from lanternfall.cluster.pods import vllm_pod
+from lanternfall.cluster.pods import VllmPod, model_of_engine
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.objectives import Objectives
 from lanternfall.engine.remote import health, leases
@@ -102,8 +103,10 @@ class Rig:
                 self.sites.append(Site(node, api_server, url, self._http, records))
             else:
                 (disk := self._folder / name).mkdir(exist_ok=True)
+                served_name = self.engines[len(self.pods)].served_name
+                pods_config = dataclasses.replace(config, pod_model=model_of_engine(config, served_name))
                 self.pods.append(
-                    node := vllm_pod(io, config, engine_urls(fleet)[name], disk, self.launched_ms)
+                    node := VllmPod(io, pods_config, engine_urls(fleet)[name], disk, self.launched_ms)
                 )
             self.nodes[name] = node
         for node in self.nodes.values():

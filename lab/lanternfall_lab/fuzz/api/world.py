@@ -18,7 +18,7 @@ from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.api.server import ApiServer
-from lanternfall.cluster.pods import vllm_pod
+from lanternfall.cluster.pods import VllmPod
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Region
 from lanternfall.config.tenants import Tenant
@@ -158,7 +158,7 @@ class World:
             host.wall_error_s = self.wall_errors_s.get(host.me.name, 0.0)
         self._hosts.append(host)
         url = engine_urls(self.fleet).get(host.me.name)
-        build = cast(Build, partial(vllm_pod, url=url) if url else Cores().for_role(role))
+        build = cast(Build, partial(VllmPod, url=url) if url else Cores().for_role(role))
         node: Node = host.enter(build, io, config)
         records = self.records[host.me.name] = host.enter(self._records_of, host, node)
         jobs: list[Callable[[], Any]] = [records.run]

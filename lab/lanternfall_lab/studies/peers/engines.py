@@ -48,6 +48,7 @@ def vllm_servers(
             pids[f"http://{HOST}:{port}"] = stack.enter_context(
                 running([*pinning, *command, *flags, f"--port={port}"], log, env | settings)
             )
-        for url in pids:
-            await_reply(url, "none", MODEL_NAME, log)
+        for url, flags in zip(pids, flags_of_each, strict=True):
+            names = [flag for flag in (*command, *flags) if flag.startswith("--served-model-name=")]
+            await_reply(url, "none", names[-1].partition("=")[2], log)
         yield pids

@@ -280,6 +280,7 @@ class Setup:
     settings_serial: int = 0  # As in `BootstrapConfig`.
     published: bytes = b""  # The settings of that serial, for the nodes that `up` runs.
     text_digest: str = ""
+    engine_url: str = ""  # For a pod whose engine the fleet file does not list.
     is_founding: bool = False  # As in `ClusterConfig`.
     min_incarnation: int = 0  # As in `Site`.
     launched_ms: int = 0  # When `up` started, in Unix time, if it runs the whole fleet on this machine.

@@ -56,7 +56,6 @@ from lanternfall.cluster.manifest import (
     fetch,
     next_incarnation,
 )
-from lanternfall.cluster.pods import vllm_pod
 from lanternfall.cluster.roles import check_up_can_run, find_emulation, run_core, run_node
 from lanternfall.cluster.settings.fleet_file import FleetFile, publish_when_possible
 from lanternfall.cluster.store import seed
@@ -554,8 +553,6 @@ def node(
         raise InputError(
             "a fleet with `rents_engines` needs --commands; --kubernetes cannot start real engines yet"
         )
-    if engine:
-        cores = dataclasses.replace(cores, pod=partial(vllm_pod, url=engine, disk=state / "disks" / name))
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
     port = port or free.take(last_port(state / "disks" / name, name))
     spec = Spec(name, role, region, machine, port, http_port or free.take())
@@ -565,6 +562,7 @@ def node(
         setup,
         settings_serial=bootstrap.serial,
         text_digest=own_text_digest,
+        engine_url=engine or "",
         min_incarnation=incarnation.result(),
     )
     _warn_of_missing_native_modules()

@@ -14,7 +14,9 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
+from lanternfall.api.models import model_digests
 from lanternfall.cluster.local.layout import Setup
 from lanternfall.cluster.manifest import (
     BOOTSTRAP_KEY,
@@ -32,6 +34,7 @@ from lanternfall.cluster.settings.order import (
     with_common_keys,
 )
 from lanternfall.cluster.settings.publish import MAX_PUBLISHED_BYTES
+from lanternfall.config.catalog import catalog_of, founded, redefined_models
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import (
     FileVersion,
@@ -74,6 +77,7 @@ class FleetFile:
     def __init__(self, setup: Setup, file: FileVersion) -> None:
         self._setup = setup
         self._fleet = setup.layout.fleet
+        self._model_digests = model_digests(self._fleet)
         self._basis = setup.layout.settings_basis
         self._replaces_up_to = note_start(setup.state, self._basis, file)
         self._saved = newest_copy_in(setup.state / "settings", setup.secret)
@@ -113,8 +117,18 @@ class FleetFile:
 
     def _stays(self, last: Settings) -> bool:
         is_of_this_file = last.basis == self._basis and last.serial > self._replaces_up_to
-        is_same_model = models_agree(last.model_digest, self._setup.config.model_digest)
-        return is_same_model and (is_of_this_file or self._setup.machine > 0)
+        return self._has_same_models(last) and (is_of_this_file or self._setup.machine > 0)
+
+    def _has_same_models(self, last: Settings) -> bool:
+        """Whether the publication is of this file's lineage, and means the same by each of the file's models."""
+        is_redefined = redefined_models(last.over(self._fleet), self._founded(last))
+        return models_agree(last.model_digest, self._setup.config.model_digest) and not is_redefined
+
+    def _founded(self, last: Settings, earlier_file: Fleet | None = None) -> Fleet:
+        """Returns the file as the first of a lineage. The salt 0 stays with the model that had it."""
+        first_model = (last.catalog or catalog_of(earlier_file or self._fleet)).first_model
+        fleet = replace(self._fleet, first_model=first_model)
+        return founded(fleet, self._setup.config.model_digest, self._model_digests)
 
     def _successor(self, last: Settings, earlier_files: dict[str, Fleet], serial: int) -> Settings:
         secret, revoked = self._setup.secret, last.revoked_sha256
@@ -123,12 +137,16 @@ class FleetFile:
             revoked |= keys_of(its_file, secret) - keys_of(last.over(its_file), secret)
         is_kept = its_file == self._fleet and last.serial > self._replaces_up_to
         fleet = last.over(self._fleet) if is_kept else revoking(self._fleet, revoked, secret)
+        catalog = catalog_of(self._founded(last, next(iter(earlier_files.values()), None)))
+        if is_kept and last.catalog and self._has_same_models(last):
+            catalog = last.catalog
         return Settings(
             serial=serial,
             basis=self._basis,
             tenants=fleet.tenants,
             objectives=fleet.objectives,
             model_digest=self._setup.config.model_digest,
+            catalog=catalog,
             revoked_sha256=revoked,
             history=followed_by(secrets.randbits(32), last.history),
         )

@@ -1,4 +1,4 @@
-"""Keeps a node on the newest published tenants and objectives."""
+"""Keeps a node on the newest published tenants, objectives and models."""
 
 import asyncio
 import logging
@@ -25,6 +25,7 @@ from lanternfall.cluster.settings.order import (
     with_common_keys,
     without_cluster_key,
 )
+from lanternfall.config.catalog import redefined_models
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import problems
@@ -50,7 +51,7 @@ Reconfigure = Callable[[Fleet], Awaitable[None]]
 
 
 class SettingsFollower:
-    """Keeps one node's tenants and objectives as they were last published.
+    """Keeps one node's tenants, objectives and models as they were last published.
 
     The node asks any store replica whether there is anything newer, which costs the store almost nothing. A
     scheduler, and any node that the store does not answer, also asks a few peers. It checks what it finds against
@@ -287,7 +288,8 @@ class SettingsFollower:
 
     async def _apply(self, settings: Settings) -> None:
         setup = self._setup
-        if not models_agree(settings.model_digest, setup.config.model_digest):
+        is_redefined = redefined_models(self._core.config.fleet, settings.over(setup.layout.fleet))
+        if is_redefined or not models_agree(settings.model_digest, setup.config.model_digest):
             self._on_other_model()
             raise InputError("they are for another model, tokenizer or chat template")
         if problem := next(problems(settings.over(setup.layout.fleet)), None):

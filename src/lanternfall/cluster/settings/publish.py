@@ -15,6 +15,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lanternfall.api.models import model_digests
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.local.layout import Layout
@@ -34,6 +35,7 @@ from lanternfall.cluster.settings.order import (
     revoking,
 )
 from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
+from lanternfall.config.catalog import catalog_of, founded, meaning_digest, redefined_models, succeeding
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import STORE_COUNTS, Fleet
 from lanternfall.config.quotas import can_be_mixed
@@ -43,6 +45,7 @@ from lanternfall.config.settings import (
     SettingsStatus,
     changed_keys,
     incompatibilities,
+    model_digest,
     models_agree,
     startup_digest,
 )
@@ -90,8 +93,10 @@ class _Publisher:
         self._check = check
         self._is_under_up = is_under_up
         alphabet = load_tokenizer(fleet.tokenizer).alphabet.tobytes()
-        self._wanted = BootstrapConfig(Layout(fleet, (), (), (), {}), alphabet, 0, text_digest(fleet))
-        _require_room_for(self._wanted)
+        text = text_digest(fleet)
+        fleet = founded(fleet, model_digest(fleet, alphabet, text), model_digests(fleet))
+        self._as_first = BootstrapConfig(Layout(fleet, (), (), (), {}), alphabet, 0, text)
+        _require_room_for(self._as_first)
         self.has_written = False
         self._obstacle = access.complaint("no store there answers to this secret")
 
@@ -123,7 +128,7 @@ class _Publisher:
         stored_bootstrap, stored_settings = await table.get(BOOTSTRAP_KEY), await table.get(SETTINGS_KEY)
         records = await _read_all_members(Table(table.connection, MEMBERS_TABLE), self._access)
         members = _running(records)
-        before = _published(stored_bootstrap.value, self._force) or self._wanted
+        before = _published(stored_bootstrap.value, self._force) or self._as_first
         if self._is_under_up and not before.layout.nodes:
             self._obstacle = InputError("the store has lost its fleet, and `up` has not yet put it back")
             return None
@@ -136,14 +141,14 @@ class _Publisher:
             return None
         if not before.layout.nodes:
             await _require_store_of(self._fleet.stores, table, _stores_in(stored_bootstrap.value))
-        publication = self._checked(before, stored_settings.value, records)
+        wanted, publication = self._checked(before, stored_settings.value, records)
         if self._check:
             return publication
         statuses = await statuses_of(members, self._access)
-        settings = await self._successor(before, stored_settings.value, statuses, table)
+        settings = await self._successor(before, wanted, stored_settings.value, statuses, table)
         publication.serial = settings.serial
         if not before.layout.nodes:
-            bootstrap = replace(self._wanted, serial=settings.serial)
+            bootstrap = replace(wanted, serial=settings.serial)
             if not await self._put(table, BOOTSTRAP_KEY, bootstrap, stored_bootstrap.revision):
                 return None
         is_written = await self._put(table, SETTINGS_KEY, settings, stored_settings.revision)
@@ -165,13 +170,13 @@ class _Publisher:
                 in_force = await client.call(best_informed.url, "published", None, bytes)
             except Unreachable:
                 return None
-            publication = self._checked(before, in_force, records)
+            wanted, publication = self._checked(before, in_force, records)
             if not set(publication.changed_keys) <= set(LIVE_KEYS):
                 return None
             publication.is_stored = False
             if self._check:
                 return publication
-            settings = await self._successor(before, in_force, statuses, table)
+            settings = await self._successor(before, wanted, in_force, statuses, table)
             publication.serial = settings.serial
             self.has_written = True
             content = msgspec.msgpack.encode(settings)
@@ -182,31 +187,41 @@ class _Publisher:
 
     def _checked(
         self, before: BootstrapConfig, in_force: bytes, records: Sequence[MemberRecord]
-    ) -> Publication:
-        """Says what would change, or raises `InputError` if the running nodes could not take that up."""
-        fleet, members, is_under_up = self._fleet, _running(records), bool(before.layout.nodes)
+    ) -> tuple[BootstrapConfig, Publication]:
+        """Returns what to publish and what would change. Raises `InputError` if the nodes could not take it up."""
+        members, is_under_up = _running(records), bool(before.layout.nodes)
         old_fleet = _settings_in(in_force, before, self._access.secret).over(before.layout.fleet)
+        if before.text_digest and not old_fleet.lineage:  # An earlier release published it.
+            meaning = meaning_digest(old_fleet.default_model, before.text_digest)
+            old_fleet = founded(old_fleet, before.model_digest, {old_fleet.default_model.name: meaning})
+        is_running = is_under_up or (bool(members) and not self._force)
+        fleet = succeeding(old_fleet, self._as_first.layout.fleet, is_running=is_running)
+        wanted = replace(self._as_first, layout=replace(self._as_first.layout, fleet=fleet))
         changes = changed_keys(old_fleet, fleet)
         # The store's digest may be missing, restored, or of an earlier release. The nodes know what they serve.
         digests = [before.model_digest, *(member.model_digest for member in members if not is_under_up)]
-        is_same_model = all(models_agree(each, self._wanted.model_digest) for each in digests)
-        if not (is_same_model or any(incompatibilities(old_fleet, fleet))):
+        is_same_model = all(models_agree(each, wanted.model_digest) for each in digests)
+        obstacle = next(incompatibilities(old_fleet, fleet), "" if is_same_model else _MODEL)
+        if obstacle and not changes:
             changes.append(_MODEL_FILES)
         if is_under_up or not self._force:
             _require_same_first_tenant(old_fleet, fleet)
         if is_under_up:
-            _require_only_live_changes(changes)
+            _require_only_live_changes(changes, obstacle)
         elif not self._force:
-            _require_compatible(old_fleet, self._wanted, members, is_same_model)
+            _require_compatible(
+                wanted, members, obstacle, is_redefined=bool(redefined_models(old_fleet, fleet))
+            )
         current = startup_digest(fleet)
         outdated = sorted(member.name for member in members if member.fleet_digest != current)
-        return Publication(
+        return wanted, Publication(
             0, changes, members, outdated, out_of_touch=_schedulers_out_of_touch(old_fleet, records)
         )
 
     async def _successor(
         self,
         before: BootstrapConfig,
+        wanted: BootstrapConfig,
         in_force: bytes,
         statuses: Mapping[Member, SettingsStatus],
         table: Table,
@@ -233,7 +248,8 @@ class _Publisher:
             basis=before.layout.settings_basis,
             tenants=fleet.tenants,
             objectives=fleet.objectives,
-            model_digest=self._wanted.model_digest,
+            model_digest=wanted.model_digest,
+            catalog=catalog_of(wanted.layout.fleet),
             revoked_sha256=revoked,
             history=followed_by(
                 secrets.randbits(32), old.history, *(each.publication_id for each in statuses.values())
@@ -317,10 +333,12 @@ def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
         )
 
 
-def _require_only_live_changes(changes: Sequence[str]) -> None:
-    if others := [key if key == _MODEL_FILES else f"`{key}`" for key in changes if key not in LIVE_KEYS]:
+def _require_only_live_changes(changes: Sequence[str], obstacle: str) -> None:
+    if obstacle:
+        raise InputError(f"{obstacle} cannot change while `lanternfall up` runs")
+    if others := ", ".join([f"`{key}`" for key in changes if key not in LIVE_KEYS]):
         raise InputError(
-            f"under `lanternfall up` only tenants and objectives can change, and this changes {', '.join(others)}"
+            f"under `lanternfall up` only tenants, objectives and models can change, and this changes {others}"
         )
 
 
@@ -335,13 +353,16 @@ async def _require_store_of(count: int, table: Table, published_count: int = 0) 
 
 
 def _require_compatible(
-    old: Fleet, wanted: BootstrapConfig, members: Sequence[Member], is_same_model: bool
+    wanted: BootstrapConfig, members: Sequence[Member], obstacle: str, *, is_redefined: bool
 ) -> None:
     """Nodes may have the new fleet already, if the store was restored to one from before it."""
     new, digests = wanted.layout.fleet, (startup_digest(wanted.layout.fleet), wanted.model_digest)
-    others = [member for member in members if (member.fleet_digest, member.model_digest) != digests]
-    if others and (what := next(incompatibilities(old, new), None if is_same_model else _MODEL)):
-        raise InputError(f"{what} cannot change while nodes run, such as {others[0].name}; stop them first")
+    others = [
+        member for member in members if is_redefined or (member.fleet_digest, member.model_digest) != digests
+    ]
+    if others and obstacle:
+        advice = "give the new version a new name, or stop them first" if is_redefined else "stop them first"
+        raise InputError(f"{obstacle} cannot change while nodes run, such as {others[0].name}; {advice}")
     for member in members:
         if member.region not in new.region_named:
             raise InputError(f"`regions` leaves out {member.region}, where {member.name} runs; stop it first")

@@ -91,11 +91,13 @@ class RemoteEngine(Engine[RemoteSequence]):
         build_backend: Callable[[BackendParts], Backend],
         url: str,
         records: IdentityRecords,
+        check_served_name: Callable[[str], None],
         io: NodeIO,
         config: ClusterConfig,
         profile: Profile,
         kv_publisher: KvEventPublisher,
     ) -> None:
+        """`check_served_name` raises `Refused` if an engine of that name is not one of this pod's model."""
         self.profile = profile
         self.capabilities = _capabilities(has_connector=False)
         self._io = io
@@ -120,13 +122,12 @@ class RemoteEngine(Engine[RemoteSequence]):
             )
         )
         self._client = self._backend.client
-        self._identity = IdentityCheck(url, self._backend, records)
+        self._identity = IdentityCheck(url, self._backend, records, check_served_name)
         expects_handoff = config.fleet.region_named[io.me.region].engines_hand_off
         self._health = EngineHealth(
             self._backend,
             self._identity,
             self,
-            records.spec.adapters,
             expects_handoff=expects_handoff,
             only_prefills=io.me.role == "prefill",
         )
@@ -140,7 +141,7 @@ class RemoteEngine(Engine[RemoteSequence]):
             lambda: self.window_tokens,
         )
         self._silence = SilenceWatch(io, self._client, self._health, self._steps)
-        self.on_render = RenderRequests(self._backend, io).on_render
+        self.on_render = RenderRequests(self._backend, io, records.spec.name, check_served_name).on_render
         self.fault = self._health.fault
         if expects_handoff:
             leases.start_era()
@@ -173,6 +174,10 @@ class RemoteEngine(Engine[RemoteSequence]):
 
     def model(self) -> ServedModel | None:
         return self._identity.served
+
+    def add_adapters(self, names: tuple[str, ...]) -> None:
+        """Has those examined at the next check. None is ever dropped, since a stream may still be using it."""
+        self._identity.adapter_names = tuple(dict.fromkeys((*self._identity.adapter_names, *names)))
 
     async def _on_answer(self, adapter: str) -> None:
         await self._health.confirm_model(adapter)

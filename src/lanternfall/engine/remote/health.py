@@ -71,7 +71,6 @@ class EngineHealth:
         backend: Backend,
         identity: IdentityCheck,
         listener: Listener,
-        adapter_names: tuple[str, ...],
         *,
         expects_handoff: bool,
         only_prefills: bool,
@@ -85,7 +84,6 @@ class EngineHealth:
         self._client = backend.client
         self._identity = identity
         self._listener = listener
-        self._adapter_names = adapter_names
         self._expects_handoff = expects_handoff
         self._only_prefills = only_prefills
         self._on_change: Callable[[], None] = lambda: None
@@ -95,7 +93,7 @@ class EngineHealth:
         # The engine's process.
         self._started_s: float | None = None  # In Unix time, if it shows that.
         self._start_seen_s = inf  # When this pod first saw the present process.
-        self._process: object = None  # Its start time, its model's source and its adapters', as last read.
+        self._process: object = None  # Its start time, its model's name, and the sources of its weights.
         self._reading_process = asyncio.Lock()
         self._process_read_s = -inf
         self._examining = asyncio.Lock()
@@ -162,8 +160,9 @@ class EngineHealth:
                 self._on_start(started_s, began_s)
             process = (
                 started_s,
+                client.model,
                 client.model_source,
-                [client.adapters.get(name) for name in self._adapter_names],
+                [client.adapters.get(name) for name in self._identity.adapter_names],
             )
             if process != self._process:
                 self._raise_doubt(EngineError("it may have another model"))
@@ -306,7 +305,7 @@ class EngineHealth:
             finally:
                 reading.cancel()
         await self._in_time(self._examine_base_model())
-        for name in self._adapter_names if self._doubt else ():
+        for name in self._identity.adapter_names if self._doubt else ():
             await self._in_time(self._identity.examine_adapter(name))
         await self._read_process()  # Or what is recorded might be a mixture of two engines.
 

@@ -40,10 +40,14 @@ class Unrecorded(EngineError):
 
 
 class IdentityCheck:
-    def __init__(self, url: str, backend: Backend, records: IdentityRecords) -> None:
+    def __init__(
+        self, url: str, backend: Backend, records: IdentityRecords, check_served_name: Callable[[str], None]
+    ) -> None:
+        self.adapter_names = records.spec.adapters
         self.served: ServedModel | None = None  # As of the last time that the engine passed.
         self.is_on_long_prompts = False
         self._url = url
+        self._check_served_name = check_served_name
         self._backend = backend
         self._client = backend.client
         self._records = records
@@ -68,7 +72,8 @@ class IdentityCheck:
 
     async def read_files(self) -> None:
         """Digests the model's files and the adapters'. That can take minutes, and asks nothing of the engine."""
-        for name in (BASE, *self._spec.adapters):
+        self._check_served_name(self._client.model)
+        for name in (BASE, *self.adapter_names):
             if not (folder := self._folder_of(name)) or folder in self._digests:
                 continue
             try:
@@ -103,7 +108,7 @@ class IdentityCheck:
         """Takes the base model's fingerprint. With `is_new`, the engine may have been replaced without a trace."""
         self._shown.pop(BASE, None)
         if not weights_are_fixed(self._url) and (
-            why := await self._backend.why_mutable(with_adapters=bool(self._spec.adapters))
+            why := await self._backend.why_mutable(with_adapters=bool(self.adapter_names))
         ):
             raise Refused(why)
         self._check_declared(self._with_digests(BASE, Evidence(source=self._client.model_source)))
@@ -174,6 +179,7 @@ class IdentityCheck:
 
     async def judge(self) -> None:
         """Compares what was shown with the records, and updates `served`. Raises unless the base model passes."""
+        self._check_served_name(self._client.model)
         shown = self._shown[BASE]
         if not (record := await self._record_for(BASE, shown)):
             raise Unrecorded("the store has not said which model it should serve")
@@ -184,7 +190,7 @@ class IdentityCheck:
         if self._client.leases.set_identity(record.id):
             self._backend.forget()  # What it has cached under these salts is learned afresh.
         adapters = {}
-        for name in self._spec.adapters:
+        for name in self.adapter_names:
             if name in self._client.adapters and (adapter := self._shown.get(name)):
                 known = await self._record_for(name, adapter)
                 if known and not adapter.difference_from(known.evidence):
@@ -218,7 +224,7 @@ class IdentityCheck:
     async def follow_records(self) -> None:
         """Keeps the records in step with the store, which may have lost them or been given later ones."""
         while True:
-            for name in (BASE, *self._spec.adapters):
+            for name in (BASE, *self.adapter_names):
                 await self._records.sync(name, None)
             await asyncio.sleep(random.uniform(0.5, 1.5) * FOLLOW_S)
 

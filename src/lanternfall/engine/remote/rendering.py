@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 
 from lanternfall.engine.remote.backend import Backend
 from lanternfall.engine.remote.errors import EngineError
@@ -14,12 +15,18 @@ _TIMEOUT_S = 30.0  # By then the scheduler has asked another pod.
 
 
 class RenderRequests:
-    def __init__(self, backend: Backend, io: NodeIO) -> None:
+    def __init__(
+        self, backend: Backend, io: NodeIO, model: str, check_served_name: Callable[[str], None]
+    ) -> None:
+        self._model = model
+        self._check_served_name = check_served_name
         self._backend = backend
         self._io = io
         self._tasks: set[asyncio.Task[None]] = set()
 
     def on_render(self, sender: str, ask: Render) -> None:
+        if ask.model != self._model:
+            return
         task = asyncio.create_task(self._answer(sender, ask))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
@@ -28,6 +35,7 @@ class RenderRequests:
         try:
             async with asyncio.timeout(_TIMEOUT_S):
                 answer = Rendered(ask.id, await self._backend.render(ask), None)
+            self._check_served_name(self._backend.client.model)
         except TimeoutError:
             return
         except EngineError as error:
