@@ -1,10 +1,9 @@
 """Two models on real vLLM servers behind one `up`, and a canary that is rolled out and back under load.
 
-The second is a copy of the tiny model with other RoPE scaling, or else the model in the folder $OTHER_MODEL.
+The second is a copy of the tiny model with other token ids, another chat template and a smaller window.
 """
 
 import json
-import os
 import shutil
 import subprocess
 import time
@@ -29,12 +28,14 @@ CLIENTS, REPLIES_A_STEP = 6, 60
 @pytest.fixture(scope="module")
 def site(tools, model, tmp_path_factory):
     folder = tmp_path_factory.mktemp("two-models")
-    if not (other := os.environ.get("OTHER_MODEL")):
-        other = shutil.copytree(model, folder / "other")
-        scaling = {"rope_scaling": {"rope_type": "linear", "factor": 8.0}}
-        (other / "config.json").write_text(
-            json.dumps(json.loads((model / "config.json").read_text()) | scaling)
-        )
+    other = shutil.copytree(model, folder / "other")
+    tokenizer = json.loads((model / "tokenizer.json").read_text())
+    vocabulary = tokenizer["model"]["vocab"]
+    vocabulary |= {piece: 101_000 - token for piece, token in vocabulary.items() if 1000 <= token <= 100_000}
+    (other / "tokenizer.json").write_text(json.dumps(tokenizer))
+    (other / "chat_template.jinja").write_text(
+        "{% for each in messages %}Q: {{ each.content }}\n{% endfor %}A:"
+    )
     flags = [f"--model={other}", "--served-model-name=other", f"--max-model-len={WINDOWS['other']}"]
     with vllm_servers(tools, model, folder / "log", [], flags) as engines:
         command = [*LANTERNFALL, "up", "--until-stdin-closes", f"--state={folder}"]

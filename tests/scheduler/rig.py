@@ -3,6 +3,8 @@
 from itertools import pairwise, permutations
 from random import Random
 
+from msgspec.structs import replace
+
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Link, Region
 from lanternfall.config.loader import with_models
@@ -34,7 +36,8 @@ class Rig(Stage):
         cores=None,
         seed=0,
         cell_pods=144,
-        models=1,
+        models=1,  # A count, or the models themselves.
+        gbps=10,
         **profile,
     ):
         names = [f"r{n}" for n in range(regions)]
@@ -43,7 +46,7 @@ class Rig(Stage):
             name="rig",
             regions=tuple(Region(name=name, cloud="any", **pods) for name in names),
             links=tuple(
-                Link(source=a, target=b, reserved_gbps=10, rtt_ms=rtt_ms) for a, b in permutations(names, 2)
+                Link(source=a, target=b, reserved_gbps=gbps, rtt_ms=rtt_ms) for a, b in permutations(names, 2)
             ),
             profiles={"default": Profile(**profile)},
             tenants=(Tenant(name="large"), Tenant(name="small")),
@@ -51,7 +54,8 @@ class Rig(Stage):
             cell_pods=cell_pods,
         )
         self.tamper = lambda sender, to, message: message  # May change a message, or lose it by giving None.
-        super().__init__(with_models(fleet, models), cores or Cores(), seed)
+        fleet = with_models(fleet, models) if isinstance(models, int) else replace(fleet, models=models)
+        super().__init__(fleet, cores or Cores(), seed)
         self.run_for(2.5)
 
     def send(self, sender, to, message):

@@ -157,7 +157,7 @@ def campaign(
             help="The first. Alone, its faults are listed too. Lower ones than the default draw less, and "
             "those from 5000000 draw regions of several cells.",
         ),
-    ] = 1_000_000,
+    ] = 100_000_000,
     policy: o.Policy = "lanternfall",
     # Gain: it finds what a forged message can break: five bugs in its first simulated runs. Why off: forgeries
     # spoil replies, so the promises go unchecked. Turn on: as a second run, after changing a message or its

@@ -141,7 +141,7 @@ class StrictClients:
         ):
             return
         api_server, ask = self._rng.choice(api_servers), client.ask
-        root, prompt, resume = self._hasher.root("campaign"), ask.prompt.tobytes(), None
+        root, prompt, resume = self._hasher.root("campaign", model_salt=ask.salt), ask.prompt.tobytes(), None
         if client.accepted:
             self.seen["resumes"] += 1
             have, spent_s = np.array(client.tokens, np.uint32).tobytes(), self.clock.now_s - client.sent_s
@@ -163,6 +163,7 @@ class StrictClients:
             ignore_eos=ask.ignore_eos,
             sim_output_tokens=ask.sim_output_tokens,
             flex=ask.flex,
+            model=ask.model.name if ask.model else "",
             resume=resume,
             client=client,
         )

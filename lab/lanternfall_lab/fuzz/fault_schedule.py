@@ -71,11 +71,13 @@ class FaultSchedule:
         """Call again and again after the last fault: a pod that was told to leave may be the last that decodes."""
         stage = self._stage
         stage.network.mischief = None
-        if not any(
-            pod.open and pod.role == "decode" and self._is_whole(host) for host, pod in stage.world.pods()
-        ):
-            self._spare_pods += 1
-            stage.world.boot(f"spare-pod-{self._spare_pods}", "decode", self._fleet.regions[0].name)
+        whole = [pod for host, pod in stage.world.pods() if self._is_whole(host)]
+        served = {pod.model.name for pod in whole if pod.open and pod.role == "decode"}
+        for model in self._fleet.model_named:
+            if model not in served:
+                self._spare_pods += 1
+                stage.pod_models[name := f"spare-pod-{self._spare_pods}"] = model
+                stage.world.boot(name, "decode", self._fleet.regions[0].name)
 
     def _is_whole(self, pod: Host) -> bool:
         return True

@@ -23,6 +23,12 @@ from lanternfall_lab.fuzz.fault_schedule import (
 from lanternfall_lab.fuzz.fleets import draw_fleet, draw_fleet_of_cells, draw_wide_fleet
 from lanternfall_lab.fuzz.hostile import HostileStage
 from lanternfall_lab.fuzz.leftovers import leftovers
+from lanternfall_lab.fuzz.models import (
+    ModelsFaultSchedule,
+    draw_models_fleet,
+    draw_models_traffic,
+    has_several_models,
+)
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.fuzz.traffic import (
     DEFERRABLE_S,
@@ -57,6 +63,7 @@ SEEDS_OF_CELLS = range(5_000_000, 6_000_000)  # Their regions have several cells
 _NARROW = _Scope(draw_fleet, draw_traffic, FaultSchedule, Host, 6.0)
 _WIDE = _Scope(draw_wide_fleet, draw_wide_traffic, WideFaultSchedule, DriftingHost, 20.0)
 _CELLS = _Scope(draw_fleet_of_cells, draw_wide_traffic, CellFaultSchedule, DriftingHost, 20.0)
+_MODELS = _Scope(draw_models_fleet, draw_models_traffic, ModelsFaultSchedule, DriftingHost, 20.0)
 
 
 @dataclass
@@ -67,9 +74,15 @@ class SeedReport:
     seen: Counter[str] = field(default_factory=Counter)  # Shows what the seed exercised.
 
 
+def _scope_of(seed: int) -> _Scope:
+    if has_several_models(seed):
+        return _MODELS
+    return _CELLS if seed in SEEDS_OF_CELLS else _WIDE if seed >= FIRST_WIDE_SEED else _NARROW
+
+
 def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -> SeedReport:
     """With `hostile`, nodes also get forged messages. A liar can spoil a reply, so only crashes count."""
-    scope = _CELLS if seed in SEEDS_OF_CELLS else _WIDE if seed >= FIRST_WIDE_SEED else _NARROW
+    scope = _scope_of(seed)
     fleet = scope.fleet(Random(f"fleet {seed}"))
     stage = (HostileStage if hostile else Stage)(fleet, cores_for(policy), seed, scope.host)
     report = SeedReport(seed)

@@ -1,6 +1,8 @@
 """A virtual cluster with strict clients at its API servers: what a campaign, and a test of the cores, acts on."""
 
 from collections import Counter
+from dataclasses import replace
+from functools import partial
 from random import Random
 from typing import cast
 
@@ -9,7 +11,7 @@ import msgspec
 from lanternfall.config.fleet import Fleet
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.message import Message
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Role
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, Role
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.protocol.versions import message_decoder
 from lanternfall.runtime.cores import Cores
@@ -36,17 +38,21 @@ class Stage:
         self.clock, self.network = self.cluster.clock, self.cluster.network
         self.clients = StrictClients(self.cluster, Random(f"clients {seed}"))
         self.sent: Counter[str] = Counter()  # Messages, by kind.
+        self.pod_models: dict[str, str] = {}  # By pod: the model of its next start, whatever the cloud says.
         self._carry = self.network.send
         self.network.send = self.send  # type: ignore[method-assign]
 
         def builder_for(role: Role) -> Build:
             build = cores.for_role(role)
             if role in POD_ROLES:
-                return self.clients.watching_the_engine_of(build)
+                return partial(self._build_pod, self.clients.watching_the_engine_of(build))
             return self.clients.at_the_api_server_of(build) if role == "scheduler" else build
 
         self.world = VirtualEmulation(self.cluster, builder_for, _AUDIT_S)
         self.faults = VirtualFaults(self.world, Random(f"faults {seed}"))
+
+    def _build_pod(self, build: Build, io: NodeIO, config: ClusterConfig) -> Node:
+        return build(io, replace(config, pod_model=self.pod_models.pop(io.me.name, config.pod_model)))
 
     def send(self, sender: Host, to: str, message: Message) -> None:
         self.sent[type(message).__name__] += 1

@@ -6,6 +6,7 @@ from random import Random
 import numpy as np
 
 from lanternfall.config.fleet import Fleet
+from lanternfall.config.models import ModelSpec
 from lanternfall.protocol import reference
 from lanternfall.protocol.reference import STAND_IN_ALPHABET, Tokens
 from lanternfall.protocol.tokens import BLOCK_TOKENS
@@ -36,6 +37,7 @@ class Ask:
         0.0  # It has lain at its scheduler for this long already, which `deadline_s` leaves out.
     )
     scheduler: str = ""  # If set, the only one that it is sent to until it is accepted.
+    model: ModelSpec | None = None  # By default, the fleet's first.
     reply: list[int] = field(init=False)
     finish_reason: str = field(init=False)
 
@@ -46,7 +48,12 @@ class Ask:
             self.max_tokens,
             ignore_eos=self.ignore_eos,
             sim_output_tokens=self.sim_output_tokens or None,
+            salt=self.salt,
         )
+
+    @property
+    def salt(self) -> int:
+        return self.model.salt if self.model else 0
 
 
 def words(rng: Random, count: int) -> Tokens:

@@ -27,6 +27,7 @@ from lanternfall.protocol.control import (
 )
 from lanternfall.protocol.links import URGENT_S, LinkDone, LinkGrant, LinkRefusal, LinkReport, SendCredit
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, NodeIO
+from lanternfall.protocol.pieces import OfferAssembler, OfferPiece
 from lanternfall.protocol.serving import (
     Attach,
     Blocks,
@@ -204,6 +205,7 @@ class Pod(PodNode):
         self._leaving = False
         self._next_role: PodRole | None = None
         self._refitting = False
+        self._offer_assembler = OfferAssembler()
         self.handlers = self._handlers()
 
     def _handlers(self) -> dict[type, Callable[[str, Any], None]]:
@@ -212,6 +214,7 @@ class Pod(PodNode):
         handlers: dict[type, Callable[[str, Any], None]] = {
             # From a scheduler, or from the previous pod on a request's route.
             Offer: jobs.on_offer,
+            OfferPiece: self._on_offer_piece,
             Cancel: jobs.on_cancel,
             # From the next pod on the route.
             Granted: jobs.on_granted,
@@ -287,6 +290,10 @@ class Pod(PodNode):
     def on_peer_down(self, name: str) -> None:
         self.jobs.on_peer_down(name)
         self.reporter.listeners.on_peer_down(name)
+
+    def _on_offer_piece(self, scheduler: str, piece: OfferPiece) -> None:
+        if offer := self._offer_assembler.add(scheduler, piece):
+            self.handlers[Offer](scheduler, offer)
 
     def _on_listening(self, scheduler: str, listening: Listening) -> None:
         self.streams.owners.on_listening(scheduler, listening)

@@ -17,6 +17,7 @@ from lanternfall.protocol import (
     links,
     members,
     peers,
+    pieces,
     records,
     serving,
     settings,
@@ -28,7 +29,7 @@ from lanternfall.protocol.message import Message
 VERSION = 4
 OLDEST_VERSION = 4
 
-_MODULES = (serving, control, cells, links, sizing, settings, peers, records, tenants, members)
+_MODULES = (serving, control, cells, links, sizing, settings, peers, pieces, records, tenants, members)
 
 
 def all_kinds() -> list[type[Message]]:

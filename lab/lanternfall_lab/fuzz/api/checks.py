@@ -6,6 +6,7 @@ Each breach begins with the name of its check.
 from collections import Counter
 from collections.abc import Iterator
 from datetime import datetime
+from functools import partial
 from typing import Any, NamedTuple
 
 from lanternfall.protocol import reference
@@ -42,14 +43,24 @@ class Trouble(NamedTuple):
 
 
 def replies_to(client: Client) -> list[list[int]]:
-    """Returns each whole reply that any engine set out to give the client."""
+    """Returns each whole reply that any engine of its model set out to give the client."""
     world, prompt = client.world, client.body["prompt"]
-    if not world.engines:
-        length = client.body["sim_output_tokens"]
-        return [
-            reference.reply(prompt, world.alphabet, client.body["max_tokens"], sim_output_tokens=length)[0]
-        ]
-    return [text[len(prompt) :] for text in world.texts[prompt[0]]]
+    asked = client.body.get("model", world.fleet.default_model.name)
+    names = (
+        [client.model]
+        if client.model and asked in world.fleet.aliases
+        else world.fleet.aliases.get(asked, [asked])
+    )
+    if world.engines:
+        return [text[len(prompt) :] for text in world.texts[prompt[0]] if world.model_of_text[*text] in names]
+    reply = partial(
+        reference.reply,
+        prompt,
+        world.alphabet,
+        client.body["max_tokens"],
+        sim_output_tokens=client.body["sim_output_tokens"],
+    )
+    return [reply(salt=world.fleet.model_named[name].salt)[0] for name in names]
 
 
 def judge(client: Client, trouble: Trouble, *, is_late: bool = False) -> list[str]:

@@ -72,6 +72,7 @@ class Client:
     tried_s: float = 0.0  # When its last try began.
     ended_s: float = 0.0
     tries: int = 0
+    model: str = ""  # As its reply names it.
     longest_absence_s: float = 0.0  # Between a connection and its resume.
     has_gone_back: bool = False  # After it had said that an event was its latest.
     _has_said_latest: bool = False
@@ -214,6 +215,9 @@ class Client:
         if self.id not in ("", event["id"]):
             self.wrongs.append("a resume came under another id")
         self.id = event["id"]
+        if self.model not in ("", event["model"]):
+            self.wrongs.append("a resume came from another model")
+        self.model = event["model"]
         self.usage = event.get("usage") or self.usage
         tokens = [token for choice in event["choices"] for token in choice.get("token_ids") or ()]
         if self.tokens[position : position + len(tokens)] != tokens[: len(self.tokens) - position]:

@@ -5,6 +5,8 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from random import Random
 
+from msgspec.structs import replace
+
 from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.records.trios import planned_trios
 from lanternfall_lab.emulation.events import Kill, Partition, Pause
@@ -38,6 +40,7 @@ class Faults:
         kinds += [self._garble, self._stop_store, self._set_clock, self._lose_pod, self._lose_disk]
         kinds += [self._stall_disk, self._drain]
         kinds += [self._lose_cell] * 2 * (self._world.fleet.cells_in("r0") > 1)
+        kinds += [self._move_aliases] * 4 * bool(self._world.fleet.aliases)
         return kinds + [self._partition] * 2 * bool(self._world.fleet.links)
 
     async def run(self, seconds: float) -> None:
@@ -84,6 +87,15 @@ class Faults:
         world.far_side = set()
         for client in rng.sample(self._clients, len(self._clients) // 2):
             client.lose_path(only_if_cut_off=False)
+
+    async def _move_aliases(self, for_s: float) -> None:
+        """Each scheduler hears of it in its own time. One that restarts goes back to the first aliases."""
+        world, rng = self._world, self._rng
+        aliases = {alias: {rng.choice(list(world.fleet.model_named)): 1.0} for alias in world.fleet.aliases}
+        self._note(f"publishes {aliases}", for_s)
+        for name in rng.sample(world.schedulers, len(world.schedulers)):
+            world.publish(name, replace(world.fleet, aliases=aliases))
+            await asyncio.sleep(rng.uniform(0, for_s / len(world.schedulers)))
 
     async def _partition(self, for_s: float) -> None:
         region = self._rng.choice(self._world.fleet.regions).name

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Link, Region
+from lanternfall.config.models import Model
 from lanternfall.config.objectives import Objectives
 from lanternfall.records.facts import decode_facts
 from lanternfall.records.log import Kind
@@ -19,6 +20,7 @@ from lanternfall_lab.fuzz.api import checks
 from lanternfall_lab.fuzz.api.clients import Client, Habit, look_up
 from lanternfall_lab.fuzz.api.faults import Faults
 from lanternfall_lab.fuzz.api.world import TENANTS, World, engine_url
+from lanternfall_lab.fuzz.models import has_several_models
 from lanternfall_lab.fuzz.run import HUNG_CPU_S, SEEDS_OF_CELLS, SeedReport, cpu_limit
 
 # Each seed has the next of these in turn.
@@ -93,6 +95,8 @@ def draw_client(world: World, rng: Random, number: int, pace: Pace, *, is_calm: 
         options |= rng.choice([{}, {}, {}, {}, {"seed": 7}, {"temperature": 0}, {"logprobs": 1}])
     else:
         options["sim_output_tokens"] = rng.randrange(3, _MAX_TOKENS + 10)
+    if aliases := list(world.fleet.aliases):
+        options["model"] = rng.choice([*world.fleet.model_named, *aliases, *aliases])
     # A reply that is completed in the end hides what was recorded wrongly on the way, so many clients give up.
     gives_up = rng.choice((0.05, 0.05, 0.5))
     tenant = rng.choice(TENANTS).name
@@ -108,6 +112,9 @@ def run_api_seed(seed: int) -> SeedReport:
     fleet = draw_fleet(
         Random(f"fleet {seed}"), has_real_engines=engines != ENGINES[0], has_cells=seed in SEEDS_OF_CELLS
     )
+    if has_several_models(seed):
+        models = Model(name="old"), Model(name="new")
+        fleet = replace(fleet, models=models, aliases={"either": {"old": 1.0, "new": 1.0}})
     report = SeedReport(seed)
     report.faults.append(f"{engines}; schedulers: {[region.schedulers for region in fleet.regions]}")
     report.seen[engines] += 1

@@ -10,8 +10,10 @@ import random
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 from hashlib import sha256
+from itertools import cycle
 from typing import Any, TypeVar, cast
 
 from lanternfall.api.http.connection import HttpConnection
@@ -89,6 +91,7 @@ class World:
         self.engines = [FakeVllm() for _ in engine_urls(fleet)]
         # Each prompt with the whole reply that an engine set out to make, by its first token.
         self.texts: dict[int, list[list[int]]] = defaultdict(list)
+        self.model_of_text: dict[tuple[int, ...], str] = {}
         self.errors: list[str] = []  # Exceptions that a node survived.
         self.store = MemoryStore()
         self.records: dict[str, Records] = {}
@@ -102,7 +105,8 @@ class World:
         self.cluster.network.send = self._send  # type: ignore[method-assign]
         self._kill = self.cluster.kill
         self.cluster.kill = self.kill  # type: ignore[method-assign]
-        for engine in self.engines:
+        for engine, model in zip(self.engines, cycle(fleet.model_named)):
+            engine.served_name = model
             engine.repeats_itself = repeats
             engine.reply_to = self._reply
 
@@ -158,6 +162,8 @@ class World:
             host.wall_error_s = self.wall_errors_s.get(host.me.name, 0.0)
         self._hosts.append(host)
         url = engine_urls(self.fleet).get(host.me.name)
+        if url:
+            config = replace(config, pod_model=self.engines[int(url.rpartition(":")[2]) - 1].served_name)
         build = cast(Build, partial(VllmPod, url=url) if url else Cores().for_role(role))
         node: Node = host.enter(build, io, config)
         records = self.records[host.me.name] = host.enter(self._records_of, host, node)
@@ -205,11 +211,13 @@ class World:
 
     def _reply(self, body: dict[str, Any], quirk: int = 0) -> list[int]:
         if self.repeats:
-            reply = fake_vllm.reply_to({"seed": random.random()} | body, quirk)
+            weights = list(self.fleet.model_named).index(body["model"])
+            reply = fake_vllm.reply_to({"seed": random.random(), "weights": weights} | body, quirk)
         else:  # It has other tokens each time, and mostly another length.
             tokens = [random.randrange(1000, 6000) for _ in range(random.randrange(5, 90))]
             reply = [*tokens, fake_vllm.EOS][: body["max_tokens"]]
         self.texts[body["prompt"][0]].append(body["prompt"] + reply)
+        self.model_of_text[*body["prompt"], *reply] = body["model"]
         return reply
 
     def _dial_engine(self, port: int, protocol: Any) -> None:
@@ -236,6 +244,17 @@ class World:
         for name in self.servers:
             for pod in [pod for pod in self.pods if not self.can_reach(name, pod)] * 2:
                 self.host(name).run(self.host(name).node.on_peer_down, (pod,))
+
+    def publish(self, scheduler: str, fleet: Fleet) -> None:
+        """Has one scheduler take up other models or aliases, if it is running."""
+
+        async def take_up(server: ApiServer, node: Node) -> None:
+            await server.offer_models_of(fleet)
+            node.reconfigure(fleet)
+
+        if server := self.servers.get(scheduler):
+            host = self.host(scheduler)
+            host.loop.create_task(take_up(server, host.node)).add_done_callback(asyncio.Task.result)
 
     def set_token_s(self, token_s: float) -> None:
         self.token_s = token_s

@@ -1,10 +1,12 @@
 """Cores with one defence missing: to measure what it buys, and to show that the checker for it can fail."""
 
+from msgspec.structs import replace
+
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.jobs import Jobs
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.reply import Ending
-from lanternfall.protocol.serving import Migrate
+from lanternfall.protocol.serving import Migrate, Offer
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.scheduler import Scheduler
@@ -60,6 +62,17 @@ class _NoExpiry(Pod):
     jobs_kind = _Patient
 
 
+class _Undiscerning(Jobs):
+    """Takes an offer for any model."""
+
+    def on_offer(self, downstream: str, offer: Offer) -> None:
+        super().on_offer(downstream, replace(offer, model=self._pod.model.name))
+
+
+class _AnyModel(Pod):
+    jobs_kind = _Undiscerning
+
+
 def _overbooked_pod(io: NodeIO, config: ClusterConfig) -> Pod:
     pod = Pod(io, config)
     pod.hardware.memory.capacity_blocks += pod.hardware.memory.capacity_blocks // 4
@@ -76,6 +89,7 @@ MUTANTS = {
     "no-failover": Cores(scheduler=_NoFailover),
     "no-deadlines": Cores(scheduler=_NoDeadlines),
     "no-positions": Cores(scheduler=_NoPositions),
+    "any-model": Cores(pod=_AnyModel),
     "no-expiry": Cores(pod=_NoExpiry),
     "overbooked-memory": Cores(pod=_overbooked_pod),
     "overbooked-host-memory": Cores(pod=_overbooked_host_pod),

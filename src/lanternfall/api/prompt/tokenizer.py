@@ -313,6 +313,11 @@ def text_digest(fleet: Fleet) -> str:
     files = ModelFiles(path)
     template = read_template(Path(fleet.chat_template)) if fleet.chat_template else files.template_source
     chat = msgspec.json.encode([template, files.about_tokens, files.eos_token_ids], order="sorted")
+    return _digest_with(path, chat)
+
+
+@cache
+def _digest_with(path: Path, chat: bytes) -> str:
     try:
         return blake2s(_content_of(path) + chat, digest_size=8).hexdigest()
     except OSError as error:

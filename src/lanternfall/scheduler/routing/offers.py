@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from lanternfall.protocol.pieces import for_a_link
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import (
     Offer,
@@ -86,7 +87,8 @@ class Offers:
         if stream.accepted:
             self._add_rival(offer, stream, routing)
         self._counters.offers += 1
-        self._io.send(route[0].name, offer)
+        for message in (offer,) if region.is_local else for_a_link(offer):
+            self._io.send(route[0].name, message)
         if region is not cluster_state.local:
             answer_s = cluster_state.answer_s(route) + self._lag.seconds
             sent_tokens = len(offer.tokens) // TOKEN_BYTES

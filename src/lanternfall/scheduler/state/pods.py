@@ -334,7 +334,8 @@ class ClusterState:
     def room_tokens(self, urgency: Urgency, now_s: float) -> dict[RegionState, float]:
         """The most that an offer may carry to each region that is under backpressure."""
         rooms = {region: region.backpressure.room_tokens(urgency, now_s) for region in self.regions.values()}
-        return {region: tokens for region, tokens in rooms.items() if tokens < MAX_CONTEXT_TOKENS}
+        window_tokens = self.fleet.default_model.window_tokens
+        return {region: tokens for region, tokens in rooms.items() if tokens < window_tokens}
 
     def decoders_with(self, adapter: str) -> list[PodState]:
         """Even those that are out of service, since a pause cannot be told from a death."""

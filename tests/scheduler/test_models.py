@@ -1,0 +1,67 @@
+"""One scheduler with a pool for each model."""
+
+from msgspec.structs import replace
+
+from lanternfall.config.models import Model
+from lanternfall.scheduler.admission import unserved
+from tests.scheduler.rig import Rig, pod_of, text
+
+MODELS = tuple(Model(name=name, max_context_tokens=256_000) for name in "abc")
+
+
+def ask(rig, name, prompt=300, max_tokens=20, **more):
+    return rig.ask(prompt, max_tokens, model=rig.cluster.config.fleet.model_named[name], **more)
+
+
+def test_the_same_prompt_gets_each_models_own_reply_and_none_of_the_others_cache():
+    rig, clients = Rig(models=MODELS[:2]), []
+    for name in "aba":
+        clients.append(ask(rig, name, text(2000)))
+        rig.finish()
+    assert [pod_of(client) for client in clients] == ["r0-pod-0", "r0-pod-1", "r0-pod-0"]
+    assert [bool(client.cached_tokens) for client in clients] == [False, False, True]
+    assert clients[0].tokens == clients[2].tokens != clients[1].tokens
+
+
+def test_the_longest_prompt_reaches_a_model_in_another_region_over_a_narrow_link():
+    rig = Rig(models=MODELS[:2], regions=2, decode=1, gbps=0.2)
+    client = ask(rig, "b", 255_900, 100)
+    rig.finish()
+    assert (client.outcome, pod_of(client), rig.schedulers()[0].counters.offers) == ("length", "r1-pod-0", 1)
+
+
+def test_a_model_with_no_server_is_waited_for_only_while_one_is_promised(monkeypatch):
+    monkeypatch.setattr(unserved, "MAX_WAITING", 100)
+    rig = Rig(models=MODELS)
+    (scheduler,) = rig.schedulers()
+    queue = scheduler.pools["c"].unserved
+    queue.promised_until_s = scheduler.io.now_s() + 10
+    disappointed = ask(rig, "c")
+    rig.run_for(9)
+    assert not disappointed.outcome
+    rig.run_for(3)
+    assert disappointed.outcome == "no_pods"
+
+    queue.promised_until_s = float("inf")
+    clients = [ask(rig, "c", 3000) for _ in range(101)]
+    rig.run_for(120)
+    assert len(queue) == 100
+    rig.pod_models["new"] = "c"
+    rig.world.boot("new", "decode", "r0")
+    rig.finish()
+    assert [client.outcome for client in clients] == ["length"] * 100 + ["no_pods"]
+
+
+def test_a_removed_model_finishes_its_streams_and_is_forgotten_after_its_last_pod():
+    rig = Rig(models=MODELS[:2], decode=4)
+    (scheduler,) = rig.schedulers()
+    client = ask(rig, "b", max_tokens=400)
+    rig.run_for(1)
+    scheduler.reconfigure(replace(scheduler.config.fleet, models=MODELS[:1]))
+    rig.run_for(2)
+    rig.cluster.kill(pod_of(client))
+    rig.finish()
+    assert client.outcome == "length"
+    rig.cluster.kill(pod_of(client))
+    rig.run_for(200)
+    assert list(scheduler.pools) == list(scheduler.fleet_state.of_model) == ["a"]
