@@ -62,9 +62,7 @@ class ParsedRequest:
     reply_options: ReplyOptions
     traceparent: bytes
     is_resumable: bool  # Whether its events have ids. Common SSE clients cannot parse them.
-    call_key: (
-        bytes  # A digest of the tenant, its `X-Call-Key` and the fingerprint. Empty without that header.
-    )
+    call_key: bytes  # A digest of the tenant, its `X-Call-Key` and the options. Empty without that header.
     tries_before: int
     says_latest: bool  # A resume's client has no later event than the one that it resumes from.
     may_be_hedged: bool  # Its proxy will send it elsewhere too, if no status line comes.
@@ -198,7 +196,7 @@ class Preprocessor:
             asked,
         )
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
-        call_key = _call_key(account.name, http, fingerprint)
+        call_key = _call_key(account.name, http, options)
         resume_token = resume = None
         # Both headers. Gain: a reply outlives its scheduler. Live, through the shipped client, a killed one meant
         # a p99 pause of 0.46 s. Why off: `vllm bench serve` fails on the `id:` lines. Turn on: in any client that
@@ -442,14 +440,19 @@ def _asks_for_ids(http: HttpRequest, header: str) -> bool:
     return value == b"1"
 
 
-def _call_key(tenant: str, http: HttpRequest, fingerprint: bytes) -> bytes:
-    """Returns what all tries of one call share. One tenant's keys say nothing of another's."""
+def _call_key(tenant: str, http: HttpRequest, options: RequestOptions) -> bytes:
+    """Returns what all tries of one call share. One tenant's keys say nothing of another's.
+
+    It covers what was asked, and not the prompt's tokens, since an alias may move to another model between tries.
+    """
     # Gain: a call whose `200` was lost is billed once; not measured. Why off: only the client knows which tries
     # are one call. Turn on: in a client that retries requests, as the shipped one does.
     # See journal/bugs/bug-new-lost-status-line.md.
     if not (key := http.headers.get(b"x-call-key")):
         return b""
-    return blake2s(b"%b%b\n%b" % (fingerprint, tenant.encode(), key), digest_size=16).digest()
+    asked = msgspec.structs.replace(options, delivered_text="", given={}, needs_relay=False)
+    digest = sha256(msgspec.json.encode(asked)).digest()
+    return blake2s(b"%b%b\n%b" % (digest, tenant.encode(), key), digest_size=16).digest()
 
 
 def _tries_before(http: HttpRequest) -> int:

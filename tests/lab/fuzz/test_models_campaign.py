@@ -24,10 +24,14 @@ def test_a_pod_that_takes_offers_for_any_model_is_caught():
     assert shows("wrong", (run_seed(seed, "any-model") for seed in SEEDS))
 
 
-@pytest.mark.parametrize("seed", SEEDS[:3], ids=["simulated", "repeating engines", "other engines"])
-def test_a_scheduler_that_sends_all_to_one_model_is_caught(monkeypatch, seed):
-    monkeypatch.setattr(Scheduler, "_pool_of", lambda scheduler, model: scheduler.pool)
-    assert shows("wrong", [run_api_seed(seed)])
+@pytest.mark.parametrize("engines", range(3), ids=["simulated", "repeating engines", "other engines"])
+def test_a_scheduler_that_sends_all_to_one_model_is_caught(monkeypatch, engines):
+    def submit_to_the_first(scheduler, request, submit=Scheduler.submit):
+        request.model = scheduler.pool.model.name
+        submit(scheduler, request)
+
+    monkeypatch.setattr(Scheduler, "submit", submit_to_the_first)
+    assert shows("wrong", map(run_api_seed, SEEDS[engines::4]))
 
 
 def test_a_resume_that_follows_its_alias_to_another_model_is_caught(monkeypatch):
