@@ -71,9 +71,8 @@ class TurnLog(Struct):
 class TurnLogger:
     """Writes one generator's log."""
 
-    def __init__(self, log: TurnLog, profile: Profile, measure_from_s: float) -> None:
+    def __init__(self, log: TurnLog, measure_from_s: float) -> None:
         self._log = log
-        self._profile = profile
         self._measure_from_s = measure_from_s
         # The latest endings that this generator saw, by fingerprint. They only keep the log short: a prefix that
         # is known to be warm makes all shorter ones irrelevant.
@@ -83,6 +82,7 @@ class TurnLogger:
 
     def note(
         self,
+        profile: Profile,
         prefixes: Sequence[Prefix],
         prompt_tokens: int,
         sent_s: float,
@@ -96,7 +96,7 @@ class TurnLogger:
         if sent_s >= self._measure_from_s:
             count = 0
             for tokens, fingerprint in reversed(prefixes):
-                limit_s = warm_ttft_limit_s(self._profile, prompt_tokens, tokens)
+                limit_s = warm_ttft_limit_s(profile, prompt_tokens, tokens)
                 self._log.prefixes += _PREFIX.pack(fingerprint, ttft_s is not None and ttft_s <= limit_s)
                 count += 1
                 ended_ms = self._recent.get(fingerprint) or self._older.get(fingerprint)

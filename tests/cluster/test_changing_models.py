@@ -73,6 +73,7 @@ async def test_a_new_version_takes_over_a_name_while_a_stream_of_the_old_one_run
         await publish('model = "chat"\nmodels = [{ name = "chat-2" }]')
         new.served_name, new.weights, new.is_dead = "chat-2", 1, False
         assert await answer_from("chat-2", "chat-2") == new.replies[-1]
+        assert "last of its kind" in (await asyncio.to_thread(run, tmp_path, "drain", "here-pod-1")).stderr
         await publish('model = "chat-2"\naliases.chat = { chat-2 = 1 }')
         assert await answer_from("chat-2", "chat") == new.replies[-1]
 

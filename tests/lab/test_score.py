@@ -166,9 +166,9 @@ def test_a_load_that_is_not_held_is_not_held_for_all():
 @pytest.mark.parametrize(("slow", "is_held"), [(5, True), (6, False)])
 def test_one_warm_turn_in_twenty_may_be_slow(slow, is_held):
     counters = sent_by()
-    logger = TurnLogger(counters.turn_log, load_fleet("laptop").default_profile, WARMUP_S)
+    logger = TurnLogger(counters.turn_log, WARMUP_S)
     for at_s, ttft_s in [(0, 0.5)] + [(20, 3.0)] * slow + [(20, 0.5)] * (100 - slow):
-        logger.note([(512, 7)], 600, at_s, ttft_s, 5.0)
+        logger.note(load_fleet("laptop").default_profile, [(512, 7)], 600, at_s, ttft_s, 5.0)
     result = scored(counters)
     assert (result.held_for_all, result.warm_prompt_share) == (is_held, (100 - slow) / 100)
     assert (result.warm_ttft_p50_ms, result.warm_ttft_p99_ms) == (500, 3000)

@@ -24,9 +24,9 @@ def turn(blocks, at_s, *, tail=100, ttft_s=0.1, took_s=1.0, model="m"):
 
 def found(turns, generators=1, warmup_s=0):
     logs, whole = [TurnLog() for _ in range(generators)], TurnLog()
-    loggers = [TurnLogger(log, PROFILE, warmup_s) for log in logs]
+    loggers = [TurnLogger(log, warmup_s) for log in logs]
     for n, each in enumerate(turns):
-        loggers[n % generators].note(*each)
+        loggers[n % generators].note(PROFILE, *each)
     for log in logs:
         whole.add(msgspec.json.decode(msgspec.json.encode(log), type=TurnLog))
     return find_warm_turns(whole)

@@ -7,7 +7,6 @@ from typing import BinaryIO
 import numpy as np
 from msgspec import Struct
 
-from lanternfall.config.cost_model import Profile
 from lanternfall.protocol.reference import MASK, state_of
 from lanternfall_lab.limits import TPOT_LIMIT_S, ttft_limit_s
 from lanternfall_lab.loadgen.clients import Client
@@ -37,7 +36,6 @@ class Judge:
     def __init__(
         self,
         speech: Speech,
-        profile: Profile,
         measure_from_s: float,
         history: BinaryIO | None,
         may_all_be_down: Callable[[float], bool] = lambda _: False,
@@ -45,8 +43,8 @@ class Judge:
         """`may_all_be_down` says whether the run's events could have stopped every scheduler at a given time."""
         self._may_all_be_down = may_all_be_down
         self.counters, self.effort = ScoreCounters(measure_from_s), Effort()
-        self._speech, self._profile, self._history = speech, profile, history
-        self._turns = TurnLogger(self.counters.turn_log, profile, measure_from_s)
+        self._speech, self._history = speech, history
+        self._turns = TurnLogger(self.counters.turn_log, measure_from_s)
 
     def judge(self, client: Client) -> None:
         call, transcript, arrival = client.call, client.transcript, client.call.arrival
@@ -77,7 +75,9 @@ class Judge:
         self.counters.count_sender(verdict, arrival, model, call.prompt_tokens)
         good_after_s = deliveries[-1][0] - client.due_s if verdict == "good" else None
         prefixes = prefixes_of(self._speech.composer.pieces(call), model)
-        self._turns.note(prefixes, call.prompt_tokens, arrival.at_s, ttft_s, good_after_s)
+        self._turns.note(
+            self._speech.profile_of(call), prefixes, call.prompt_tokens, arrival.at_s, ttft_s, good_after_s
+        )
         if arrival.watched:
             self.counters.count_watched(verdict, _longest_gap_s(deliveries))
         if any(attempt.resumed_after is not None for attempt in transcript.attempts):
@@ -119,7 +119,7 @@ class Judge:
         """Counts the gaps, and gives the verdict that the timing alone deserves."""
         if not deliveries:
             return "error"
-        due_s = client.due_s + ttft_limit_s(self._profile, client.call.prompt_tokens)
+        due_s = client.due_s + ttft_limit_s(self._speech.profile_of(client.call), client.call.prompt_tokens)
         last_s = deliveries[0][0]
         first_late_s = worst_late_s = last_s - due_s
         longest_gap_s = 0.0

@@ -97,7 +97,8 @@ class LiveRun:
         frames = template_frames(target.scenario.fleet)
         if self.history:
             write_file(
-                self.history, line_of(Alphabet(load_tokenizer(target.fleet.tokenizer).alphabet.tolist()))
+                self.history,
+                line_of(Alphabet(load_tokenizer(target.fleet.default_model.tokenizer).alphabet.tolist())),
             )
         return [
             Brief(

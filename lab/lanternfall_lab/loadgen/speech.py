@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike
 from lanternfall.api.dialects.openai import ChatMessage
 from lanternfall.api.prompt.template import template_for
 from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.config.cost_model import Profile
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall_lab.workloads.compose import Call, Composer, Dialect, cut
@@ -24,6 +25,9 @@ _MIN_WORDS = 64
 
 def template_frames(fleet: Fleet) -> list[bytes]:
     """What the fleet's chat template puts around messages, in the order of `Dialect`'s fields."""
+    if len({(model.tokenizer, model.chat_template) for model in fleet.served_models}) > 1:
+        raise InputError("bench needs models that all have one tokenizer and one chat template")
+    fleet = fleet.for_model(fleet.default_model)
     tokenizer = load_tokenizer(fleet.tokenizer)
     template = template_for(fleet, tokenizer.encoder)
     word = tokenizer.decode([int(tokenizer.alphabet[0])]) * 3
@@ -44,7 +48,7 @@ def template_frames(fleet: Fleet) -> list[bytes]:
 
 class Speech:
     def __init__(self, fleet: Fleet, frames: list[bytes], *, exact: bool) -> None:
-        tokenizer = load_tokenizer(fleet.tokenizer)
+        tokenizer = load_tokenizer(fleet.default_model.tokenizer)
         alphabet = tokenizer.alphabet
         texts = np.array([tokenizer.texts[token].encode() for token in alphabet.tolist()])
         self._texts = np.zeros(int(alphabet[-1]) + 2, texts.dtype)  # By id, padded with zero bytes.
@@ -54,6 +58,10 @@ class Speech:
         spelling = self._texts.astype(f"S{_WORD_BYTES}").view(np.uint32)
         self._corpus = spelling[self.composer.corpus].data
         self._default_model = fleet.default_model.name
+        self._models = fleet.model_named
+
+    def profile_of(self, call: Call) -> Profile:
+        return self._models[self.model_of(call)].profile
 
     def model_of(self, call: Call) -> str:
         return call.arrival.model or self._default_model

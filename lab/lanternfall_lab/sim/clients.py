@@ -20,6 +20,7 @@ from lanternfall.client.endpoints import (
     Hint,
     is_worth_moving,
 )
+from lanternfall.config.cost_model import Profile
 from lanternfall.native.events import digest_of
 from lanternfall.protocol.interfaces import SchedulerInterface
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
@@ -70,7 +71,7 @@ class VirtualClients:
         self._none_ran_s: list[float] = []  # The moments at which no scheduler was running anywhere.
         self._ended: list[VirtualClient] = []
         self._streams = StreamTable(counters.gap_ms)
-        self._turns = TurnLogger(counters.turn_log, self._fleet.default_profile, counters.measure_from_s)
+        self._turns = TurnLogger(counters.turn_log, counters.measure_from_s)
         self._sent = 0
         self._start_s = 0.0
 
@@ -139,7 +140,14 @@ class VirtualClients:
                 client.verdict(), call.arrival, self._model_of(call), call.prompt_tokens
             )
             good_after_s = seen.last_s - client.sent_s if client.verdict() == "good" else None
-            self._turns.note(client.prefixes, call.prompt_tokens, call.arrival.at_s, ttft_s, good_after_s)
+            self._turns.note(
+                self._profile_of(call),
+                client.prefixes,
+                call.prompt_tokens,
+                call.arrival.at_s,
+                ttft_s,
+                good_after_s,
+            )
             if call.arrival.watched:
                 self.counters.count_watched(client.verdict(), seen.longest_gap_s)
             if client.was_resumed:
@@ -172,9 +180,7 @@ class VirtualClients:
             thread.hashes = hashes
         call.history.clear()  # These are views, which would keep a whole batch's replies in memory.
         call.reply = call.reply.copy()
-        due_s = now_s + ttft_limit_s(
-            self._fleet.model_named[self._model_of(call)].profile, call.prompt_tokens
-        )
+        due_s = now_s + ttft_limit_s(self._profile_of(call), call.prompt_tokens)
         self._sent += 1
         self.open += 1
         recipe = Recipe(self._composer, call)
@@ -188,6 +194,9 @@ class VirtualClients:
 
     def _model_of(self, call: Call) -> str:
         return call.arrival.model or self._fleet.default_model.name
+
+    def _profile_of(self, call: Call) -> Profile:
+        return self._fleet.model_named[self._model_of(call)].profile
 
     def _hash_opening(self, root: bytes, context: Text) -> bytes:
         return self._hasher.chain(root, self._composer.opening(context))

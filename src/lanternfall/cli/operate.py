@@ -156,6 +156,9 @@ def drain(
 def chat(
     message: Annotated[str | None, Argument(help="If omitted, each line of input is a turn.")] = None,
     region: Annotated[str | None, Option(help="Start at this region's schedulers.")] = None,
+    model: Annotated[
+        str | None, Option(help="A model, adapter or alias. By default, the first model.")
+    ] = None,
     max_tokens: Annotated[int, Option(min=1, max=128_000, help="The reply's token limit.")] = 256,
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Never stop before the limit.")] = False,
     state: RunningState = None,
@@ -178,7 +181,7 @@ def chat(
     for line in iter(prompted, None) if message is None else [message]:
         if line.strip():
             turns.append(ChatTurn("user", line.removesuffix("\n")))
-            reply = partial(_print_reply, ChatRequest(turns, region, max_tokens, ignore_eos), as_json)
+            reply = partial(_print_reply, ChatRequest(turns, region, max_tokens, ignore_eos, model), as_json)
             turns.append(ChatTurn("assistant", with_poller(where, reply)))
 
 

@@ -170,6 +170,8 @@ def _model_problems(fleet: Fleet) -> Iterator[str]:
             yield f"`models[{index}].profile` names no profile: {model.profile_name}"
         elif (profile.engine, profile.lanes) != (fleet.default_profile.engine, fleet.default_profile.lanes):
             yield f"`models[{index}].profile` runs on the same pods, so it needs the default `engine` and `lanes`"
+    if fleet.pod_doors and fleet.models and models != (fleet.top_level_model,):
+        yield "`pod_doors` needs a fleet with one model, and no `models`"
     names = [name for model in models for name in (model.name, *set(model.adapters))]
     yield from _repeats("models", names)
     shared = (regions_profiles(fleet) if fleet.models else fleet.profiles).values()

@@ -83,7 +83,7 @@ def _nearest(fleet: Fleet, node: NodeEntry, schedulers: list[NodeEntry]) -> list
 async def _pods_reached(
     poller: Poller, schedulers: list[NodeEntry], drained: str
 ) -> dict[str, list[PodStats]]:
-    """By scheduler: the drained pod and some decode pods, the nearest first, if they answer that scheduler itself.
+    """By scheduler: the drained pod and the nearest decode pods of its model, if they answer that scheduler.
 
     It may be cut off from pods that it hears of, or have started before their region was added.
     """
@@ -94,8 +94,9 @@ async def _pods_reached(
             stats = await poller.admin.call(node.url, "glance", query, StatsSnapshot)
             regions = sorted(stats.regions, key=lambda region: region != node.region)
             pods = [pod for region in regions for pod in stats.regions[region].pods if pod.answering]
-            heirs = [pod for pod in pods if pod.name != drained and pod.decodes and pod.open][:MAX_PROBED]
             own = [pod for pod in pods if pod.name == drained]
+            alike = [pod for pod in pods if pod.model == own[0].model] if own else pods
+            heirs = [pod for pod in alike if pod.name != drained and pod.decodes and pod.open][:MAX_PROBED]
             unreached, give_up_s = [pod.name for pod in own + heirs], time.monotonic() + PROBING_S
             while unreached and time.monotonic() < give_up_s:
                 stats = await poller.admin.call(node.url, "glance", StatsQuery([], unreached), StatsSnapshot)

@@ -18,7 +18,7 @@ from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
 from pathlib import Path
 from random import Random
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, cast
 
 import aiohttp
 import msgspec
@@ -68,6 +68,7 @@ class ChatRequest(Struct, frozen=True):
     region: str | None = None  # Where the user is.
     max_tokens: Annotated[int, Meta(ge=1, le=DEFAULT_CONTEXT_TOKENS)] = 256
     ignore_eos: bool = False
+    model: str | None = None  # By default, the fleet's first.
 
 
 class Began(Struct, frozen=True, tag="began"):
@@ -109,13 +110,14 @@ async def converse(
     inner = httpx2.AsyncHTTPTransport(verify=manifest.tls.dialling if manifest.tls else False)
     http = httpx2.AsyncClient(transport=AsyncResumingTransport(urls, inner=inner), trust_env=False)
     tokens: list[int] = []
+    model = None
     waits_s, last_s = [], time.monotonic()
     try:
         async with openai.AsyncOpenAI(
             base_url=f"{urls[0]}/v1", api_key=manifest.api_key, http_client=http
         ) as api:
             stream: openai.AsyncStream[Any] = await api.chat.completions.create(
-                model=manifest.fleet.model,
+                model=cast(str, ask.model),
                 messages=to_builtins(ask.messages),
                 max_tokens=ask.max_tokens,
                 stream=True,
@@ -125,6 +127,7 @@ async def converse(
             async for chunk in stream:
                 if chunk.choices and (ids := getattr(chunk.choices[0], "token_ids", None)):
                     tokens += ids
+                    model = manifest.fleet.model_named.get(chunk.model)
                     waits_s.append(time.monotonic() - last_s)
                     last_s += waits_s[-1]
                     yield Text(chunk.choices[0].delta.content or "")
@@ -133,14 +136,21 @@ async def converse(
         yield Failed(body.get("message", str(error)) if isinstance(body, dict) else str(error) or repr(error))
         return
     exact = None
-    if alphabet is not None and (prompt := await _prompt_of(poller, ask)):
-        exact = tokens == reference.reply(prompt, alphabet, ask.max_tokens, ignore_eos=ask.ignore_eos)[0]
+    is_known = model is not None and model.tokenizer == manifest.fleet.tokenizer
+    if model and is_known and alphabet is not None and (prompt := await _prompt_of(poller, ask)):
+        exact = (
+            tokens
+            == reference.reply(prompt, alphabet, ask.max_tokens, ignore_eos=ask.ignore_eos, salt=model.salt)[
+                0
+            ]
+        )
     yield Ended(len(tokens), sum(waits_s[:1]), max(waits_s[1:], default=0.0), exact)
 
 
 async def _prompt_of(poller: Poller, ask: ChatRequest) -> list[int] | None:
-    url, body = f"{poller.schedulers()[0].url}/tokenize", {"messages": to_builtins(ask.messages)}
-    # With the key, the text is tokenised in its tenant's cache domain.
+    url = f"{poller.schedulers()[0].url}/tokenize"
+    body = {"model": ask.model, "messages": to_builtins(ask.messages)}
+    # With the key, an alias means the same model as it did for the chat.
     headers = {"Authorization": f"Bearer {poller.manifest.api_key}"}
     try:
         async with poller.session.post(url, json=body, headers=headers, raise_for_status=True) as response:
@@ -199,9 +209,7 @@ class BackgroundTraffic:
         with suppress(aiohttp.ClientError, OSError):
             async with self._poller.session.post(
                 f"{rng.choice(self._poller.schedulers()).url}/v1/completions",
-                data=msgspec.json.encode(
-                    {"model": manifest.fleet.model, "prompt": prompt, "max_tokens": 300}
-                ),
+                data=msgspec.json.encode({"prompt": prompt, "max_tokens": 300}),
                 headers=headers,
                 timeout=aiohttp.ClientTimeout(total=_DEADLINE_S),
             ) as response:

@@ -136,7 +136,7 @@ async def test_what_is_not_served_is_refused_in_plain_words_and_never_reaches_an
             "chat/completions",
             {"model": "another"},
             404,
-            "must be lanternfall. A fleet serves must be lanternfall",
+            "must be lanternfall.",
         ),
         ("chat/completions", {"messages": [{"role": "user", "content": [PICTURE]}]}, 400, "images, audio"),
         ("responses", {"input": "Hello"}, 404, "The Responses and Messages APIs are not served"),

@@ -99,7 +99,7 @@ async def test_verdict(speech, scripts, verdict):
     for _ in range(2 if scripts[0] == "503" else 1):
         await web.TCPSite(runner, "127.0.0.1", 0).start()
     schedulers = [(f"http://127.0.0.1:{port}", "us-east") for _, port in runner.addresses]
-    judge, ended = Judge(speech, FLEET.default_profile, 0, None), asyncio.Queue()
+    judge, ended = Judge(speech, 0, None), asyncio.Queue()
     clients = Clients(FLEET, schedulers, [], {"tenant": "key"}, None, Random(0), ended.put_nowait)
     gc.disable()  # As the load generator does. A pause here would be blamed on the scheduler.
     clients.send(call, speech.body(call), monotonic())
@@ -130,7 +130,7 @@ async def test_a_generator_that_cannot_keep_up_makes_the_run_void(monkeypatch, l
 
 
 def test_a_request_that_never_found_a_scheduler_to_try_is_an_error(speech):
-    judge = Judge(speech, FLEET.default_profile, 0, None)
+    judge = Judge(speech, 0, None)
     judge.judge(Client(call_for(speech), b"", 0.0, 2.0))
     assert judge.counters.verdicts == {"error": 1}
 

@@ -41,7 +41,7 @@ async def climb(stand: Stand, fleet: Fleet, seed: int) -> dict[str, float]:
         burst_factor=1.0,
     )
     speech = Speech(fleet, template_frames(fleet), exact=False)
-    judges = [Judge(speech, fleet.default_profile, 0.0, None) for _ in STEPS]
+    judges = [Judge(speech, 0.0, None) for _ in STEPS]
 
     def rate(_: str, at_s: float) -> float:
         return REQUESTS_PER_S * setting.size * STEPS[_step_at(at_s)][1]

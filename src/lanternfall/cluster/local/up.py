@@ -62,6 +62,7 @@ from lanternfall.cluster.store import seed
 from lanternfall.cluster.store.disk import mark_if_all_new, require_capacity
 from lanternfall.cluster.store.placement import note_count
 from lanternfall.cluster.store.server import store_admin, stores_served_by
+from lanternfall.config.catalog import Catalog
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import FileVersion, Settings
@@ -119,6 +120,7 @@ class ManifestWriter:
     ) -> None:
         """`on_serving` is given the first cluster manifest that is written."""
         self.serving = False  # From `run` until the machine starts to stop. The file is written only then.
+        self._fleet = setup.layout.fleet
         self._setup, self._own_nodes = setup, own_nodes
         self._on_serving: Callable[[ClusterManifest], None] | None = on_serving
         self._elsewhere: dict[int, list[NodeEntry]] = {}  # By machine.
@@ -177,6 +179,11 @@ class ManifestWriter:
             log.error("could not write cluster.json: %s", error)
             asyncio.get_running_loop().call_later(_REPORT_S, self._write_until_written)
 
+    def show_models_of(self, catalog: Catalog) -> None:
+        """The models that are in force at the start may have been published since the file was written."""
+        if (in_force := catalog.over(self._fleet)).model_named != self._fleet.model_named:
+            self._fleet = in_force
+
     def _write(self) -> None:
         setup, layout = self._setup, self._setup.layout
         by_machine = self._elsewhere | {setup.machine: self._own_nodes()}
@@ -192,7 +199,7 @@ class ManifestWriter:
             supervisors=setup.supervisor_urls,
             stores=[layout.address(store) for store in layout.stores],
             ca_file=str(setup.tls.ca_file) if setup.tls else None,
-            fleet=layout.fleet,
+            fleet=self._fleet,
         )
         manifest.write(setup.state)
         on_serving, self._on_serving = self._on_serving, None
@@ -325,8 +332,12 @@ class Machine:
                 yield
                 await self._until_ready(result)
                 published = result.result()
-        serial = msgspec.msgpack.decode(published, type=Settings).serial
-        self._supervisor.setup = dataclasses.replace(setup, settings_serial=serial, published=published)
+        settings = msgspec.msgpack.decode(published, type=Settings)
+        if settings.catalog:
+            self._manifest.show_models_of(settings.catalog)
+        self._supervisor.setup = dataclasses.replace(
+            setup, settings_serial=settings.serial, published=published
+        )
 
     async def _compare_models(self) -> None:
         """Each machine reads its own files. Nodes that differ never speak, but each half would serve by itself.
