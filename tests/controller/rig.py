@@ -55,5 +55,9 @@ class Rig(FluidFleet):
         self.cluster.kill(name)
         self.cluster.add(name, "controller", region, self.controller)
 
+    def distort_listings(self, change):
+        page = self.cloud.page
+        self.cloud.page = lambda ask: replace(page(ask), changes=change(page(ask).changes))
+
     def worst_good_share(self, last_s):
         return min(second.good / second.offered for second in self.seconds[-last_s:])

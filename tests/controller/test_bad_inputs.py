@@ -31,7 +31,7 @@ def test_an_absurd_or_missing_price_is_logged_and_moves_nothing(price, caplog):
     rig, before = settled()
     listing = rig.cloud.listing
     quotes = {} if price is None else listing().quotes | {"us-east": Quote(price, 1025)}
-    rig.cloud.listing = lambda number=0: replace(listing(number), quotes=quotes)
+    rig.distort_listings(lambda listed: replace(listed, quotes=quotes))
     rig.run(100)
     assert rig.rented() == before
     assert "prices" in doubts(rig) and "us-east" in caplog.text

@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Region
-from lanternfall.protocol.sizing import Instance, LaunchOrder, Prices
+from lanternfall.protocol.sizing import Drain, DrainPods, Instance, LaunchOrder, Prices
 from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.usage_digest import UsageDigest
 from lanternfall_lab.emulation.events import Reclaim
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.options import Options
@@ -158,11 +159,8 @@ def test_a_quota_that_is_lowered_is_kept_however_busy_the_region():
 
 def test_a_pod_listed_in_a_region_that_the_fleet_lacks_does_not_stop_the_rest_being_managed():
     rig = one_region()
-    listing, stray = (
-        rig.cloud.listing,
-        Instance(LaunchOrder("gone-pod-7", "gone", "decode", True), "running", 0),
-    )
-    rig.cloud.listing = lambda number=0: replace(listing(number), instances=[*listing().instances, stray])
+    stray = Instance(LaunchOrder("gone-pod-7", "gone", "decode", True), "running")
+    rig.distort_listings(lambda listing: replace(listing, instances=[*listing.instances, stray]))
     rig.cloud.preempt(["here-pod-0"], notice_s=0)
     rig.run(160)
     assert len(rig.pods) == 2
@@ -171,13 +169,13 @@ def test_a_pod_listed_in_a_region_that_the_fleet_lacks_does_not_stop_the_rest_be
 def test_nothing_is_rented_for_a_region_whose_pods_the_provider_cannot_see():
     rig = Rig("dpp", boot_s=30)
     rig.run(300)
-    before, listing = rig.launches.total(), rig.cloud.listing
+    before = rig.launches.total()
 
-    def without_one_region(number=0):
-        seen = [each for each in listing().instances if each.order.region != "us-west"]
-        return replace(listing(number), instances=seen, unseen=("us-west",))
+    def without_one_region(listing):
+        seen = [each for each in listing.instances if each.order.region != "us-west"]
+        return replace(listing, instances=seen, unseen=("us-west",))
 
-    rig.cloud.listing = without_one_region
+    rig.distort_listings(without_one_region)
     rig.restart("controller-0"), rig.restart("controller-1")
     rig.run(200)
     assert rig.launches.total() == before
@@ -188,7 +186,7 @@ def test_a_leader_that_gets_no_listings_says_so_and_lets_another_lead():
     rig = one_region()
     [stuck] = rig.leaders()
     node = rig.cluster.hosts[stuck].node
-    node.handlers = {kind: act for kind, act in node.handlers.items() if kind.__name__ != "Listing"}
+    node.handlers = {kind: act for kind, act in node.handlers.items() if kind.__name__ != "ListingPage"}
     rig.cloud.preempt(["here-pod-0"], notice_s=0)
     rig.run(60)
     assert rig.leaders() not in ([], [stuck]) and rig.total() == 2
@@ -196,22 +194,20 @@ def test_a_leader_that_gets_no_listings_says_so_and_lets_another_lead():
 
 
 def test_a_real_scheduler_speaks_up_for_a_pod_that_the_controller_cannot_hear(tmp_path, monkeypatch):
-    from lanternfall.controller.observation import Telemetry
-
     fleet = Fleet(name="pair", regions=(HERE,), profiles={"default": Profile()})
     (file := tmp_path / "fleet.json").write_bytes(msgspec.json.encode(fleet))
     lines = [
         {"timestamp": 300_000 * n, "input_length": 9, "output_length": 5, "hash_ids": [n]} for n in range(2)
     ]
     (trace := tmp_path / "trace.jsonl").write_text("\n".join(map(json.dumps, lines)))
-    on_usage, heard = Telemetry.on_usage, set()
+    on_usage, heard = UsageDigest.on_usage, set()
 
-    def deaf_to_one(self, now_s, pod, usage):
-        heard.add((pod.name, usage.draining))
-        if pod.name != "here-pod-0":
-            on_usage(self, now_s, pod, usage)
+    def deaf_to_one(self, now_s, pod, region, usage):
+        heard.add((pod, usage.draining))
+        if pod != "here-pod-0":
+            on_usage(self, now_s, pod, region, usage)
 
-    monkeypatch.setattr(Telemetry, "on_usage", deaf_to_one)
+    monkeypatch.setattr(UsageDigest, "on_usage", deaf_to_one)
     Simulation(Options(fleet=str(file), trace=str(trace), warmup_s=0, sizer="fixed")).run()
     assert heard == {("here-pod-0", False), ("here-pod-1", False)}
 
@@ -239,12 +235,23 @@ def test_a_leader_outranks_a_term_that_the_store_and_the_provider_have_both_forg
 def test_real_pods_and_schedulers_report_the_term_that_they_obey():
     stage = Stage(Fleet(name="pair", regions=(HERE,), profiles={"default": Profile()}), Cores(), 0)
     stage.run_for(5)
-    stage.cluster.hosts["here-pod-0"].node.on_message("controller-0", Prices(7, {}))
+    stage.cluster.hosts["here-pod-0"].node.on_message("here-scheduler-0", Drain(7, 60))
     stage.run_for(10)
     assert stage.cluster.hosts["here-scheduler-0"].node.demand._prices_term == 8
     stage.cluster.hosts["here-scheduler-0"].node.on_message("controller-0", Prices(20, {}))
     stage.run_for(10)
-    assert stage.cluster.hosts["here-pod-0"].node._term == 21
+    assert stage.cluster.hosts["here-scheduler-0"].node.demand._prices_term == 21
+
+
+@pytest.mark.parametrize(("term", "is_open"), [(4, True), (5, False)])
+def test_a_deposed_leader_drains_no_pod(term, is_open):
+    stage = Stage(Fleet(name="pair", regions=(HERE,), controllers=0), Cores(), 0)
+    stage.run_for(5)
+    scheduler = stage.cluster.hosts["here-scheduler-0"].node
+    scheduler.on_message("controller-0", Prices(5, {}))
+    scheduler.on_message("controller-1", DrainPods({"here-pod-0": Drain(term, 60)}))
+    stage.run_for(1)
+    assert stage.cluster.hosts["here-pod-0"].node.open == is_open
 
 
 def test_a_pod_that_serves_unheard_is_not_ended_at_once_for_seeming_to_boot():
@@ -254,14 +261,11 @@ def test_a_pod_that_serves_unheard_is_not_ended_at_once_for_seeming_to_boot():
         rig.cluster.kill(name)
     rig.cloud.launch(LaunchOrder("here-pod-9", "here", "decode", True))
     rig.run(130)
-    listing = rig.cloud.listing
-    rig.cloud.listing = lambda number=0: replace(
-        listing(number),
-        instances=[
-            replace(each, state="booting") if each.order.name == "here-pod-9" else each
-            for each in listing().instances
-        ],
-    )
+
+    def as_if_booting(each):
+        return replace(each, state="booting") if each.order.name == "here-pod-9" else each
+
+    rig.distort_listings(lambda listing: replace(listing, instances=[*map(as_if_booting, listing.instances)]))
     answer_for_pods(rig, hears=True)
     silence(rig, ["here-pod-9"])
     rig.restart("controller-0")

@@ -183,7 +183,7 @@ async def test_no_pod_leaks_or_is_launched_twice_whenever_the_cloud_is_killed(cl
             listing = json.loads(fetch(cluster, f"{manifest.world}/admin/listing", {}, manifest.operator_key))
         except (OSError, HTTPException):
             return {}
-        return {name: state for (name, *_), state, _ in listing[3]}
+        return {name: state for (name, *_), state in listing["instances"]}
 
     def kill_the_cloud():
         os.kill(named(cluster, "world").pid, signal.SIGKILL)

@@ -34,7 +34,7 @@ def answers_of(fleet: Fleet, at_s: float = 0.0) -> Answers:
         for node in nodes
         if node.role == "scheduler"
     }
-    rented = [Instance(LaunchOrder(pod.name, pod.region, pod.role, True), "running", at_s) for pod in pods]
+    rented = [Instance(LaunchOrder(pod.name, pod.region, pod.role, True), "running") for pod in pods]
     listing = Listing(0, 0, rented, {}, dict.fromkeys(fleet.region_named, Quote(360, 1025)))
     return Answers(at_s, nodes, snapshots, listing, pods_usd=0.1 * len(pods) * at_s)
 

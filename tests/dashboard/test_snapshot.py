@@ -73,7 +73,7 @@ def test_a_pod_is_what_the_cloud_and_its_schedulers_say_together():
         answers.snapshots["us-east-scheduler-1"].regions["us-east"].pods,
     )
     rented[0] = replace(rented[0], state="noticed")
-    rented.append(Instance(LaunchOrder("us-east-pod-10", "us-east", "decode", False), "booting", 1))
+    rented.append(Instance(LaunchOrder("us-east-pod-10", "us-east", "decode", False), "booting"))
     heard[1] = replace(heard[1], answering=False)
     heard.append(replace(heard[1], name="long-gone"))
     pods = SnapshotBuilder(LAPTOP).build(answers).regions[0].pods

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet, problems
-from lanternfall.controller.observation import Silence
+from lanternfall.controller.telemetry import Silence
 from lanternfall.protocol.node import Member, StoreEntry
 from lanternfall.protocol.sizing import LaunchOrder
 from lanternfall.providers import commands

@@ -3,7 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.objectives import Objectives
-from lanternfall.controller.observation import Telemetry
+from lanternfall.controller.telemetry import Telemetry
 from lanternfall.protocol.control import Status
 from lanternfall.protocol.serving import Attach, Offer, Replay, Urgency
 from lanternfall.protocol.sizing import Demand
@@ -184,7 +184,7 @@ def test_the_sizer_is_told_of_work_that_waits_at_admission():
     for _ in range(5):
         telemetry.tick(rig.clock.now_s)
         rig.run_for(1)
-    traffic = telemetry.traffic(rig.clock.now_s, "r0", [])
+    traffic = telemetry.traffic(rig.clock.now_s, "r0")
     assert (traffic.refused_per_s, 10 < traffic.waiting_pod_s < 16) == (0, True)
 
 

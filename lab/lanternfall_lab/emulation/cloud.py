@@ -9,16 +9,21 @@ from typing import Literal, Protocol
 
 import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_nodes
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_model, starting_nodes
 from lanternfall.protocol.sizing import (
+    COLD_CHANGE_S,
+    WARM_CHANGE_S,
     AskListing,
+    ChangeModel,
     Ending,
     Instance,
     Launch,
     LaunchOrder,
     Listing,
+    ListingPage,
     PodRole,
     Quote,
     Terminate,
@@ -27,19 +32,21 @@ from lanternfall_lab.emulation.events import MarketEvent, Reclaim, SetBootFailur
 
 _REMEMBERED_ENDINGS = 4096  # An order that is repeated after this many others have ended is taken for new.
 _LISTED_ENDINGS_S = 30.0
+_PAGE = 250  # Changes. A page must fit the burst that its sender is allowed on a link.
+_MAX_CHANGES = 500_000  # Then a new epoch begins, and readers start again.
 
 
 class Machines(Protocol):
     """What runs the pods: the simulator, or the supervisor. Every call must be harmless to repeat."""
 
-    def start(self, name: str, role: PodRole, region: str) -> None:
+    def start(self, name: str, role: PodRole, region: str, model: str) -> None:
         """The pod has booted."""
 
     def warn(self, name: str, within_s: float) -> None:
         """Hands the pod its preemption notice."""
 
     def end(self, name: str) -> None:
-        """At once, and for good."""
+        """Ends it at once. Only a change of model starts it again."""
 
 
 class _Rental(Struct):
@@ -47,6 +54,7 @@ class _Rental(Struct):
     ordered_at_s: float
     boots_at_s: float | None  # None once it runs.
     reclaimed_at_s: float | None = None
+    has_changed_model: bool = False
 
     @property
     def state(self) -> Literal["booting", "running", "noticed"]:
@@ -64,6 +72,7 @@ class _Books(Struct):
     sold_out_until_s: dict[str, float] = field(default_factory=dict)
     boot_failure_fraction: float = 0.0
     term: int = 0
+    epochs: int = 0
     account: int = 0  # When these books were opened, in microseconds.
 
 
@@ -97,15 +106,19 @@ class Cloud:
             self._books = _Books(now_s(), dict.fromkeys(fleet.region_named, 0.0), account=int(now_s() * 1e6))
             for name, role, region in starting_nodes(fleet):
                 if role == "prefill" or role == "decode":
-                    self._books.rentals[name] = _Rental(LaunchOrder(name, region, role, True), now_s(), None)
+                    order = LaunchOrder(name, region, role, True, starting_model(fleet, name).name)
+                    self._books.rentals[name] = _Rental(order, now_s(), None)
+            self._begin_epoch()
             self._commit()
             return
         self._books = msgspec.json.decode(saved, type=_Books)
+        self._begin_epoch()
+        self._commit()
         for name in self._books.endings:
             machines.end(name)
         for name, rental in self._books.rentals.items():
             if rental.boots_at_s is None:
-                machines.start(name, rental.order.role, rental.order.region)
+                machines.start(name, rental.order.role, rental.order.region, rental.order.model)
 
     def tick(self) -> None:
         """Call a few times a second."""
@@ -114,12 +127,12 @@ class Cloud:
             if rental.reclaimed_at_s is not None and rental.reclaimed_at_s <= now_s:
                 self._end(name, "preempted")
             elif rental.boots_at_s is not None and rental.boots_at_s <= now_s:
-                if self._rng.random() < self._books.boot_failure_fraction:
+                if not rental.has_changed_model and self._rng.random() < self._books.boot_failure_fraction:
                     self._end(name, "boot-failure")
                 else:
                     rental.boots_at_s = None
-                    self._commit()
-                    self._machines.start(name, rental.order.role, rental.order.region)
+                    self._commit(name)
+                    self._machines.start(name, rental.order.role, rental.order.region, rental.order.model)
 
     def bill_usd(self) -> dict[str, float]:
         """By region, since the start. A pod is billed from its order to its end, whatever it does."""
@@ -135,15 +148,30 @@ class Cloud:
 
     def listing(self, number: int = 0) -> Listing:
         books, now_s = self._books, self._now_s()
-        instances = [
-            Instance(rental.order, rental.state, max(now_s - rental.ordered_at_s, 0.0))
-            for rental in books.rentals.values()
-        ]
+        instances = [Instance(rental.order, rental.state) for rental in books.rentals.values()]
         endings = {
             name: why for name, (why, at_s) in books.endings.items() if now_s - at_s < _LISTED_ENDINGS_S
         }
-        quotes = {region: self._quote(region, "decode") for region in self._fleet.region_named}
-        return Listing(number, books.term, instances, endings, quotes, books.account)
+        return Listing(number, books.term, instances, endings, self.quotes(), books.account)
+
+    def page(self, ask: AskListing) -> ListingPage:
+        """Returns the present state of the next names that changed after the revision that the reader has."""
+        books = self._books
+        epoch = books.account + books.epochs
+        start = ask.revision if ask.epoch == epoch else 0
+        names = self._changed[start : start + _PAGE]
+        instances = [Instance(r.order, r.state) for name in names if (r := books.rentals.get(name))]
+        forgotten: tuple[Ending, float] = "ended", 0.0
+        endings = {name: books.endings.get(name, forgotten)[0] for name in names if name not in books.rentals}
+        changes = Listing(ask.number, books.term, instances, endings, self.quotes(), books.account)
+        return ListingPage(changes, epoch, start + len(names), start + _PAGE >= len(self._changed))
+
+    def model_of(self, name: str) -> str:
+        rental = self._books.rentals.get(name)
+        return rental.order.model if rental else ""
+
+    def quotes(self) -> dict[str, Quote]:
+        return {region: self._quote(region, "decode") for region in self._fleet.region_named}
 
     def admit(self, term: int) -> bool:
         """The fence: once a term has been seen, no older one is obeyed."""
@@ -165,7 +193,24 @@ class Cloud:
         else:
             self.bill_usd()
             books.rentals[order.name] = _Rental(order, now_s, now_s + self._fleet.boot_s)
-            self._commit()
+            self._commit(order.name)
+
+    def change_model(self, name: str, old: str, new: str) -> None:
+        """Restarts a running pod, which is quick only if it can copy the weights from a pod of its region."""
+        rental = self._books.rentals.get(name)
+        if rental is None or rental.state != "running" or rental.order.model != old:
+            return
+        is_warm = any(
+            other.order.model == new
+            and other.order.region == rental.order.region
+            and other.boots_at_s is None
+            for other in self._books.rentals.values()
+        )
+        rental.order = replace(rental.order, model=new)
+        rental.boots_at_s = self._now_s() + (WARM_CHANGE_S if is_warm else COLD_CHANGE_S)
+        rental.has_changed_model = True
+        self._commit(name)
+        self._machines.end(name)
 
     def terminate(self, name: str) -> None:
         if name in self._books.rentals:
@@ -181,7 +226,7 @@ class Cloud:
                 self._end(name, "preempted")
             elif rental.reclaimed_at_s is None or at_s < rental.reclaimed_at_s:
                 rental.reclaimed_at_s = at_s
-                self._commit()
+                self._commit(name)
                 self._machines.warn(name, notice_s)
 
     def apply(self, event: MarketEvent) -> None:
@@ -221,9 +266,17 @@ class Cloud:
         endings[name] = why, self._now_s()
         if len(endings) > _REMEMBERED_ENDINGS:
             del endings[next(iter(endings))]
-        self._commit()
+        self._commit(name)
 
-    def _commit(self) -> None:
+    def _begin_epoch(self) -> None:
+        self._books.epochs += 1
+        # The name that each revision changed.
+        self._changed = [*self._books.rentals, *self.listing().endings]
+
+    def _commit(self, *changed: str) -> None:
+        self._changed += changed
+        if len(self._changed) > _MAX_CHANGES:
+            self._begin_epoch()
         if self._save:
             self._save(msgspec.json.encode(self._books))
 
@@ -237,11 +290,16 @@ class CloudApi(Node):
     def __init__(self, io: NodeIO, config: ClusterConfig, cloud: Cloud) -> None:
         super().__init__(io, config)
         self._cloud = cloud
-        self.handlers = {AskListing: self._on_ask, Launch: self._on_launch, Terminate: self._on_terminate}
+        self.handlers = {
+            AskListing: self._on_ask,
+            Launch: self._on_launch,
+            Terminate: self._on_terminate,
+            ChangeModel: self._on_change_model,
+        }
 
     def _on_ask(self, sender: str, ask: AskListing) -> None:
         self._cloud.admit(ask.term)
-        self.io.send(sender, self._cloud.listing(ask.number))
+        self.io.send(sender, self._cloud.page(ask))
 
     def _on_launch(self, sender: str, launch: Launch) -> None:
         if self._cloud.admit(launch.term):
@@ -250,3 +308,7 @@ class CloudApi(Node):
     def _on_terminate(self, sender: str, terminate: Terminate) -> None:
         if self._cloud.admit(terminate.term):
             self._cloud.terminate(terminate.name)
+
+    def _on_change_model(self, sender: str, change: ChangeModel) -> None:
+        if self._cloud.admit(change.term):
+            self._cloud.change_model(change.name, change.old, change.new)

@@ -42,7 +42,9 @@ class CloudProcess:
         )
         if saved is None:
             for instance in self._cloud.listing().instances:
-                self.start(instance.order.name, instance.order.role, instance.order.region)
+                self.start(
+                    instance.order.name, instance.order.role, instance.order.region, instance.order.model
+                )
         self._faults = LiveFaults(setup, self._cloud, self._client)
         self.cloud_api = CloudApi(runtime.io, setup.config, self._cloud)
         admin.offer("event", self._faults.apply, Event)
@@ -59,8 +61,8 @@ class CloudProcess:
                 self._cloud.tick()
                 await asyncio.sleep(_TICK_S)
 
-    def start(self, name: str, role: PodRole, region: str) -> None:
-        self._pods[name] = PodOrder(name, role, region)
+    def start(self, name: str, role: PodRole, region: str, model: str) -> None:
+        self._pods[name] = PodOrder(name, role, region, model)
         self._changed[self._setup.layout.machine_of_pod(name, region)].set()
 
     def warn(self, name: str, within_s: float) -> None:

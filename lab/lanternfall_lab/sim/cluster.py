@@ -29,14 +29,15 @@ class VirtualCluster:
         self._started: set[int] = set()
         self.clock.call_at(0.0, self._spread_membership)
 
-    def add(self, name: str, role: Role, region: str, build: Build) -> Host:
+    def add(self, name: str, role: Role, region: str, build: Build, model: str = "") -> Host:
         """Makes a node, or a new incarnation of one. It starts once it can reach the store."""
         self._incarnations += 1
         me = Member(name, role, region, self._incarnations, cell=cell_of(self.config.fleet, region, name))
         rng = Random(self.rng.getrandbits(64))
         host = self.hosts[name] = self._host_kind(me, self.clock, self.network.send, rng)
         host.store = StoreClient(self.store, host)
-        host.node = build(host, self.config if self.clock.now_s else replace(self.config, is_founding=True))
+        config = self.config if self.clock.now_s else replace(self.config, is_founding=True)
+        host.node = build(host, replace(config, pod_model=model) if model else config)
         return host
 
     def kill(self, name: str, *, silently: bool = False) -> None:

@@ -57,9 +57,9 @@ class VirtualEmulation:
         if role == "world":
             self.cluster.add(name, role, region, lambda io, config: CloudApi(io, config, self.cloud))
         else:
-            self.cluster.add(name, role, region, self._builder_for(role))
+            self.cluster.add(name, role, region, self._builder_for(role), self.cloud.model_of(name))
 
-    def start(self, name: str, role: PodRole, region: str) -> None:
+    def start(self, name: str, role: PodRole, region: str, model: str) -> None:
         if name not in self.cluster.hosts:
             self.boot(name, role, region)
 

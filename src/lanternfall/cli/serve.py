@@ -37,7 +37,7 @@ if TYPE_CHECKING:
     from lanternfall.cluster.manifest import ClusterManifest, StoreAccess
     from lanternfall.config.fleet import Fleet
     from lanternfall.controller.controller import Controller
-    from lanternfall.controller.reconciler import Provider
+    from lanternfall.controller.provider import Provider
     from lanternfall.protocol.node import Role
 
 
@@ -227,12 +227,16 @@ def node(
         bool, Option("--log-to-stdout", help="Log to stdout as well as to the file.")
     ] = False,
     engine: Annotated[str | None, Option(metavar="URL", help="The vLLM server that a pod wraps.")] = None,
+    model: Annotated[
+        str,
+        Option(envvar="LANTERNFALL_MODEL", help="The model that a pod runs. By default, the fleet's first."),
+    ] = "",
 ) -> None:
     """Add one node to a running cluster, until interrupted."""
     from lanternfall.cluster.local import up as launch
     from lanternfall.cluster.local.layout import make_state_directory, read_secret
     from lanternfall.cluster.manifest import published_regions
-    from lanternfall.controller.reconciler import EmulatedProvider
+    from lanternfall.controller.provider import EmulatedProvider
     from lanternfall.providers.commands import CommandProvider, read_commands
     from lanternfall.runtime.cores import Cores, controller_for
     from lanternfall.runtime.tls import Tls
@@ -276,6 +280,7 @@ def node(
         http_port=http_port,
         tls=Tls(tls) if tls else None,
         engine=engine,
+        model=model,
         starts_engines=bool(commands),
         rented=rented,
         log_to_stdout=log_to_stdout,

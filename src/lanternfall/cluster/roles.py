@@ -11,6 +11,7 @@ import signal
 import sys
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from dataclasses import replace
 from functools import cache
 from time import monotonic
 from typing import Any, Protocol, cast
@@ -151,7 +152,7 @@ def run_node(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
 
 def run_core(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
     with logging_in_background():
-        uvloop.run(_run(setup, spec, pipe))
+        uvloop.run(_run(replace(setup, pod_model=spec.model) if spec.model else setup, spec, pipe))
 
 
 async def _run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:

@@ -6,7 +6,6 @@ to ask another for them, so they still hold while the store or a link gate is aw
 
 import math
 from functools import cached_property
-from operator import itemgetter
 from typing import Annotated
 
 from msgspec import Meta, Struct, field
@@ -23,6 +22,7 @@ from lanternfall.config.models import (
     Model,
     ModelSpec,
     Recovery,
+    first_deal,
     salt_of,
 )
 from lanternfall.config.models import DEFAULT_PROFILE as DEFAULT_PROFILE
@@ -200,7 +200,7 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
 
     @cached_property
     def starting_models(self) -> dict[str, ModelSpec]:
-        """Deals the starting pods out, by name: a decode pod to each model, and the rest by the models' shares."""
+        """The model of each simulated pod that the fleet starts with, by its name."""
         models = list(self.model_named.values())
         if len(models) == 1 or self.has_real_engines:
             return {}
@@ -209,11 +209,10 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
             for region in self.regions
             for n in range(region.pods)
         ]
-        counts = dict.fromkeys(self.model_named, 0)
-        dealt = {}
-        for _, pod in sorted(pods, key=itemgetter(0)):
-            model = dealt[pod] = min(models, key=lambda each: counts[each.name] / each.share)
-            counts[model.name] += 1
+        dealt: dict[str, ModelSpec] = {}
+        for prefills in (False, True):
+            names = [name for is_prefill, name in pods if is_prefill == prefills]
+            dealt.update(zip(names, first_deal(models, len(names), len(self.regions)), strict=True))
         return dealt
 
     def for_model(self, model: ModelSpec) -> "Fleet":

@@ -112,7 +112,8 @@ def with_models(fleet: Fleet, count: int | None) -> Fleet:
     if fleet.has_real_engines or fleet.models:
         raise InputError("--models needs a fleet of simulated pods that lists no `models` of its own")
     names = [DEFAULT_MODEL, *[f"model-{number}" for number in range(1, count)]]
-    models = tuple(replace(fleet.top_level_model, name=name) for name in names)
+    # Popularity is seldom even, so until it has been measured the first are taken to be the busiest.
+    models = tuple(replace(fleet.top_level_model, name=name, share=1 / n) for n, name in enumerate(names, 1))
     return checked(replace(fleet, model=DEFAULT_MODEL, models=models), f"--models {count}")
 
 

@@ -18,6 +18,7 @@ from lanternfall.config.fields import Sha256, Size
 DEFAULT_MODEL = "lanternfall"
 DEFAULT_PROFILE = "default"
 MAX_MODELS = 256
+_FIRST_POOL_PODS = 4
 
 ModelName = Annotated[str, Meta(pattern=r"\A[^\x00-\x1f\x7f]{1,256}\Z")]
 # For each name that clients use: the models or adapters that it stands for, each with its weight.
@@ -93,6 +94,22 @@ class Lineage(Struct, frozen=True, kw_only=True):
     model_digest: str  # Of the fleet that it began with.
     frame_digest: str  # Of the keys that no change of models may touch.
     founder: str  # The model that it began with, if that was its only one.
+
+
+def first_deal(models: list[ModelSpec], pods: int, regions: int) -> list[ModelSpec]:
+    """Returns a model for each of so many pods, which are in order of region.
+
+    Each model gets two, and the rest go by share. A model's pods come in runs that are spread along the list, so
+    that a small model starts in a few regions and a large one in all.
+    """
+    counts = [0] * len(models)
+    for _ in range(pods):
+        counts[min((min(n, 2), n / models[i].share, i) for i, n in enumerate(counts))[-1]] += 1
+    places = []
+    for index, count in enumerate(counts):
+        runs = min(max(count // _FIRST_POOL_PODS, 2), regions, count)
+        places += [((n % runs + (index + 0.5) / len(models)) / runs, index) for n in range(count)]
+    return [models[index] for _, index in sorted(places)]
 
 
 def salt_of(name: str, first_model: str) -> int:

@@ -6,12 +6,16 @@ it stores each intent before acting on it, and every order carries its term, whi
 
 import logging
 import math
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.controller.observation import Inventory, Observer, Rented, Silence, Telemetry
+from lanternfall.config.fleet import Fleet
+from lanternfall.controller.dealer import Dealer
+from lanternfall.controller.inventory import Inventory, Rented
+from lanternfall.controller.observation import Observer
 from lanternfall.controller.policy import (
     KEPT_DECISIONS,
     LEASE_KEY,
@@ -21,16 +25,24 @@ from lanternfall.controller.policy import (
     Snapshot,
     State,
 )
-from lanternfall.controller.reconciler import EmulatedProvider, Provider, Reconciler
+from lanternfall.controller.provider import EmulatedProvider, Provider
+from lanternfall.controller.reconciler import Reconciler
+from lanternfall.controller.sharing import Weights
+from lanternfall.controller.telemetry import Silence, Telemetry
 from lanternfall.protocol.lease import Lease
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO, StoreEntry
-from lanternfall.protocol.sizing import Demand, Drain, FlexLoad, Listing, Usage
+from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, StoreEntry
+from lanternfall.protocol.sizing import Demand, Drain, DrainPods, FlexLoad, Listing, ListingPage, Roster
 
 _log = logging.getLogger(__name__)
 
 DRAIN_S = 45.0  # Most streams finish by themselves in this time, and the pod migrates the rest.
 _DRAIN_GRACE_S = 30.0  # After this much more, a pod that seems to have gone is ended.
 _LONGEST_DRAIN_S = 3600.0  # Streams that could not move have this long to finish. No pod is rented for ever.
+_URGENT_LOSS = (
+    0.004  # Losing this share of the fleet brings a decision forward. Smaller losses wait for the slot.
+)
+_DEALS_PER_SLOT = 5
+_KEPT_ACTIONS = 60  # Of one decision, so that the stored state does not grow with the fleet.
 
 
 class Leader:
@@ -57,15 +69,23 @@ class Leader:
         self.listing: Listing | None = None  # The latest, for operators.
         self.listed_s: float | None = None  # When a listing was last dealt with.
         self._over = False
-        self._io, self._fleet = node.io, node.config.fleet
+        self._node = node
+        self._io = node.io
         self._telemetry, self._sizer, self._provider = telemetry, sizer, provider
         self._revision, self._held, self._change_roles = revision, held, change_roles
-        self._inventory = Inventory(self._telemetry)
+        self._inventory = Inventory(self._fleet, self._telemetry)
         self._observer = Observer(self._fleet, self._telemetry, self._inventory, state.snapshot.regions)
         self._writing = False
         self._decided_s = self._io.now_s() - self._fleet.sizing.slot_s
         self._draining_since_s: dict[str, float] = {}
         self._doubts: list[str] = []
+        self._lost_pods = 0  # Since the last decision.
+        self._dealt_s = -math.inf
+        self._may_deal = False  # Until the sizer has shown that it leaves models to the dealer.
+
+    @property
+    def _fleet(self) -> Fleet:
+        return self._node.config.fleet
 
     @property
     def leading(self) -> bool:
@@ -98,19 +118,18 @@ class Leader:
         if state.account != listing.account:  # As after a second `up`: an old store, but new pods.
             state = State(state.term, account=listing.account)
             self._observer = Observer(self._fleet, self._telemetry, self._inventory, {})
-        # Other regions have been removed, or are newer than this process. Their pods are the provider's affair.
-        regions = self._fleet.region_named
-        listing = replace(
-            listing, instances=[each for each in listing.instances if each.order.region in regions]
-        )
-        launch = tuple(order for order in state.intents.launch if order.region in regions)
         self._observer.note_refusals(now_s, listing)
-        intents, lost = self._inventory.update(now_s, listing, replace(state.intents, launch=launch))
+        intents, lost_pods = self._inventory.update(now_s, listing, state.intents)
         state = replace(state, intents=intents)
-        # A lost pod is replaced at once: a slot's wait would add to the time that the fleet runs short.
-        due = lost or now_s - self._decided_s >= self._fleet.sizing.slot_s - 0.25
-        if due and self._telemetry.ready:
+        self._lost_pods += lost_pods
+        slot_s = self._fleet.sizing.slot_s
+        is_urgent = self._lost_pods > _URGENT_LOSS * len(self._inventory.pods)
+        if self._telemetry.ready and (is_urgent or now_s - self._decided_s >= slot_s - 0.25):
             state = self._decide(now_s, listing, state)
+        # The inventory does not show new intents until they are stored, so a deal waits for the next listing.
+        is_deal_due = now_s - self._dealt_s >= slot_s / _DEALS_PER_SLOT - 0.25 and state.intents == intents
+        if self._telemetry.ready and self._may_deal and is_deal_due:
+            state = self._deal(now_s, listing, state)
         if state == self.state:
             self._act()
         else:
@@ -118,36 +137,69 @@ class Leader:
         self.listed_s = now_s
 
     def _decide(self, now_s: float, listing: Listing, state: State) -> State:
-        observation = self._observer.observation(
-            now_s, min(now_s - self._decided_s, 2 * self._fleet.sizing.slot_s), listing
-        )
+        fleet = self._fleet
+        elapsed_s = min(now_s - self._decided_s, 2 * fleet.sizing.slot_s)
+        observation = self._observer.observation(now_s, elapsed_s, listing, fleet.model_named)
         self._decided_s = now_s
+        self._lost_pods = 0
         plan, memory = self._sizer.decide(observation, state.sizer_memory)
-        # Even with the store wiped, no name that the provider lists is used again.
-        taken = [name.rpartition("-")[2] for name in [*self._inventory.pods, *listing.endings]]
-        serial = max([state.intents.next_serial, *(int(n) + 1 for n in taken if n.isdecimal())])
-        reconciler = Reconciler(replace(state.intents, next_serial=serial), self._change_roles)
-        for region in self._fleet.regions:
-            if region.name not in listing.unseen:
-                wanted = self._observer.bound(region, plan.sizes[region.name])
-                pods = self._inventory.staying(region.name)
-                reconciler.resize(region, pods, wanted, observation.regions[region.name])
+        self._may_deal = plan.pools is None and _chooses_models(fleet)
+        regions = [region for region in fleet.regions if region.name not in listing.unseen]
+        sizes = {region.name: self._observer.bound(region, plan.sizes[region.name]) for region in regions}
+        growth = {name: size.pods - observation.regions[name].rented.pods for name, size in sizes.items()}
+        pools = plan.pools or self._dealer(now_s).shares(growth)
+        reconciler = self._reconciler(state)
+        for region in regions:
+            name = region.name
+            shares = {model: pods[name] for model, pods in pools.items()}
+            staying, seen = self._inventory.staying(name), observation.regions[name]
+            reconciler.resize(region, staying, sizes[name], seen, shares, plan.pools is not None)
 
-        decisions, doubts = state.snapshot.decisions, self._observer.doubts
-        if reconciler.actions or doubts != self._doubts:
-            decisions = (*decisions, Decision(state.slot, reconciler.actions, doubts))[-KEPT_DECISIONS:]
+        doubts = self._observer.doubts
         if doubts and doubts != self._doubts:
             _log.warning("slot %d: using the last believable values for %s", state.slot, "; ".join(doubts))
-        if reconciler.actions:
-            _log.info("slot %d: %s", state.slot, "; ".join(reconciler.actions))
+        state = self._record(state, reconciler, doubts)
+        snapshot = Snapshot(self._io.me.name, observation.regions, plan.gauges, state.snapshot.decisions)
+        return replace(state, slot=state.slot + 1, sizer_memory=memory, prices=plan.prices, snapshot=snapshot)
+
+    def _deal(self, now_s: float, listing: Listing, state: State) -> State:
+        self._dealt_s = now_s
+        if len({*self._fleet.model_named, *[group.model for group in self._inventory.settled]}) == 1:
+            return state
+        reconciler = self._reconciler(state)
+        if isinstance(self._provider, EmulatedProvider):
+            for pod, model in self._dealer(now_s).changes():
+                reconciler.change_model(pod, model)
+        else:
+            listed = Counter({region: len(pods) for region, pods in self._inventory.by_region.items()})
+            for pod, model in self._dealer(now_s).replacements():
+                region = self._fleet.region_named[pod.order.region]
+                if region.name not in listing.unseen:
+                    listed[region.name] += 1
+                    reconciler.replace(pod, model, has_room=listed[region.name] <= region.quota_pods)
+        return self._record(state, reconciler, self._doubts)
+
+    def _dealer(self, now_s: float) -> Dealer:
+        return Dealer(self._fleet, self._telemetry, self._inventory, now_s, Weights())
+
+    def _reconciler(self, state: State) -> Reconciler:
+        # Even with the store wiped, no name that the provider lists is used again.
+        intents = replace(
+            state.intents, next_serial=max(state.intents.next_serial, self._inventory.next_serial)
+        )
+        return Reconciler(intents, self._change_roles, self._telemetry.ranks_by_emptiness())
+
+    def _record(self, state: State, reconciler: Reconciler, doubts: list[str]) -> State:
+        actions, decisions = reconciler.actions, state.snapshot.decisions
+        if actions:
+            _log.info("slot %d: %s", state.slot, "; ".join(actions))
+        if len(actions) > _KEPT_ACTIONS:
+            actions = [*actions[:_KEPT_ACTIONS], f"and {len(actions) - _KEPT_ACTIONS} more"]
+        if actions or doubts != self._doubts:
+            decisions = (*decisions, Decision(state.slot, actions, doubts))[-KEPT_DECISIONS:]
         self._doubts = doubts
         return replace(
-            state,
-            slot=state.slot + 1,
-            intents=reconciler.intents,
-            sizer_memory=memory,
-            prices=plan.prices,
-            snapshot=Snapshot(self._io.me.name, observation.regions, plan.gauges, decisions),
+            state, intents=reconciler.intents, snapshot=replace(state.snapshot, decisions=decisions)
         )
 
     def _write(self, state: State, listing: Listing) -> None:
@@ -169,22 +221,44 @@ class Leader:
         term, intents, now_s = self.state.term, self.state.intents, self._io.now_s()
         for order in intents.launch:
             self._provider.launch(term, order)
-        since_s = {name: self._draining_since_s.get(name, now_s) for name in [*intents.retire, *intents.turn]}
-        self._draining_since_s = since_s
-        for name, started_s in since_s.items():
-            role = None if name in intents.retire else intents.turn[name]
-            self._io.send(name, Drain(term, max(started_s + DRAIN_S - now_s, 0.0), role))
-        for name, pod in self._inventory.pods.items():
-            if pod.phase == "leaving" and _may_be_ended(pod, now_s - since_s.get(name, now_s)):
+        draining = [*intents.retire, *intents.turn, *intents.change]
+        since_s = self._draining_since_s = {
+            name: self._draining_since_s.get(name, now_s) for name in draining
+        }
+        drains: dict[str, dict[str, Drain]] = defaultdict(dict)  # By the scheduler that is to pass them on.
+        for name, pod in self._inventory.unsettled.items():
+            drained_s = now_s - since_s.get(name, now_s)
+            model = pod.model if pod.is_changing_model else ""
+            if name in since_s and (scheduler := self._scheduler_of(now_s, name)):
+                role = None if pod.phase == "leaving" else intents.turn.get(name)
+                drains[scheduler][name] = Drain(term, max(DRAIN_S - drained_s, 0.0), role, model)
+            if not _may_be_ended(pod, drained_s):
+                continue
+            if pod.phase == "leaving":
                 self._provider.terminate(term, name)
+            elif model not in ("", pod.order.model) and isinstance(self._provider, EmulatedProvider):
+                self._provider.change_model(term, pod.order, model)
+        for scheduler, orders in drains.items():
+            self._io.send(scheduler, DrainPods(orders))
+
+    def _scheduler_of(self, now_s: float, pod: str) -> str | None:
+        """Chooses one that hears the pod, at random, since we may be unable to reach one that we hear."""
+        key = self._inventory.cell_of.get(pod)
+        cell = self._telemetry.cells.get(key) if key else None
+        return self._io.rng.choice(cell.witnesses(now_s)) if cell else self._telemetry.witness_of(now_s, pod)
+
+
+def _chooses_models(fleet: Fleet) -> bool:
+    """Engines that the fleet file lists by URL are started by the operator, with the operator's models."""
+    return fleet.rents_engines or not fleet.has_real_engines
 
 
 def _may_be_ended(pod: Rented, drained_s: float) -> bool:
     """A pod moves its streams if they have somewhere to go, so one that still has some is waited for."""
     if drained_s > _LONGEST_DRAIN_S:
         return True
-    if pod.usage:
-        return pod.usage.draining and pod.usage.jobs == 0
+    if pod.standing:
+        return pod.standing.is_drained
     is_overdue = drained_s > DRAIN_S + _DRAIN_GRACE_S
     return (is_overdue or not pod.booted) and pod.silence is not Silence.MAY_SERVE
 
@@ -202,9 +276,9 @@ class Controller(Node):
 
     Three fences stop a deposed leader, none of which trusts it to notice. Its writes fail, because a new leader's
     first act is to rewrite the state with a higher term. The provider ignores its orders, because the new leader
-    decides nothing before it has a listing for its own term. And pods ignore its drains once they have heard the
-    new term; one that slips through earlier was written as an intent, which the new leader would have carried out
-    anyway.
+    decides nothing before it has a listing for its own term. And schedulers pass on none of its drains once they
+    have heard the new term; one that slips through earlier was written as an intent, which the new leader would
+    have carried out anyway.
     """
 
     def __init__(
@@ -238,9 +312,9 @@ class Controller(Node):
         self._taking_over = False
         self._ticks = 0
         self._obeyed_term = 0  # The highest that any pod or scheduler has reported.
-        self.handlers = {Usage: self._on_usage, Demand: self._on_demand, FlexLoad: self._on_flex_load}
+        self.handlers = {Roster: self._on_roster, Demand: self._on_demand, FlexLoad: self._on_flex_load}
         if isinstance(self._provider, EmulatedProvider):  # Real providers answer through their own APIs.
-            self.handlers[Listing] = self._provider.on_listing
+            self.handlers[ListingPage] = self._provider.on_page
 
     def start(self) -> None:
         self._lease.start()
@@ -277,15 +351,14 @@ class Controller(Node):
         """A store that loses its data starts terms again, below the one that nodes still obey."""
         self._obeyed_term = max(self._obeyed_term, min(term, _MAX_TERM))
 
-    def _on_usage(self, sender: str, usage: Usage) -> None:
-        self._note_term(usage.term)
-        if member := self._member(sender):
-            self._telemetry.on_usage(self.io.now_s(), member, usage)
+    def _on_roster(self, sender: str, roster: Roster) -> None:
+        self._telemetry.on_roster(self.io.now_s(), roster)
 
     def _on_demand(self, sender: str, demand: Demand) -> None:
         self._note_term(demand.term)
         if member := self._member(sender):
-            self._telemetry.on_demand(self.io.now_s(), member, demand)
+            for question in self._telemetry.on_demand(self.io.now_s(), member, demand):
+                self.io.send(sender, question)
 
     def _on_flex_load(self, sender: str, load: FlexLoad) -> None:
         if member := self._member(sender):
@@ -303,7 +376,7 @@ class Controller(Node):
                 _log.error("standing back for another replica: %s", self.fault)
             self._provider.ask_listing(self._leader.state.term, self._leader.on_listing)
             if self._ticks % _TICKS_PER_PRICES == 0:
-                self._publish(self._leader, ("scheduler",))
+                self._publish(self._leader)
         elif self._lease.held and not self._taking_over:
             self._taking_over = True
             self.io.store.read(STATE_KEY, self._take_over)
@@ -328,15 +401,16 @@ class Controller(Node):
                 parts = self._telemetry, self._sizer, self._provider
                 self._leader = Leader(self, *parts, state, revision, held, self._change_roles)
                 self._led_from_s = self.io.now_s()
-                self._publish(self._leader, ("scheduler", *POD_ROLES))
+                self._publish(self._leader)
 
         self.io.store.swap(STATE_KEY, msgspec.json.encode(state), entry.revision, on_written)
 
-    def _publish(self, leader: Leader, roles: tuple[str, ...]) -> None:
-        prices = replace(leader.state.prices, term=leader.state.term)
+    def _publish(self, leader: Leader) -> None:
+        # With one model, no pod means that the whole fleet is down, and clients should hear that at once.
+        deals = _chooses_models(self.config.fleet) and len(self.config.fleet.model_named) > 1
+        prices = replace(leader.state.prices, term=leader.state.term, deals=deals)
         for region, unheard in leader.unheard().items():
-            names = [m.name for m in self.members.values() if m.role in roles and m.region == region]
-            self.io.broadcast(names, replace(prices, unheard=unheard))
+            self.io.broadcast(self.names_of("scheduler", region), replace(prices, unheard=unheard))
 
 
 def _decode(entry: StoreEntry) -> State:

@@ -71,9 +71,19 @@ class RegionObservation(Struct, frozen=True):
         return self.rented.pods - self.booting.pods - self.unhealthy_pods + self.noticed_pods
 
 
+class PoolObservation(Struct, frozen=True):
+    """One model's pods in one region."""
+
+    pods: int  # Ordered, booting or serving.
+    load_pods: float
+
+
 class Observation(Struct, frozen=True):
     elapsed_s: float  # Since the last observation: a slot, or less if pods were lost meanwhile.
     regions: dict[str, RegionObservation]
+    pools: dict[str, dict[str, PoolObservation]] = field(
+        default_factory=dict
+    )  # By model, and then by region.
 
     @property
     def offered_per_s(self) -> float:
@@ -95,6 +105,8 @@ class SizingPlan(Struct, frozen=True):
     sizes: dict[str, Size]
     prices: Prices = field(default_factory=lambda: NO_PRICES)  # The controller fills in the term.
     gauges: dict[str, float] = field(default_factory=dict)  # The sizer's own figures, for the operator.
+    # By model and region, from a sizer that rents for each model by itself. No pod then changes model.
+    pools: dict[str, dict[str, int]] | None = None
 
 
 class Sizer(Protocol):
@@ -152,6 +164,7 @@ class Intents(Struct, frozen=True):
     retire: tuple[str, ...] = ()  # Drain, then end.
     turn: dict[str, PodRole] = field(default_factory=dict)  # Drain, then serve in this role.
     next_serial: int = 0  # For pod names, which are never used twice.
+    change: dict[str, str] = field(default_factory=dict)  # Drain, then restart with this model.
 
 
 class State(Struct, frozen=True):

@@ -1,88 +1,18 @@
-"""Turns a sizer's pod counts into steps, and defines the provider that carries them out.
+"""Turns a sizer's pod counts into steps.
 
-The reconciler compares what is wanted with what is rented, and names the pods to order, retire or give another
-role. Every step is harmless to repeat, so a lost order or a change of leader needs no special handling.
+The reconciler compares what is wanted with what is rented, and names the pods to order, retire, or give another
+role or model. Every step is harmless to repeat, so a lost order or a change of leader needs no special handling.
 """
 
 import math
-from collections import Counter
-from collections.abc import Callable
-from typing import Protocol
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
 
-from msgspec.structs import replace
-
-from lanternfall.config.fleet import Fleet, Region
-from lanternfall.controller.observation import Rented, size_of
+from lanternfall.config.fleet import Region
+from lanternfall.controller.inventory import Rented, size_of
 from lanternfall.controller.policy import Intents, RegionObservation, Size, Traffic
-from lanternfall.protocol.node import Node
-from lanternfall.protocol.sizing import (
-    CLOUD_NODE,
-    AskListing,
-    Launch,
-    LaunchOrder,
-    Listing,
-    PodRole,
-    Quote,
-    Terminate,
-)
-
-
-class Provider(Protocol):
-    """Where pods come from.
-
-    Orders may be lost or repeated, and none is answered: the controller repeats them until a listing shows the
-    outcome. That is all it asks of a provider, with two guarantees. A name is launched at most once, and after a
-    listing has been given for some term, orders from older terms have no effect.
-
-    No call may block.
-    """
-
-    def ask_listing(self, term: int, then: Callable[[Listing], None]) -> None:
-        """Answers later or never, and never with a listing older than one that it has given."""
-
-    def launch(self, term: int, order: LaunchOrder) -> None: ...
-
-    def terminate(self, term: int, name: str) -> None: ...
-
-
-def list_prices(fleet: Fleet) -> dict[str, Quote]:
-    """The fleet file's prices, for a provider that publishes none."""
-    quotes = {}
-    for region in fleet.regions:
-        profile = fleet.profile_of(region.name, "decode")
-        spot_usd_per_hour = profile.spot_usd_per_hour * region.spot_price_factor
-        quotes[region.name] = Quote(spot_usd_per_hour, profile.on_demand_usd_per_hour)
-    return quotes
-
-
-class EmulatedProvider:
-    """Rents from the emulated cloud, by messages to its node."""
-
-    def __init__(self, node: Node) -> None:
-        self._io = node.io
-        # Random, so as not to repeat an earlier incarnation's.
-        self._asked = self._answered = node.io.rng.getrandbits(60)
-        self._term = 0
-        self._then: Callable[[Listing], None] | None = None
-
-    def ask_listing(self, term: int, then: Callable[[Listing], None]) -> None:
-        if term != self._term:  # An answer to an earlier term's ask predates the fence.
-            self._term, self._answered = term, self._asked
-        self._asked += 1
-        self._then = then
-        self._io.send(CLOUD_NODE, AskListing(term, self._asked))
-
-    def launch(self, term: int, order: LaunchOrder) -> None:
-        self._io.send(CLOUD_NODE, Launch(term, order))
-
-    def terminate(self, term: int, name: str) -> None:
-        self._io.send(CLOUD_NODE, Terminate(term, name))
-
-    def on_listing(self, sender: str, listing: Listing) -> None:
-        if self._then and self._answered < listing.number <= self._asked:
-            self._answered = listing.number
-            self._then(listing)
-
+from lanternfall.protocol.sizing import LaunchOrder, PodRole
 
 # The least and the usual number of decode pods, as multiples of those that decode would fill.
 _MIN_DECODE, _USUAL_DECODE = 1.5, 3.0
@@ -95,6 +25,59 @@ _TURNING_FRACTION = 0.05
 _MAX_DECODE_FILL = 0.8  # Retiring a pod may leave the rest this full of running streams, which still grow.
 
 
+_SUREST = 3
+
+
+class _Kind(NamedTuple):
+    """All that decides whether a pod may be retired."""
+
+    spot: bool
+    role: PodRole
+    model: str
+    sureness: int  # How sure it is to serve, up to `_SUREST`.
+    takes_work: bool
+    is_listed: bool  # An order that is not may be in flight.
+
+
+class _Stock:
+    """One region's pods by kind, so that no step has to look at them all."""
+
+    def __init__(
+        self, pods: list[Rented], ordered: Mapping[str, LaunchOrder], ranks: Mapping[str, int]
+    ) -> None:
+        self.kinds: dict[_Kind, list[Rented]] = defaultdict(list)  # The last of each would be missed least.
+        self._ordered = ordered
+        ranked = sorted(
+            [pod for pod in pods if pod.order.name in ranks], key=lambda pod: ranks[pod.order.name]
+        )
+        for pod in reversed(ranked + [pod for pod in pods if pod.order.name not in ranks]):
+            self.add(pod)
+
+    def __iter__(self) -> Iterator[Rented]:
+        return (pod for pods in self.kinds.values() for pod in reversed(pods))
+
+    def __len__(self) -> int:
+        return sum(map(len, self.kinds.values()))
+
+    def add(self, pod: Rented) -> None:
+        is_listed = pod.order.name not in self._ordered
+        self.kinds[
+            _Kind(pod.order.spot, pod.role, pod.model, _sureness(pod), pod.takes_work, is_listed)
+        ].append(pod)
+
+    def count(self, role: PodRole, *, spot: bool | None = None, sureness: int = 0) -> int:
+        kinds = [kind for kind in self.kinds if kind.role == role and kind.sureness >= sureness]
+        return sum([len(self.kinds[kind]) for kind in kinds if spot in (None, kind.spot)])
+
+    def excess(self, role: PodRole, shares: Mapping[str, int]) -> dict[str, float]:
+        """Returns how many pods of that role each model has beyond its share, which is stated in decode pods."""
+        pods: Counter[str] = Counter()
+        for kind, each in self.kinds.items():
+            pods[kind.model] += len(each) * (kind.role == role)
+        scale = 1.0 if role == "decode" else (pods.total() + 0.5) / max(sum(shares.values()), 1)
+        return {model: pods[model] - scale * share for model, share in shares.items()}
+
+
 class Reconciler:
     """Adds one slot's steps to the intents: which pods to order, which to retire, and which are to change role.
 
@@ -104,22 +87,60 @@ class Reconciler:
     is short.
     """
 
-    def __init__(self, intents: Intents, change_roles: bool) -> None:
-        self.intents = intents
+    def __init__(self, intents: Intents, change_roles: bool, ranks: Mapping[str, int]) -> None:
+        """`ranks` names the pods that would be missed least, which have the lowest."""
         self.actions: list[str] = []
+        self._launches = {order.name: order for order in intents.launch}
+        self._retirements = list(intents.retire)
+        self._turns = dict(intents.turn)
+        self._changes = dict(intents.change)
+        self._serial = intents.next_serial
         self._change_roles = change_roles
+        self._ranks = ranks
 
-    def resize(self, region: Region, pods: list[Rented], wanted: Size, seen: RegionObservation) -> None:
-        """Whatever is wanted, this keeps the quota, each role's minimum, and the pods that running streams fill."""
-        pods, rented, traffic = list(pods), size_of(pods), seen.traffic
+    @property
+    def intents(self) -> Intents:
+        launch = tuple(self._launches.values())
+        return Intents(launch, tuple(self._retirements), self._turns, self._serial, self._changes)
+
+    def change_model(self, pod: Rented, model: str) -> None:
+        self._changes[pod.order.name] = model
+        self.actions.append(f"change {pod.order.name} from {pod.model} to {model}")
+
+    def replace(self, pod: Rented, model: str, has_room: bool) -> None:
+        """Retires a pod in favour of one with another model. With no room for that yet, a later slot orders it."""
+        self._order_retirement(pod)
+        if has_room:
+            self._order_launch(pod.order.region, pod.order.spot, pod.role, model)
+
+    def resize(
+        self,
+        region: Region,
+        staying: list[Rented],
+        wanted: Size,
+        seen: RegionObservation,
+        shares: Mapping[str, int],
+        are_shares_binding: bool,
+    ) -> None:
+        """Whatever is wanted, this keeps the quota, each role's minimum, and the pods that running streams fill.
+
+        `shares` are the decode pods that each model should have, which decides the models of those that come and
+        go. If they are binding, further pods are replaced to reach them.
+        """
+        pods, rented, traffic = _Stock(staying, self._launches, self._ranks), size_of(staying), seen.traffic
         usual = self._decode_pods(region, wanted.pods, traffic, _USUAL_DECODE)
-        minimums, serial = _minimums(region), self.intents.next_serial
+        minimums, last_serial = _minimums(region), self._serial + seen.room_pods
         filled = math.ceil(traffic.decode_load_pods / _MAX_DECODE_FILL)
 
         def retire(spot: bool | None, decode_pods: int) -> None:
             floors = minimums.copy()
             floors["decode"] = max(minimums["decode"], len(pods) > 1, decode_pods)
-            self._retire(pods, spot, "decode" if _count(pods, "decode") > usual else "prefill", floors)
+            self._retire(pods, spot, "decode" if pods.count("decode") > usual else "prefill", floors, shares)
+
+        def launch(spot: bool, role: PodRole) -> None:
+            excess = pods.excess(role, shares)
+            order = self._order_launch(region.name, spot, role, min(excess, key=excess.__getitem__))
+            pods.add(Rented(order, "booting", role, order.model))
 
         changes = (True, wanted.spot - rented.spot), (False, wanted.on_demand - rented.on_demand)
         for spot, change in changes:
@@ -130,27 +151,22 @@ class Reconciler:
         for spot, change in changes:
             for _ in range(change):
                 # Pods that are kept only until these can take their place do not count.
-                others = [pod for pod in pods if pod.order.spot != spot]
-                staying = min(_count(others, "decode"), wanted.on_demand if spot else wanted.spot)
-                decode_pods = _count(pods, "decode") - _count(others, "decode") + staying
-                self._launch(region, pods, spot, "decode" if decode_pods < usual else "prefill")
+                others = min(pods.count("decode", spot=not spot), wanted.on_demand if spot else wanted.spot)
+                launch(spot, "decode" if pods.count("decode", spot=spot) + others < usual else "prefill")
+        while are_shares_binding and self._serial < last_serial and _is_uneven(pods.excess("decode", shares)):
+            retire(None, 0)
+            launch(seen.spot_in_stock, "decode")
         if region.prefill_profile == region.decode_profile:  # Otherwise the roles are different machines.
-            self._turn(region, pods, traffic)
-        self._keep_minimums(
-            region, pods, seen.spot_in_stock, seen.room_pods + serial - self.intents.next_serial
-        )
+            self._turn(region, list(pods), traffic)
 
-    def _keep_minimums(self, region: Region, pods: list[Rented], spot: bool, room_pods: int) -> None:
-        """A sizer counts pods of either role alike. It will retire whichever this leaves over."""
-        minimums = _minimums(region)
+        # A sizer counts pods of either role alike. It will retire whichever the minimums leave over.
+        roles = Counter([self._turns.get(pod.order.name, pod.role) for pod in pods if not pod.is_doubted])
         for role, minimum in minimums.items():
-            roles = [self.intents.turn.get(pod.order.name, pod.role) for pod in pods if not pod.is_doubted]
-            short = minimum - roles.count(role)
-            for _ in range(min(short, room_pods)):
-                self._launch(region, pods, spot, role)
-                room_pods -= 1
-            if minimum > _count(pods, role) and short > 0 and len(pods) >= region.quota_pods:
-                self._retire(pods, None, role, minimums)  # Only the other role has one to spare.
+            short = minimum - roles[role]
+            for _ in range(min(short, last_serial - self._serial)):
+                launch(seen.spot_in_stock, role)
+            if minimum > pods.count(role) and short > 0 and len(pods) >= region.quota_pods:
+                self._retire(pods, None, role, minimums, shares)  # Only the other role has one to spare.
 
     def _decode_pods(self, region: Region, pods: int, traffic: Traffic, margin: float) -> int:
         decode_pods = math.ceil(pods * region.decode_pods / max(region.pods, 1) - 1e-9)
@@ -160,35 +176,48 @@ class Reconciler:
         least = _minimums(region)["decode"]
         return min(max(min(decode_pods, pods - region.min_prefill_pods), least), pods)
 
-    def _launch(self, region: Region, pods: list[Rented], spot: bool, role: PodRole) -> None:
-        serial = self.intents.next_serial
-        order = LaunchOrder(f"{region.name}-pod-{serial}", region.name, role, spot)
-        pods.append(Rented(order, "booting", role))
-        self.intents = replace(self.intents, launch=(*self.intents.launch, order), next_serial=serial + 1)
-        self.actions.append(f"launch {order.name} ({role}, {'spot' if spot else 'on demand'})")
+    def _order_launch(self, region: str, spot: bool, role: PodRole, model: str) -> LaunchOrder:
+        order = LaunchOrder(f"{region}-pod-{self._serial}", region, role, spot, model)
+        self._launches[order.name] = order
+        self._serial += 1
+        self.actions.append(f"launch {order.name} ({role}, {'spot' if spot else 'on demand'}) for {model}")
+        return order
+
+    def _order_retirement(self, pod: Rented) -> None:
+        self._retirements.append(pod.order.name)
+        self.actions.append(f"retire {pod.order.name}")
 
     def _retire(
-        self, pods: list[Rented], spot: bool | None, role: PodRole, floors: dict[PodRole, int]
+        self,
+        pods: _Stock,
+        spot: bool | None,
+        role: PodRole,
+        floors: dict[PodRole, int],
+        shares: Mapping[str, int],
     ) -> None:
-        """Retires the pod that is least missed: one that does not serve, or else the one with least KV cache."""
+        """Retires a pod that does not serve, or else the emptiest of the richest model."""
         # No pod gives way to one that is less sure to serve. An order for spot may yet be refused.
-        counts = Counter((pod.role, _sureness(pod)) for pod in pods)
-        candidates = [
-            pod
-            for pod in pods
-            if spot in (None, pod.order.spot)
-            and pod.order not in self.intents.launch  # It may be in flight: wait until it is listed.
-            and sum(counts[pod.role, each] for each in range(_sureness(pod), _SUREST + 1)) > floors[pod.role]
+        spare = {
+            (r, n)
+            for r, floor in floors.items()
+            for n in range(_SUREST + 1)
+            if pods.count(r, sureness=n) > floor
+        }
+        excess = {each: pods.excess(each, shares) for each in floors}
+
+        def reluctance(kind: _Kind) -> tuple[bool, bool, float, float]:
+            rank = self._ranks.get(pods.kinds[kind][-1].order.name, math.inf)
+            return kind.takes_work, kind.role != role, -excess[kind.role].get(kind.model, math.inf), rank
+
+        kinds = [
+            kind for kind, each in pods.kinds.items() if each and kind.is_listed and spot in (None, kind.spot)
         ]
-        if candidates:
-            pod = min(candidates, key=lambda p: (_takes_work(p), p.role != role, _memory_used(p)))
-            pods.remove(pod)
-            self.intents = replace(self.intents, retire=(*self.intents.retire, pod.order.name))
-            self.actions.append(f"retire {pod.order.name}")
+        if kinds := [kind for kind in kinds if (kind.role, kind.sureness) in spare]:
+            self._order_retirement(pods.kinds[min(kinds, key=reluctance)].pop())
 
     def _turn(self, region: Region, pods: list[Rented], traffic: Traffic) -> None:
         serving = [pod for pod in pods if pod.phase == "serving"]
-        decode_pods = _count(serving, "decode")
+        decode_pods = sum([pod.role == "decode" for pod in serving])
         busy = self._change_roles and traffic.load_pods >= _BUSY * len(serving)
         # When decode is what runs short, the region as a whole may look idle.
         tight = self._change_roles and _MIN_DECODE * traffic.decode_load_pods > decode_pods
@@ -199,14 +228,12 @@ class Reconciler:
             count = 1
         else:
             return
-        turning = sum(pod.order.name in self.intents.turn for pod in pods)
+        turning = sum(pod.order.name in self._turns for pod in pods)
         at_once = max(math.ceil(_TURNING_FRACTION * len(pods)), int(len(serving) - traffic.load_pods) // 2)
         count = min(count, at_once - turning)
-        others = [
-            p for p in serving if p.role == "prefill" and p.usage and p.order.name not in self.intents.turn
-        ]
-        for pod in sorted(others, key=_memory_used)[: max(count, 0)]:
-            self.intents = replace(self.intents, turn={**self.intents.turn, pod.order.name: "decode"})
+        others = [p for p in serving if p.role == "prefill" and p.takes_work and not p.is_changing_model]
+        for pod in [p for p in others if p.order.name not in self._turns][: max(count, 0)]:
+            self._turns[pod.order.name] = "decode"
             self.actions.append(f"turn {pod.order.name} to decode")
 
 
@@ -215,22 +242,11 @@ def _minimums(region: Region) -> dict[PodRole, int]:
     return {"decode": decode_pods, "prefill": region.min_pods - decode_pods}
 
 
-_SUREST = 3
-
-
 def _sureness(pod: Rented) -> int:
     if pod.phase == "booting":
         return 1 if pod.order.spot else 2
     return 0 if pod.is_unhealthy else _SUREST
 
 
-def _count(pods: list[Rented], role: PodRole) -> int:
-    return sum(pod.role == role for pod in pods)
-
-
-def _takes_work(pod: Rented) -> bool:
-    return pod.usage is not None and not pod.is_unhealthy
-
-
-def _memory_used(pod: Rented) -> float:
-    return pod.usage.held_fraction + pod.usage.cached_fraction if pod.usage else 0.0
+def _is_uneven(excess: Mapping[str, float]) -> bool:
+    return min(excess.values()) <= -1 and max(excess.values()) >= 1

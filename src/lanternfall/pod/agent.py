@@ -53,7 +53,6 @@ from lanternfall.protocol.sizing import (
     NOTICE_MIGRATIONS_S,
     Drain,
     PodRole,
-    Prices,
     Usage,
     prefills_for_s,
 )
@@ -65,7 +64,7 @@ _REFIT_RETRY_S = 0.1
 
 
 class StatusReporter:
-    """Tells schedulers and controllers how a pod is doing."""
+    """Tells schedulers how a pod is doing."""
 
     def __init__(self, pod: PodNode) -> None:
         self._pod, self._io = pod, pod.io
@@ -156,7 +155,7 @@ class StatusReporter:
         )
 
     def send_usage(self, usage: Usage) -> None:
-        self._io.broadcast(self._pod.names_of("controller"), usage)
+        self._io.broadcast(self.listeners.names(), usage)
 
     def usage(self, jobs: int, term: int) -> Usage:
         pod, prefills, occupancy = self._pod, self._pod.prefills, self._pod.engine.occupancy()
@@ -174,6 +173,8 @@ class StatusReporter:
             held_fraction=min(occupancy.held, 1.0),
             cached_fraction=occupancy.cached,
             term=term,
+            model=pod.model.name,
+            cell=self._io.me.cell,
         )
 
     def check_schedulers(self) -> None:
@@ -239,9 +240,8 @@ class Pod(PodNode):
             LinkRefusal: remote.on_refusal,
             SendCredit: remote.on_credit,
             LinkDone: remote.on_done,
-            # From the controller. A `Drain` may also be a preemption notice.
+            # From the controller, through a scheduler. A `Drain` may also be a preemption notice.
             Drain: self._on_drain,
-            Prices: self._on_prices,
         }
         if replicas := streams.replicas:
             handlers |= {
@@ -312,11 +312,10 @@ class Pod(PodNode):
             self.io.call_at(self.io.now_s() + self.config.fleet.role_change_s, self._change_role)
         self.reporter.send_usage(self.usage())
 
-    def _on_prices(self, _: str, prices: Prices) -> None:
-        self._term = max(self._term, prices.term)
-
     def _on_drain(self, _: str, drain: Drain) -> None:
         if 0 < drain.term < self._term or (drain.then_role == self.role and self.open):
+            return
+        if drain.then_model == self.model.name:  # It was meant for our last incarnation.
             return
         if drain.then_role and (self._leaving or not self._could_serve_as(drain.then_role)):
             return

@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from lanternfall.protocol.message import Amount, Id, Message, Quantity, Seconds
 
@@ -10,6 +10,10 @@ FRESH_S = 4.0  # A node whose last report is older counts as silent.
 NOTICE_DRAIN_S = 30.0  # A pod takes new streams until this much of a preemption notice is left.
 NOTICE_MIGRATIONS_S = 12.0  # With this much left, it migrates the streams that are still running.
 _NOTICE_PREFILL_S = 6.0  # Enough to finish the prefills that it has taken, and to hand them on.
+# How long a drained pod takes to change model: if another pod of its region runs that model, and if none does.
+WARM_CHANGE_S, COLD_CHANGE_S = 5.0, 120.0
+
+PodRole = Literal["prefill", "decode"]
 
 
 def prefills_for_s(notice_s: float) -> float:
@@ -21,7 +25,7 @@ def prefills_for_s(notice_s: float) -> float:
 
 
 class Usage(Message, tag="Usage"):
-    """From each pod to every controller, each second. Totals run from the pod's start, so loss is harmless."""
+    """From each pod to its schedulers, each second. Totals run from the pod's start, so loss is harmless."""
 
     incarnation: Id
     role: Literal["prefill", "decode"]
@@ -34,6 +38,62 @@ class Usage(Message, tag="Usage"):
     held_fraction: Quantity  # Of memory, pinned or reserved now.
     cached_fraction: Quantity  # Of memory, evictable now.
     term: Id = 0  # It ignores a leader with a lower one.
+    model: str = ""
+    cell: Amount = 0  # Within its region.
+
+
+class ModelUsage(Struct, frozen=True, array_like=True, gc=False):
+    """The sum of `Usage` over one cell's pods of one model. Totals run from the scheduler's start."""
+
+    prefill_pod_s: Quantity = 0.0
+    decode_pod_s: Quantity = 0.0
+    queued_pod_s: Quantity = 0.0
+    held_pods: Quantity = 0.0  # The memory that its decode pods cannot evict.
+    emptiest: tuple[str, ...] = ()  # A few pods, starting with the one that would be missed least.
+
+
+class CellUsage(Struct, frozen=True, array_like=True, gc=False):
+    """One scheduler's digest of the pods of one cell. Its size does not depend on how many they are."""
+
+    region: str
+    cell: Amount
+    pods: Amount
+    roster: Id  # The checksum of its `Roster`.
+    models: dict[str, ModelUsage]
+
+
+class Standing(Struct, frozen=True, array_like=True, gc=False, order=True):
+    """The part of a pod's `Usage` that seldom changes."""
+
+    role: PodRole
+    model: str
+    draining: bool
+    is_drained: bool  # It is draining, and has no jobs left.
+
+
+class AskRoster(Message, tag="AskRoster"):
+    """From a controller that has met a checksum which it does not know."""
+
+    region: str
+    cell: Amount
+
+
+class Roster(Message, tag="Roster"):
+    """The pods of one cell that report to the sender."""
+
+    region: str
+    cell: Amount
+    checksum: Id
+    groups: list[tuple[Standing, list[str]]]
+
+
+class ModelDemand(Struct, frozen=True, array_like=True, gc=False):
+    """One model's part of `Demand`."""
+
+    offered: Amount = 0
+    refused: Amount = 0
+    late: Amount = 0
+    unserved: Amount = 0  # The requests that are waiting now for the model to get a pod.
 
 
 class Demand(Message, tag="Demand"):
@@ -53,7 +113,9 @@ class Demand(Message, tag="Demand"):
     waiting_s: Quantity = 0.0  # The cold prefill, in lane seconds, of the requests waiting for admission.
     # For each pod in the last `Prices.unheard`: whether it is seen to serve. None if the sender watches no pods.
     hears: dict[str, bool] | None = None
-    term: Id = 0  # As in `Usage`.
+    term: Id = 0  # The highest that it, or any of its pods, obeys.
+    models: dict[str, ModelDemand] = field(default_factory=dict)
+    cells: tuple[CellUsage, ...] = ()
 
 
 class FlexLoad(Message, tag="FlexLoad"):
@@ -63,6 +125,7 @@ class FlexLoad(Message, tag="FlexLoad"):
     """
 
     pods: dict[str, Quantity]  # By the region in which it runs: how many pods it keeps busy.
+    model: str = ""
 
 
 class Prices(Message, tag="Prices"):
@@ -76,6 +139,7 @@ class Prices(Message, tag="Prices"):
     unit_factor: Quantity = 1.0
     # Pods that should report to this scheduler, and are silent to the controller.
     unheard: tuple[str, ...] = ()
+    deals: bool = False  # Whether a model that is asked for, and has no pod, will be given one.
 
 
 class Drain(Message, tag="Drain"):
@@ -87,11 +151,19 @@ class Drain(Message, tag="Drain"):
     term: Id
     within_s: Seconds
     then_role: Literal["prefill", "decode"] | None = None  # Serve again in this role, once drained.
+    then_model: str = (
+        ""  # It will be restarted with this model. A pod that already runs it ignores the order.
+    )
+
+
+class DrainPods(Message, tag="DrainPods"):
+    """From the leading controller to a scheduler, which passes each order on. Controllers never dial pods."""
+
+    orders: dict[str, Drain]
 
 
 CLOUD_NODE = "world"  # The node that answers for the emulated cloud.
 
-PodRole = Literal["prefill", "decode"]
 Ending = Literal["ended", "preempted", "stock-out", "quota", "boot-failure"]
 
 
@@ -107,12 +179,12 @@ class LaunchOrder(Struct, frozen=True, array_like=True, gc=False):
     region: str
     role: PodRole
     spot: bool
+    model: str = ""  # Empty for the fleet's default model.
 
 
 class Instance(Struct, frozen=True, array_like=True, gc=False):
     order: LaunchOrder
     state: Literal["booting", "running", "noticed"]  # "noticed": the cloud will soon take it back.
-    age_s: Quantity
 
 
 class Quote(Struct, frozen=True, array_like=True, gc=False):
@@ -125,6 +197,8 @@ class Quote(Struct, frozen=True, array_like=True, gc=False):
 class AskListing(Message, tag="AskListing"):
     term: Id
     number: Id
+    epoch: Id = 0  # These two are from the last `ListingPage` that the sender has read.
+    revision: Id = 0
 
 
 class Launch(Message, tag="Launch"):
@@ -137,8 +211,17 @@ class Terminate(Message, tag="Terminate"):
     name: str
 
 
-class Listing(Message, tag="Listing"):
-    number: Id  # That of the `AskListing` which this answers.
+class ChangeModel(Message, tag="ChangeModel"):
+    """Restarts a drained pod with another model, if it still has the old one. It is listed as booting meanwhile."""
+
+    term: Id
+    name: str
+    old: str
+    new: str
+
+
+class Listing(Struct, frozen=True):
+    number: Id  # Rises with each listing that is asked for.
     term: Id  # The highest that the cloud has seen.
     instances: list[Instance]
     endings: dict[str, Ending]  # By name: pods that lately ended, and orders that were lately refused.
@@ -146,3 +229,12 @@ class Listing(Message, tag="Listing"):
     account: Id = 0  # A new account's pods are unrelated to earlier ones, whatever their names.
     troubles: tuple[str, ...] = ()  # Problems to show to an operator.
     unseen: tuple[str, ...] = ()  # Regions for which `instances` may be missing or out of date.
+
+
+class ListingPage(Message, tag="ListingPage"):
+    """The emulated cloud's answer to `AskListing`: a bounded part of what has changed since the revision given."""
+
+    changes: Listing  # Only the instances and endings that changed.
+    epoch: Id  # Revisions of different epochs are unrelated, so the reader of a new one starts from nothing.
+    revision: Id  # The last that this page covers.
+    is_last: bool

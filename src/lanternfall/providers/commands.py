@@ -28,8 +28,8 @@ from lanternfall.config.cost_model import Positive
 from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
-from lanternfall.controller.observation import Silence
-from lanternfall.controller.reconciler import list_prices
+from lanternfall.controller.provider import list_prices
+from lanternfall.controller.telemetry import Silence
 from lanternfall.protocol.node import POD_ROLES, Member, Store, StoreEntry
 from lanternfall.protocol.sizing import Ending, Instance, LaunchOrder, Listing, PodRole
 from lanternfall.runtime.tls import Tls
@@ -219,13 +219,9 @@ class DesiredEngines(Struct):
             name for name, r in self.rentals.items() if r.stage in (RentalStage.STARTING, RentalStage.BOOTING)
         ]
 
-    def instances(self, unix_time: float) -> list[Instance]:
+    def instances(self) -> list[Instance]:
         return [
-            Instance(
-                r.order,
-                "running" if r.stage is RentalStage.RUNNING else "booting",
-                max(unix_time - r.ordered_at, 0.0),
-            )
+            Instance(r.order, "running" if r.stage is RentalStage.RUNNING else "booting")
             for r in self.rentals.values()
             if r.stage is not RentalStage.STOPPING
         ]
@@ -346,7 +342,7 @@ class CommandProvider:
             for order in desired.due_to_stop(now):
                 self._begin(order, self._stop)
         self._number += 1
-        instances, quotes = desired.instances(unix_time), list_prices(node.config.fleet)
+        instances, quotes = desired.instances(), list_prices(node.config.fleet)
         troubles = tuple(self._troubles.values())
         then(Listing(self._number, desired.term, instances, desired.endings, quotes, troubles=troubles))
 
@@ -416,6 +412,7 @@ class CommandProvider:
             "LANTERNFALL_POD": order.name,
             "LANTERNFALL_REGION": order.region,
             "LANTERNFALL_ROLE": order.role,
+            "LANTERNFALL_MODEL": order.model or self._node.config.fleet.default_model.name,
             "LANTERNFALL_MARKET": "spot" if order.spot else "on-demand",
         }
         log.info("running the %s command", what, extra={"pod": order.name})

@@ -25,7 +25,7 @@ from msgspec import Struct, field
 from lanternfall.config.errors import InputError
 from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import Fleet, Region
-from lanternfall.controller.reconciler import list_prices
+from lanternfall.controller.provider import list_prices
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.sizing import Ending, Instance, LaunchOrder, Listing
 
@@ -186,12 +186,11 @@ class DesiredPods(Struct):
             elif boots > _READY_BOOTS:
                 self.end(name, "boot-failure")
 
-    def instances(self, pods: Mapping[str, Object], now: float) -> list[Instance]:
+    def instances(self, pods: Mapping[str, Object]) -> list[Instance]:
         def instance(rental: PodRental) -> Instance:
-            age_s = max(now - rental.ordered_at, 0.0)
             if is_terminating(pods.get(rental.order.name)):
-                return Instance(rental.order, "noticed", age_s)
-            return Instance(rental.order, "running" if rental.booted else "booting", age_s)
+                return Instance(rental.order, "noticed")
+            return Instance(rental.order, "running" if rental.booted else "booting")
 
         return [instance(rental) for rental in self.rentals.values()]
 
@@ -255,7 +254,7 @@ class RegionPool:
                 await self._write(after, version)
         self._first_seen_s = {name: self._first_seen_s.get(name, self._now_s()) for name in desired.rentals}
         self._made, self._refused = [name for name, rental in desired.rentals.items() if rental.made], {}
-        self.term, self.instances, self.endings = desired.term, desired.instances(pods, now), desired.endings
+        self.term, self.instances, self.endings = desired.term, desired.instances(pods), desired.endings
         if leading:
             await self._delete(
                 [n for n, pod in pods.items() if n not in desired.rentals and not is_terminating(pod)]
@@ -307,11 +306,14 @@ class RegionPool:
         metadata, spec = template.get("metadata", {}), template["spec"]
         labels = metadata.get("labels", {}) | {RENTED_LABEL: "spot" if order.spot else "on-demand"}
         nodes = self._place.spot_nodes if order.spot else self._place.on_demand_nodes
+        # Kubernetes expands `$(NAME)` in a value, and reads `$$` as one dollar sign.
+        model = {"name": "LANTERNFALL_MODEL", "value": order.model.replace("$", "$$")}
+        containers = [each | {"env": [model, *each.get("env", ())]} for each in spec["containers"]]
         return {
             "apiVersion": "v1",
             "kind": "Pod",
             "metadata": metadata | {"name": order.name, "labels": labels | {ROLE_LABEL: order.role}},
-            "spec": spec | {"nodeSelector": spec.get("nodeSelector", {}) | nodes},
+            "spec": spec | {"containers": containers, "nodeSelector": spec.get("nodeSelector", {}) | nodes},
         }
 
 

@@ -15,7 +15,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
 from lanternfall.controller.dpp import DriftPlusPenalty, Tuning
 from lanternfall.controller.policy import Fixed, Sizer
-from lanternfall.controller.reconciler import EmulatedProvider, Provider
+from lanternfall.controller.provider import EmulatedProvider, Provider
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, Role

@@ -1,7 +1,13 @@
-"""Exchanges figures with the controller: it is told this scheduler's demand, and answers with prices."""
+"""Exchanges figures with the controller: it is told this scheduler's demand, and answers with prices.
 
-from lanternfall.protocol.sizing import FRESH_S, Demand, Prices
-from lanternfall.scheduler.pool import Shared
+The controller has no connection to any pod, so pods' usage and its orders to drain pass through here too.
+"""
+
+from lanternfall.protocol.sizing import FRESH_S, AskRoster, Demand, DrainPods, ModelDemand, Prices, Usage
+from lanternfall.scheduler.pool import Pool, Shared
+from lanternfall.scheduler.usage_digest import UsageDigest
+
+_PROMISE_S = 12.0  # Long enough for another controller to take over.
 
 
 class DemandReporter:
@@ -12,6 +18,7 @@ class DemandReporter:
         self._sequencer = shared.sequencer
         self._fleet_state = shared.fleet_state
         self._pools = shared.pools
+        self._digest = UsageDigest(shared.node.config.fleet)
         self._prices_term = 0
         self._asked_about: tuple[str, ...] = ()  # Pods that the controller does not hear from.
 
@@ -20,6 +27,21 @@ class DemandReporter:
             self._prices_term = prices.term
             self._asked_about = prices.unheard
             self._fleet_state.set_prices(prices)
+            for pool in self._pools.values() if prices.deals else ():
+                pool.unserved.promised_until_s = self._io.now_s() + _PROMISE_S
+
+    def on_usage(self, sender: str, usage: Usage) -> None:
+        if pod := self._fleet_state.pods.get(sender):
+            self._digest.on_usage(self._io.now_s(), sender, pod.region.spec.name, usage)
+
+    def on_ask_roster(self, controller: str, ask: AskRoster) -> None:
+        if roster := self._digest.rosters.get((ask.region, ask.cell)):
+            self._io.send(controller, roster)
+
+    def on_drain_pods(self, _: str, drains: DrainPods) -> None:
+        for pod, drain in drains.orders.items():
+            if drain.term >= self._prices_term:
+                self._io.send(pod, drain)
 
     def report(self, uptime_s: float) -> None:
         counters = self._counters
@@ -39,7 +61,11 @@ class DemandReporter:
             first_token_s=sequencer.first_token_s,
             waiting_s=sum([pool.waiting_room.late_prefill_s() for pool in self._pools.values()]),
             hears={name: self._sees_serving(name) for name in self._asked_about},
-            term=self._prices_term,
+            term=max(self._prices_term, self._digest.term),
+            models={
+                name: _demand_for(pool) for name, pool in self._pools.items() if pool.offered or pool.unserved
+            },
+            cells=self._digest.summarise(self._io.now_s()),
             ejected=tuple([pod.name for pod in ejected if pod.region.is_local]),
         )
         self._io.broadcast(self._node.names_of("controller"), demand)
@@ -47,3 +73,13 @@ class DemandReporter:
     def _sees_serving(self, name: str) -> bool:
         pod = self._fleet_state.pods.get(name)
         return bool(pod and self._io.now_s() - pod.heard_s < FRESH_S and (pod.load.open or pod.load.streams))
+
+
+def _demand_for(pool: Pool) -> ModelDemand:
+    deferred = pool.flex.counters
+    return ModelDemand(
+        max(pool.offered - deferred.offered, 0),
+        max(pool.refused - deferred.refused, 0),
+        pool.late,
+        len(pool.unserved),
+    )

@@ -45,7 +45,7 @@ from lanternfall.protocol.serving import (
     Urgency,
     Working,
 )
-from lanternfall.protocol.sizing import Prices
+from lanternfall.protocol.sizing import AskRoster, DrainPods, Prices, Usage
 from lanternfall.protocol.tokens import (
     ROW_BYTES,
     TOKEN_BYTES,
@@ -147,7 +147,10 @@ class Scheduler(Node):
             AllKeys: self.state_sync.on_all_keys,
             AskCacheTargets: self.state_sync.on_ask_cache_targets,
             LinkReport: self.state_sync.on_link_report,
+            Usage: self.demand.on_usage,
             Prices: self.demand.on_prices,
+            AskRoster: self.demand.on_ask_roster,
+            DrainPods: self.demand.on_drain_pods,
             # From other schedulers.
             Follow: self.state_sync.on_follow,
             CellDigest: self.state_sync.on_digest,
@@ -258,6 +261,8 @@ class Scheduler(Node):
         for counters in (self.counters, self.pool.flex.counters):
             counters.offered += 1
             counters.refused += 1
+        self.pool.offered += 1
+        self.pool.refused += 1
         self._budgeted_requests += 1
 
     def has_pods(self) -> bool:

@@ -3,12 +3,13 @@
 import asyncio
 import json
 import sys
-import time
 
 import pytest
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.controller.observation import Telemetry
+from lanternfall.controller.telemetry import Telemetry
+from lanternfall.protocol.sizing import Demand
+from lanternfall.scheduler.usage_digest import UsageDigest
 from lanternfall_lab.emulation import fake_vllm
 from lanternfall_lab.fuzz.api.world import run_in_virtual_time
 from tests.api.rig import completion
@@ -58,14 +59,17 @@ def test_the_controller_sees_all_the_time_that_an_engine_spends_on_prompts(tmp_p
         await asyncio.sleep(5)
         pod, calls = world.nodes[world.pods[0]], []
         telemetry = Telemetry(pod.config.fleet)
-        pod.reporter.send_usage = lambda usage: telemetry.on_usage(time.monotonic(), pod.io.me, usage)
+        digest, me = UsageDigest(pod.config.fleet), pod.io.me
+        pod.reporter.send_usage = lambda usage: digest.on_usage(pod.io.now_s(), me.name, me.region, usage)
         for _ in range(25):
             for _ in range(per_s):
                 body = completion(1, prompt=[1000 + len(calls)] * prompt_tokens, stream=False)  # Not cached.
                 calls.append(world.call(world.schedulers[0], "POST /v1/completions", {}, body))
                 await asyncio.sleep(1 / per_s)
-            telemetry.tick(time.monotonic())
-        traffic = telemetry.traffic(time.monotonic(), pod.io.me.region, [pod.io.me.name])
+            now_s = pod.io.now_s()
+            telemetry.on_demand(now_s, me, Demand(0, now_s, *[0] * 8, cells=digest.summarise(now_s)))
+            telemetry.tick(now_s)
+        traffic = telemetry.traffic(pod.io.now_s(), me.region)
         for call in calls:
             assert "error" not in json.loads(await call.lines.get())
         return traffic.load_pods

@@ -25,7 +25,7 @@ class Rig:
     def save(self, saved):
         self.saved = saved
 
-    def start(self, name, role, region):
+    def start(self, name, role, region, model):
         self.acts.append(("start", name))
 
     def warn(self, name, within_s):
@@ -98,3 +98,27 @@ def test_the_market_preempts_at_the_stated_rate(rate):
     events = market_events(load_fleet("laptop"), 1000 * 3600, 0, rate)
     lost = sum(event.fraction for event in events if isinstance(event, Reclaim))
     assert lost / 3 / 1000 == pytest.approx(rate, rel=0.07)
+
+
+def test_a_change_of_model_is_quick_only_once_a_pod_of_the_region_runs_that_model():
+    rig = Rig()
+
+    def seconds_to_change(name):
+        rig.cloud.change_model(name, "lanternfall", "other")
+        began_s = rig.now_s
+        assert rig.acts[-1] == ("end", name)
+        while rig.acts[-1] != ("start", name):
+            rig.wait(1)
+        return rig.now_s - began_s
+
+    assert [*map(seconds_to_change, ["us-east-pod-1", "us-east-pod-2", "us-west-pod-1"])] == [120, 5, 120]
+
+
+def test_a_repeated_change_of_model_does_not_restart_the_pod_again():
+    rig = Rig()
+    for _ in range(2):
+        rig.cloud.change_model("us-east-pod-1", "lanternfall", "other")
+        rig.wait(120)
+    rig.restart()
+    assert rig.acts.count(("end", "us-east-pod-1")) == 1
+    assert rig.cloud.model_of("us-east-pod-1") == "other"

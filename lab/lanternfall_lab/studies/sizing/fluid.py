@@ -7,7 +7,8 @@ the simulator (journal/a-cheaper-reserve.md), and its figures are only estimates
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from random import Random
 
@@ -15,8 +16,20 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.forecast import pod_speed
 from lanternfall.protocol.message import Message
-from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_nodes
-from lanternfall.protocol.sizing import CLOUD_NODE, Demand, Drain, PodRole, Prices, Usage, prefills_for_s
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_model, starting_nodes
+from lanternfall.protocol.sizing import (
+    CLOUD_NODE,
+    AskRoster,
+    Demand,
+    Drain,
+    DrainPods,
+    ModelDemand,
+    PodRole,
+    Prices,
+    Usage,
+    prefills_for_s,
+)
+from lanternfall.scheduler.usage_digest import UsageDigest
 from lanternfall_lab.emulation.cloud import Cloud, CloudApi
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.workloads.chat import Rates
@@ -24,6 +37,7 @@ from lanternfall_lab.workloads.compose import STAND_IN
 
 STEP_S = 3  # Just often enough for the controller to believe the reports.
 _DRAINING_S = 25.0
+_MIGRATING_S = 3.0  # Enough for a pod that changes model, since it is chosen for being nearly empty.
 _ONLY_COPY_SHARE = 0.65  # Of the useful cache on a pod that goes, what no other pod has.
 _PROMPT_TOKENS = 6000
 
@@ -43,6 +57,7 @@ class Serving:
     # Requests follow their KV cache to another region, however much room their own has.
     min_forwarded: float = 0.06
     forwarding_misses: float = 0.0  # The share of the other forwarded requests that miss.
+    pool_lanes: float = 0.5  # What each further pool wastes, when there are several models.
 
 
 def serving_of(fleet: Fleet) -> Serving:
@@ -61,15 +76,10 @@ class Second:
     offered: float = 0.0
     good: float = 0.0
     work_pod_s: float = 0.0
+    by_model: dict[str, "Second"] = field(default_factory=dict)
 
 
-class _Reporter(Node):
-    def report(self, message: Message) -> None:
-        if self.members:
-            self.io.broadcast([f"controller-{n}" for n in range(self.config.fleet.controllers)], message)
-
-
-class FluidPod(_Reporter):
+class FluidPod(Node):
     def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
         super().__init__(io, config)
         self.handlers = {Drain: self._on_drain}
@@ -77,10 +87,18 @@ class FluidPod(_Reporter):
         self.age_s = self._prefill_s = self._decode_s = 0.0
         self.draining_s: float | None = None
         self._next_role: PodRole | None = None
+        self._empty_after_s = _DRAINING_S
+        self.model = config.pod_model or config.fleet.default_model.name
+
+    def report(self, message: Message) -> None:
+        if self.members:
+            self.io.send(f"{self.io.me.region}-scheduler-0", message)
 
     def _on_drain(self, sender: str, drain: Drain) -> None:
-        if drain.then_role != self.role:
-            self.draining_s, self._next_role = self.draining_s or 0.0, drain.then_role
+        if drain.then_role != self.role and drain.then_model != self.model:
+            self.draining_s = self.draining_s or 0.0
+            self._next_role = drain.then_role
+            self._empty_after_s = _MIGRATING_S if drain.then_model else _DRAINING_S
 
     def step(self, busy: float, decode_share: float) -> None:
         self.age_s += STEP_S
@@ -92,9 +110,23 @@ class FluidPod(_Reporter):
             self.role, self._next_role, self.draining_s = self._next_role, None, None
         else:
             self.draining_s += STEP_S
-        draining, jobs = self.draining_s is not None, int((self.draining_s or 0) < _DRAINING_S)
+        draining, jobs = self.draining_s is not None, int((self.draining_s or 0) < self._empty_after_s)
         lane_s = self._prefill_s, self._decode_s
-        self.report(Usage(self.io.me.incarnation, self.role, draining, self.age_s, *lane_s, 0, jobs, 0, 0))
+        self.report(
+            Usage(
+                self.io.me.incarnation,
+                self.role,
+                draining,
+                self.age_s,
+                *lane_s,
+                0,
+                jobs,
+                0,
+                0,
+                model=self.model,
+                cell=self.io.me.cell,
+            )
+        )
 
 
 @dataclass
@@ -107,25 +139,53 @@ class _Counts:
     cached_tokens: float = 0.0
 
 
-class FluidScheduler(_Reporter):
+class FluidScheduler(Node):
     def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
         super().__init__(io, config)
-        self.handlers = {Prices: self._on_prices}
+        self.handlers = {
+            Prices: self._on_prices,
+            Usage: self._on_usage,
+            AskRoster: self._on_ask_roster,
+            DrainPods: self._on_drain_pods,
+        }
+        self.by_model: dict[str, _Counts] = defaultdict(_Counts)
+        self._digest = UsageDigest(config.fleet)
         self.prices = Prices(0, {})
         self._counts = _Counts()
 
     def _on_prices(self, sender: str, prices: Prices) -> None:
         self.prices = prices
 
-    def step(self, offered_per_s: float, missed: float, forwarded: float, uncached: float) -> None:
-        """All but the first are shares."""
-        counts, offered = self._counts, STEP_S * offered_per_s
+    def _on_usage(self, pod: str, usage: Usage) -> None:
+        self._digest.on_usage(self.io.now_s(), pod, self.io.me.region, usage)
+
+    def _on_ask_roster(self, controller: str, ask: AskRoster) -> None:
+        if roster := self._digest.rosters.get((ask.region, ask.cell)):
+            self.io.send(controller, roster)
+
+    def _on_drain_pods(self, sender: str, drains: DrainPods) -> None:
+        for pod, drain in drains.orders.items():
+            self.io.send(pod, drain)
+
+    def report(self, message: Message) -> None:
+        if self.members:
+            self.io.broadcast([f"controller-{n}" for n in range(self.config.fleet.controllers)], message)
+
+    def count(
+        self, model: str, offered_per_s: float, missed: float, forwarded: float, uncached: float
+    ) -> None:
+        """The last three are shares."""
+        offered = STEP_S * offered_per_s
+        for counts in (self._counts, self.by_model[model]):
+            counts.offered += offered
+            counts.refused += offered * missed
+            counts.forwarded += offered * (1 - missed) * forwarded
+            counts.prompt_tokens += offered * (1 - missed) * _PROMPT_TOKENS
+            counts.cached_tokens += offered * (1 - missed) * _PROMPT_TOKENS * (1 - uncached)
+
+    def step(self) -> None:
+        counts = self._counts
         counts.seconds += STEP_S
-        counts.offered += offered
-        counts.refused += offered * missed
-        counts.forwarded += offered * (1 - missed) * forwarded
-        counts.prompt_tokens += offered * (1 - missed) * _PROMPT_TOKENS
-        counts.cached_tokens += offered * (1 - missed) * _PROMPT_TOKENS * (1 - uncached)
         demand = Demand(
             incarnation=self.io.me.incarnation,
             uptime_s=counts.seconds,
@@ -137,6 +197,9 @@ class FluidScheduler(_Reporter):
             cached_tokens=int(counts.cached_tokens),
             output_tokens=0,
             first_token_s=0,
+            term=self._digest.term,
+            models={name: ModelDemand(int(n.offered), int(n.refused)) for name, n in self.by_model.items()},
+            cells=self._digest.summarise(self.io.now_s()),
         )
         self.report(demand)
 
@@ -151,13 +214,17 @@ class FluidFleet:
     seed: int = 0
     serving: Serving = field(default_factory=Serving)
     seconds: list[Second] = field(default_factory=list)
-    launches: Counter[str] = field(default_factory=Counter)
+    launches: Counter[str] = field(default_factory=Counter)  # By name. A change of model counts too.
+    # Each model's share of the requests at a time. By default the first has all.
+    shares: Callable[[float], Mapping[str, float]] | None = None
 
     def __post_init__(self) -> None:
         self.cluster = VirtualCluster(ClusterConfig(self.fleet, b"fluid", STAND_IN.alphabet), self.seed)
         self.cloud = Cloud(self.fleet, self, lambda: self.cluster.clock.now_s, Random(self.seed))
         self.pods: dict[str, FluidPod] = {}
-        self._coldness = 1.0  # The share of the useful cache that is missing.
+        self._coldness: dict[str, float] = defaultdict(
+            lambda: 1.0
+        )  # By model: the share of its cache that is missing.
         self._schedulers = {region: self._scheduler(region) for region in self.fleet.region_named}
         self._speeds = {r: pod_speed(self.fleet, r, self.serving.decode_share) for r in self._schedulers}
         self._listed_prices = {  # Of a standard pod's work, as the planner reads them from the fleet file.
@@ -172,12 +239,12 @@ class FluidFleet:
             if role == "controller":
                 self.cluster.add(name, role, region, self.controller)
             elif role == "prefill" or role == "decode":
-                self.start(name, role, region)
+                self.start(name, role, region, starting_model(self.fleet, name).name)
         self.launches.clear()
         self.cluster.clock.call_at(0.0, self._step)
 
-    def start(self, name: str, role: PodRole, region: str) -> None:
-        pod = self.cluster.add(name, role, region, FluidPod).node
+    def start(self, name: str, role: PodRole, region: str, model: str) -> None:
+        pod = self.cluster.add(name, role, region, FluidPod, model).node
         assert isinstance(pod, FluidPod)
         self.pods[name] = pod
         self.launches[name] += 1
@@ -188,8 +255,9 @@ class FluidFleet:
         clock.call_at(clock.now_s + works_for_s, self.pods[name].on_message, CLOUD_NODE, notice)
 
     def end(self, name: str) -> None:
-        if self.pods.pop(name, None):
-            self._coldness += (1 - self._coldness) * _ONLY_COPY_SHARE / (len(self.pods) + 1)
+        if pod := self.pods.pop(name, None):
+            pods = 1 + sum([other.model == pod.model for other in self.pods.values()])
+            self._coldness[pod.model] += (1 - self._coldness[pod.model]) * _ONLY_COPY_SHARE / pods
             self.cluster.kill(name, silently=True)
 
     def _scheduler(self, region: str) -> FluidScheduler:
@@ -198,19 +266,42 @@ class FluidFleet:
         return scheduler
 
     def _step(self) -> None:
-        clock, model = self.cluster.clock, self.serving
+        clock = self.cluster.clock
         clock.call_at(clock.now_s + STEP_S, self._step)
         self.cloud.tick()
-        pods: dict[str, float] = dict.fromkeys(self._schedulers, 0.0)  # That serve, in standard pods.
+        shares = self.shares(clock.now_s) if self.shares else {self.fleet.default_model.name: 1.0}
+        pools: dict[str, list[FluidPod]] = {name: [] for name in shares}
         for pod in self.pods.values():
+            pools.setdefault(pod.model, []).append(pod)
+        parts = {name: self._serve(name, shares.get(name, 0.0), pods) for name, pods in pools.items()}
+        whole = Second(by_model=parts)
+        for part in parts.values():
+            whole.offered += part.offered
+            whole.good += part.good
+            whole.work_pod_s += part.work_pod_s
+        self.seconds += [whole] * STEP_S
+        for scheduler in self._schedulers.values():
+            clock.call_at(clock.now_s + 0.01, scheduler.step)  # Once its pods' reports have arrived.
+
+    def _serve(self, name: str, share: float, members: list[FluidPod]) -> Second:
+        """Serves one model's share of a step's requests."""
+        model = self.serving
+        pods: dict[str, float] = dict.fromkeys(self._schedulers, 0.0)  # That serve, in standard pods.
+        for pod in members:
             if pod.draining_s is None:
                 pods[pod.io.me.region] += self._speeds[pod.io.me.region]
-        self._coldness *= math.exp(-STEP_S / model.warming_s)
-        offered = {region: self.rates(region, clock.now_s) for region in self._schedulers}
-        offered_per_s, usable_pods = sum(offered.values()), max(model.usable * sum(pods.values()), 1e-9)
+        coldness = self._coldness[name] = self._coldness[name] * math.exp(-STEP_S / model.warming_s)
+        offered = {region: share * self.rates(region, self.cluster.clock.now_s) for region in pods}
+        offered_per_s = sum(offered.values())
+        part = max(len(members), 1) / max(len(self.pods), 1)
+        wasted_lanes = model.pool_lanes * (1 - part) * sum(map(bool, pods.values()))
+        usable_pods = max(
+            model.usable * sum(pods.values()) - wasted_lanes / self.fleet.default_profile.lanes, 1e-9
+        )
+        softness = model.softness / math.sqrt(part)  # A small pool's load swings more, for its size.
         memory = max(sum(pods.values()), 1) / max(offered_per_s * model.pod_s_per_request, 1)
         pod_s = model.pod_s_per_request * memory**-model.cache_elasticity
-        pod_s *= 1 + model.cold_work * self._coldness
+        pod_s *= 1 + model.cold_work * coldness
         pressure = min(offered_per_s * pod_s / usable_pods, 1.0)
         relief = 1 - model.crowding * (1 - 1.5 * pressure**8)
 
@@ -219,24 +310,26 @@ class FluidFleet:
         demand = {region: rate * pod_s * relief for region, rate in offered.items()}
         loads = _share_out(demand, pods, lane_prices)
         forwarded = {r: max(1 - loads[r] / demand[r], 0.0) if demand[r] else 0.0 for r in demand}
-        waste = {r: model.forwarding_cost * share**2 / 2 for r, share in forwarded.items()}
+        waste = {r: model.forwarding_cost * sent**2 / 2 for r, sent in forwarded.items()}
         needed_pods = sum(rate * pod_s * (1 + waste[r]) for r, rate in offered.items())
-        over = (needed_pods - usable_pods) / max(model.softness * needed_pods, 1e-9)
-        missed = min(model.softness * (max(over, 0) + math.log1p(math.exp(-abs(over)))), 1.0)
+        over = (needed_pods - usable_pods) / max(softness * needed_pods, 1e-9)
+        missed = min(softness * (max(over, 0) + math.log1p(math.exp(-abs(over)))), 1.0)
         busy_pods = min(needed_pods * relief * (1 - missed), usable_pods)
 
         scale = busy_pods / max(sum(loads.values()), 1e-9)
         busy = {r: min(scale * loads[r] / pods[r], 1.0) if pods[r] else 0.0 for r in pods}
-        for pod in self.pods.values():
+        for pod in members:
             pod.step(busy[pod.io.me.region], model.decode_share)
         good_per_s = 0.0
         for region, scheduler in self._schedulers.items():
-            extra_prefill = (waste[region] + model.cold_work * self._coldness) / (1 - model.decode_share)
+            extra_prefill = (waste[region] + model.cold_work * coldness) / (1 - model.decode_share)
             uncached = min((1 - model.hit_ratio) * (1 + extra_prefill), 1.0)
             own_missed = missed + (1 - missed) * model.forwarding_misses * forwarded[region]
-            scheduler.step(offered[region], own_missed, max(forwarded[region], model.min_forwarded), uncached)
+            scheduler.count(
+                name, offered[region], own_missed, max(forwarded[region], model.min_forwarded), uncached
+            )
             good_per_s += offered[region] * (1 - own_missed)
-        self.seconds += [Second(offered_per_s, good_per_s, busy_pods)] * STEP_S
+        return Second(offered_per_s, good_per_s, busy_pods)
 
 
 def _share_out(

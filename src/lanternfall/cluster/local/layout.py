@@ -107,6 +107,7 @@ class Spec(Struct, frozen=True):
     route_port: int = 0  # On a store node, for the other store nodes.
     # Set only for a link emulator (a `wire-` node), which carries both directions between `region` and this one.
     far_region: str | None = None
+    model: str = ""  # For a pod that was launched, or restarted, to run that model.
 
 
 class PodOrder(Struct, frozen=True):
@@ -115,6 +116,7 @@ class PodOrder(Struct, frozen=True):
     name: str
     role: PodRole
     region: str
+    model: str
 
 
 class Forward(Struct, frozen=True):
@@ -284,6 +286,7 @@ class Setup:
     is_founding: bool = False  # As in `ClusterConfig`.
     min_incarnation: int = 0  # As in `Site`.
     launched_ms: int = 0  # When `up` started, in Unix time, if it runs the whole fleet on this machine.
+    pod_model: str = ""  # As in `ClusterConfig`.
 
     @cached_property
     def config(self) -> ClusterConfig:
@@ -297,6 +300,7 @@ class Setup:
             model,
             self.is_founding,
             serial,
+            pod_model=self.pod_model,
             read_alphabet=_read_alphabet,
         )
 

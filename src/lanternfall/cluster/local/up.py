@@ -68,7 +68,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import FileVersion, Settings
 from lanternfall.migrations import entry as migrations
 from lanternfall.native import describe_missing
-from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
+from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_model, starting_nodes
 from lanternfall.providers.commands import is_rented_name
 from lanternfall.records.jetstream import disk_bytes, live_bytes
 from lanternfall.runtime.cores import Cores
@@ -401,16 +401,20 @@ class Machine:
         """Starts and ends pods, to match the whole list that the emulated cloud sends each second."""
         if not self._manifest.serving:
             return
-        supervisor, wanted = self._supervisor, {order.name for order in orders}
+        supervisor, wanted = self._supervisor, {order.name: order.model for order in orders}
+        # A pod that is ended here for having another model starts again with the next list, once it has exited.
+        missing = [order for order in orders if order.name not in supervisor.children]
         for name, child in list(supervisor.children.items()):
-            if child.spec.role in POD_ROLES and name not in wanted:
+            model = child.spec.model or starting_model(self._setup.layout.fleet, name).name
+            if child.spec.role in POD_ROLES and wanted.get(name) not in (model, ""):
                 supervisor.end(name)
                 self._ports.give_back(child.spec.port)
                 self._ports.give_back(child.spec.http_port)
-        for order in orders:
-            if order.name not in supervisor.children:
-                ports = self._ports.take(), self._ports.take()
-                supervisor.start(Spec(order.name, order.role, order.region, self._setup.machine, *ports))
+        for order in missing:
+            ports = self._ports.take(), self._ports.take()
+            supervisor.start(
+                Spec(order.name, order.role, order.region, self._setup.machine, *ports, model=order.model)
+            )
 
     def _pid_of(self, name: str) -> int:
         return self._supervisor.children[name].pid
@@ -542,6 +546,7 @@ def node(
     rented: bool,
     log_to_stdout: bool,
     engine: str | None,
+    model: str,
     starts_engines: bool,
     on_starting: Callable[[str], None],
 ) -> None:
@@ -566,7 +571,7 @@ def node(
         )
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
     port = port or free.take(last_port(state / "disks" / name, name))
-    spec = Spec(name, role, region, machine, port, http_port or free.take())
+    spec = Spec(name, role, region, machine, port, http_port or free.take(), model=model)
     alphabet = np.frombuffer(bootstrap.alphabet, np.uint32)
     setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_dynamic)
     setup = dataclasses.replace(

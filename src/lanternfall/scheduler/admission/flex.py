@@ -120,7 +120,10 @@ class FlexQueue:
             elif now_s >= waiting.until_s and not stream.pending:
                 self._end_deferral(stream, now_s)
         if self._running:
-            self._io.broadcast(self._node.names_of("controller"), FlexLoad(self._load_pods(now_s)))
+            self._io.broadcast(
+                self._node.names_of("controller"),
+                FlexLoad(self._load_pods(now_s), self._cluster_state.fleet.default_model.name),
+            )
         self._reported_s = now_s
 
     def _tick(self) -> None:

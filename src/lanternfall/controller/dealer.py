@@ -1,0 +1,191 @@
+"""Decides which model each pod runs. The sizer has already decided how many pods each region has.
+
+A pod changes model in seconds if a neighbour has that model, and otherwise in minutes. So the objective of
+`sharing.py` is minimised twice. First for a few minutes ahead, with any change allowed: that decides in which
+regions a model should live, and one pod starts to load it in each that is new. Then for the present, with only the
+quick changes allowed: that decides how many pods it has there.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping
+from dataclasses import replace
+
+import numpy as np
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.controller.forecast import Vector
+from lanternfall.controller.inventory import Group, Inventory, Rented
+from lanternfall.controller.sharing import Objective, Table, Weights, share_out
+from lanternfall.controller.telemetry import Telemetry
+from lanternfall.protocol.sizing import PodRole
+
+_SOON_S, _LATER_S = 25.0, 90.0  # How far a rise in demand is projected, for the present and for later.
+_WANTED_S = 300.0  # A model keeps a pod for this long after it was last asked for, whoever else needs it.
+_CHANGING_SHARE, _MIN_CHANGING = 0.1, 2  # Of all pods, how many may be out of service for a quick change.
+_FOLLOWING_SLACK = 1.2  # In pods. A prefill pod changes model only to mend a larger imbalance than this.
+_PODS_IN_A_CELL = 24  # Fewer of one model could not divide prefill from decode finely.
+
+Change = tuple[Rented, str]  # A pod, and the model that it is to run.
+
+
+class Dealer:
+    """One deal, of the pods as they are now.
+
+    Only decode pods are dealt, since a model can do nothing without one. Prefill pods follow them in proportion.
+    """
+
+    def __init__(
+        self, fleet: Fleet, telemetry: Telemetry, inventory: Inventory, now_s: float, weights: Weights
+    ) -> None:
+        self._telemetry = telemetry
+        self._inventory = inventory
+        self._weights = weights
+        self._regions = list(fleet.region_named)
+        running = {group.model for group in inventory.settled} | {
+            p.model for p in inventory.unsettled.values()
+        }
+        self._models = [*fleet.model_named, *sorted(running - fleet.model_named.keys())]
+        self._ranks = telemetry.ranks_by_emptiness()
+        self._listed = len(fleet.model_named)
+
+        movable = self._settled("decode")
+        others = [pod for pod in inventory.unsettled.values() if pod.role == "decode"]
+        leaving = self._count([pod for pod in others if pod.phase == "leaving" and pod.takes_work])
+        self._is_warm = movable > 0
+        self._changing = self._count([pod for pod in others if pod.is_changing_model]) * self._is_warm
+        self._soon = self._changing + leaving
+        coming = self._count([pod for pod in others if pod.is_changing_model or pod.phase == "booting"])
+        forecasts = [telemetry.popularity.of(model) for model in self._models]
+        fewest = np.full(len(self._models), -1.0)
+        for row, spec in enumerate(fleet.model_named.values()):
+            fewest[row] = max(spec.min_pods, now_s - forecasts[row].asked_s < _WANTED_S)
+        followers = self._settled("prefill").sum(axis=0) / movable.sum(axis=0).clip(min=1)
+        self._later = Table(
+            demand_pods=self._demand(_LATER_S),
+            debt=np.array([each.debt for each in forecasts]),
+            fewest=fewest,
+            movable=movable,
+            fixed=coming,
+            may_grow=np.ones_like(movable),
+            kept=np.zeros_like(movable),
+            pod_capacity=1 + followers,
+            rtt_s=np.array([[fleet.rtt_s(one, other) for other in self._regions] for one in self._regions]),
+            lanes=fleet.default_profile.lanes,
+        )
+
+    def changes(self) -> list[Change]:
+        """Returns the pods that should change model now."""
+        later = self._later
+        objective = Objective(later, self._weights)
+        planned = share_out(objective)
+        movable, first = later.movable.copy(), np.zeros_like(planned)
+        for row, column in np.argwhere((planned > 0) & (later.movable + later.fixed == 0)):
+            first[row, column] = 1
+            movable[(movable - planned)[:, column].argmax(), column] -= 1
+        now = replace(
+            later,
+            demand_pods=self._demand(_SOON_S),
+            movable=movable,
+            fixed=self._soon,
+            may_grow=(movable > 0).astype(float),
+            kept=np.minimum(planned, movable).clip(max=1),
+        )
+        budget = max(_CHANGING_SHARE * movable.sum(), _MIN_CHANGING) - self._changing.sum()
+        return self._name(share_out(Objective(now, self._weights), budget) + first)
+
+    def replacements(self) -> list[Change]:
+        """Returns the same for a provider that can only end a pod and start another, which is never quick."""
+        weights = replace(self._weights, change=self._weights.first_change, first_change=0.0)
+        return self._name(share_out(Objective(self._later, weights)))
+
+    def shares(self, growth: Mapping[str, int]) -> dict[str, dict[str, int]]:
+        """Returns the decode pods that each model should have in each region, once those have grown by so many."""
+        later = self._later
+        pods = later.movable + later.fixed
+        steps = np.array([growth.get(region, 0) for region in self._regions]) / later.pod_capacity
+        free = replace(self._weights, change=0.0, first_change=0.0, resize=0.0, gap=0.0)
+        objective = Objective(replace(later, movable=pods.copy(), fixed=np.zeros_like(pods)), free)
+        for column in np.argsort(-steps):
+            left = round(abs(steps[column]))
+            while left:
+                size = max(left // len(self._models), 1)
+                move = np.outer([0, size * np.sign(steps[column])], np.arange(len(steps)) == column)
+                row = np.argmin([np.diff(objective(row, each + move)) for row, each in enumerate(pods)])
+                pods[row] = (pods[row] + move[1]).clip(min=0)
+                left -= size
+        rows = zip(self._models[: self._listed], pods.astype(int).tolist(), strict=False)
+        return {model: dict(zip(self._regions, row, strict=True)) for model, row in rows}
+
+    def _demand(self, ahead_s: float) -> Vector:
+        demand = self._telemetry.popularity.demand_pods(self._models, ahead_s)
+        demand[self._listed :] = 0
+        return demand
+
+    def _settled(self, role: PodRole) -> Vector:
+        settled = self._inventory.settled
+        return np.array(
+            [[len(settled.get(Group(r, m, role), ())) for r in self._regions] for m in self._models], float
+        )
+
+    def _count(self, pods: list[Rented]) -> Vector:
+        counts = Counter((pod.model, pod.order.region) for pod in pods)
+        return np.array(
+            [[counts[model, region] for region in self._regions] for model in self._models], float
+        )
+
+    def _name(self, decode_pods: Vector) -> list[Change]:
+        gains = decode_pods - self._later.movable
+        prefill_gains = self._following(decode_pods + self._later.fixed)
+        return [*self._pair("decode", gains), *self._pair("prefill", prefill_gains)]
+
+    def _following(self, decode_pods: Vector) -> Vector:
+        """Returns the prefill pods that each model should gain, which is at most one in each region."""
+        settled = self._settled("prefill")
+        others = self._inventory.unsettled.values()
+        pods = settled + self._count([p for p in others if p.role == "prefill" and p.phase != "leaving"])
+        decode_pods[self._listed :] = 0
+        excess = pods - decode_pods * pods.sum(axis=0) / decode_pods.sum(axis=0).clip(min=1)
+        excess[decode_pods == 0] += _FOLLOWING_SLACK  # There it is of little use.
+        gains = np.zeros_like(pods)
+        for column in np.flatnonzero(settled.any(axis=0) & decode_pods.any(axis=0)):
+            giver = np.where(settled[:, column] > 0, excess[:, column], -np.inf).argmax()
+            taker = excess[:, column].argmin()
+            if excess[giver, column] - excess[taker, column] > _FOLLOWING_SLACK:
+                gains[[giver, taker], column] = -1, 1
+        return gains
+
+    def _pair(self, role: PodRole, gains: Vector) -> Iterator[Change]:
+        for region, column in zip(self._regions, gains.astype(int).T.tolist(), strict=True):
+            gained = Counter(dict(zip(self._models, column, strict=True)))
+            cells = {
+                model: self._by_cell(Group(region, model, role)) for model, gain in gained.items() if gain
+            }
+            numbers = sorted(
+                {number for place, number in self._telemetry.cells if place == region}.union(*cells.values())
+            )
+            ideal = {model: _ideal_layout(pods, gained[model], numbers) for model, pods in cells.items()}
+            counts = {model: {n: len(pods[n]) for n in numbers} for model, pods in cells.items()}
+            for giver, taker in zip((-gained).elements(), gained.elements(), strict=True):
+                giving, taking = (
+                    {n: (counts[m][n] + 1) / (ideal[m][n] + 1) for n in numbers} for m in (giver, taker)
+                )
+                _, cell = max((giving[n] - taking[n], n) for n in numbers if cells[giver][n])
+                counts[giver][cell] -= 1
+                counts[taker][cell] += 1
+                yield cells[giver][cell].pop(), taker
+
+    def _by_cell(self, group: Group) -> dict[int, list[Rented]]:
+        """Returns each cell's pods, ending with the one that would be missed least."""
+        cells = defaultdict(list)
+        pods = self._inventory.settled.get(group, {})
+        for name in sorted(pods, key=lambda name: -self._ranks.get(name, np.inf)):
+            cells[self._inventory.cell_of[name][1]].append(pods[name])
+        return cells
+
+
+def _ideal_layout(pods: Mapping[int, list[Rented]], gain: int, cells: list[int]) -> dict[int, float]:
+    """Returns the pods that a model should have in each cell. It uses as many cells as it can fill well."""
+    counts = Counter({cell: len(pods.get(cell, ())) for cell in cells})
+    total = counts.total() + gain
+    homes = dict(counts.most_common(max(total // _PODS_IN_A_CELL, 1)))
+    return {cell: (cell in homes) * total / len(homes) for cell in cells}

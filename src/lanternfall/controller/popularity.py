@@ -1,0 +1,119 @@
+"""Estimates how much work each model is about to be offered, and where.
+
+A change of model takes seconds, so these figures follow demand far more closely than the sizer's do. They are not
+stored: every replica keeps its own, and a new one has them within seconds.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from lanternfall.controller.forecast import Vector
+from lanternfall.controller.policy import Traffic
+
+ModelSample = Sequence[Traffic]  # One model's traffic over one tick, by region.
+
+_QUICK_S, _STEADY_S, _SLOW_S = 8.0, 40.0, 120.0  # The memories of three running means.
+_CHANCE_SIGMAS = 2.0
+_USUAL_SWING = 0.1  # Bursts move a rate by this share, however large the rate is.
+_QUEUE_CLEARS_S = 15.0
+_ALLOWED_MISSES = 0.02  # For one model. The fleet as a whole is allowed fewer, which the sizer sees to.
+_MAX_MISSES = 0.1  # No more counts towards the debt, so that one outage is not paid for at length.
+_MAX_DEBT = 3.0
+_FORGET_S = 3600.0
+
+
+class _Mean:
+    """A running mean that forgets exponentially, and is unbiased from its first sample."""
+
+    def __init__(self, memory_s: float, size: int) -> None:
+        self.value: Vector = np.zeros(size)
+        self._memory_s = memory_s
+        self._weight = 0.0
+
+    def add(self, sample: Sequence[float], length_s: float) -> None:
+        gain = 1 - math.exp(-length_s / self._memory_s)
+        self._weight += gain * (1 - self._weight)
+        self.value = self.value + gain / self._weight * (np.array(sample) - self.value)
+
+
+class ModelForecast:
+    def __init__(self, regions: int) -> None:
+        self.asked_s = -math.inf
+        self.debt = 0.0  # In seconds of its traffic, missed beyond the allowance.
+        self._quick = _Mean(_QUICK_S, 2)  # Requests offered and missed.
+        self._steady = _Mean(_STEADY_S, 3)  # Requests offered and accepted, and work.
+        self._arrivals = _Mean(_SLOW_S, regions)
+        self._load = _Mean(_QUICK_S, regions)
+
+    def observe(self, length_s: float, sample: ModelSample) -> None:
+        offered = sum(each.offered_per_s for each in sample)
+        accepted = offered - sum(each.refused_per_s for each in sample)
+        work_pods = sum(each.load_pods + each.waiting_pod_s / _QUEUE_CLEARS_S for each in sample)
+        self._quick.add([offered, sum(each.missed_per_s for each in sample)], length_s)
+        self._steady.add([offered, accepted, work_pods], length_s)
+        self._arrivals.add([each.offered_per_s for each in sample], length_s)
+        self._load.add([each.load_pods for each in sample], length_s)
+        offered, missed = self._quick.value
+        share = min(missed / offered, _MAX_MISSES) if offered * _SLOW_S > 1 else 0.0
+        self.debt = min(max(self.debt + length_s * (share - _ALLOWED_MISSES), 0.0), _MAX_DEBT)
+
+    @property
+    def recent_load_pods(self) -> Vector:
+        """By the region in which it ran."""
+        return self._load.value
+
+    @property
+    def accepted_and_work(self) -> Vector:
+        """Requests a second, and the pods that they keep busy."""
+        return self._steady.value[1:].clip(min=0)
+
+    def origins(self) -> Vector:
+        """Returns each region's share of its requests."""
+        arrivals = self._arrivals.value + 1e-9
+        shares: Vector = arrivals / arrivals.sum()
+        return shares
+
+    def rate_per_s(self, ahead_s: float) -> float:
+        """Projects a rise that is beyond chance. A fall is not projected, and is believed only as it lasts."""
+        quick, steady = self._quick.value[0], self._steady.value[0]
+        chance = math.hypot(_CHANCE_SIGMAS * math.sqrt(steady / (2 * _QUICK_S)), _USUAL_SWING * steady)
+        slope = max(quick - steady - chance, 0.0) / (_STEADY_S - _QUICK_S)
+        return float(steady + slope * (_STEADY_S + ahead_s))
+
+
+class Popularity:
+    def __init__(self, regions: int) -> None:
+        self._regions = regions
+        self._models: dict[str, ModelForecast] = {}
+
+    def of(self, model: str) -> ModelForecast:
+        if model not in self._models:
+            self._models[model] = ModelForecast(self._regions)
+        return self._models[model]
+
+    def note_asked(self, model: str, now_s: float) -> None:
+        self.of(model).asked_s = now_s
+
+    def observe(self, now_s: float, length_s: float, samples: Mapping[str, ModelSample]) -> None:
+        for model in list(self._models | dict.fromkeys(samples)):
+            if model in samples or now_s - self.of(model).asked_s < _FORGET_S:
+                self.of(model).observe(length_s, samples.get(model, [Traffic()] * self._regions))
+            else:
+                del self._models[model]
+
+    def demand_pods(self, models: Sequence[str], ahead_s: float) -> Vector:
+        """Returns the work that each model will be offered, by the region where it will arrive.
+
+        A model's work for each request is its own once it has served a few, and until then the fleet's.
+        """
+        forecasts = [self.of(model) for model in models]
+        accepted, work_pods = np.array([each.accepted_and_work for each in forecasts]).T
+        few_per_s = 1 / _STEADY_S
+        usual_pod_s = work_pods.sum() / max(accepted.sum(), few_per_s)
+        pod_s = (work_pods + few_per_s * usual_pod_s) / (accepted + few_per_s)
+        # Long replies go on being work after requests have stopped coming.
+        pods = np.maximum(pod_s * [each.rate_per_s(ahead_s) for each in forecasts], work_pods)
+        demand: Vector = pods[:, None] * [each.origins() for each in forecasts]
+        return demand

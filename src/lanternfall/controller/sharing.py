@@ -1,0 +1,166 @@
+"""The objective by which a fleet's pods are shared among its models, and a search for its least value.
+
+It is the sizer's drift plus penalty, with the rent already committed. Each model has its own demand and latency
+debt, and the penalty is the price of changing pods' models. docs/controller.md explains the terms. Arrays have a
+row for each model and a column for each region, and every cost is in units of what one more pod is worth to the
+fleet.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from lanternfall.controller.forecast import Vector
+
+_STEPS = np.array([1, 2, 3, 4, 6, 8, 16, 64, 256])
+_MUST = 1000.0  # The cost of each pod that a model must have and lacks, or must not have and has.
+_IMPOSSIBLE = 1e12
+_MAX_MOVES = 400
+
+
+@dataclass(frozen=True)
+class Weights:
+    """journal/dealing-servers-to-models.md says what was tried."""
+
+    pool_lanes: float = 0.7  # What each pool wastes, mostly because its last decode lane is part empty.
+    pool_cache_lanes: float = 0.5  # Each pool also computes the model's popular prefixes again.
+    swing: float = 0.45  # A model's load swings by this times its square root.
+    debt: float = 0.4  # The swings of headroom that each second of latency debt adds.
+    forwarding: float = 0.6  # The extra work of the last request, if a region forwards all of its own.
+    travel_per_s: float = 1.0  # For each second of round trip to the model's nearest region.
+    one_region: float = 0.15  # Of a model's demand, if losing one region would leave it with no pod.
+    change: float = (
+        0.08  # The time and the KV cache that a pod loses, spread over the time that it will stay.
+    )
+    first_change: float = 0.4  # The same, for loading a model that no pod of the region has.
+    resize: float = 0.25  # For each pod that a model gains or loses, so that noise in its demand moves none.
+    gap: float = 0.05  # The share of time for which pods have left one model and not yet joined the next.
+    standby: float = 3.0  # In a fleet with room: the cost of having no pod. Each divides it by three.
+
+
+@dataclass(frozen=True)
+class Table:
+    """What is to be shared, and among whom."""
+
+    demand_pods: Vector  # By the region where it arrives.
+    debt: Vector  # By model.
+    fewest: Vector  # By model: the pods that it must have. Negative if it must have none.
+    movable: Vector  # The pods that may change model now.
+    fixed: Vector  # Those that count, and may not.
+    may_grow: Vector  # 1 where a model may be given pods.
+    kept: Vector  # The movable pods that must stay.
+    pod_capacity: Vector  # By region: the work that one pod can carry.
+    rtt_s: Vector  # From each region to each.
+    lanes: int
+
+
+# Headroom is counted in swings. The fleet's is held within these bounds, and its swings are stretched to fill more.
+_MIN_HEADROOM, _MAX_HEADROOM, _MAX_STRETCH = 1.0, 3.0, 4.0
+_DEEP_SHORTAGE = 1.0, 1.2  # Demand over capacity, at which a shortage begins and at which it is deep.
+
+
+class Objective:
+    def __init__(self, table: Table, weights: Weights) -> None:
+        self.table = table
+        self._weights = weights
+        pods = table.movable + table.fixed
+        demand = table.demand_pods.sum(axis=1)
+        capacity = self._capacity(pods).sum()
+        swing = weights.swing * np.sqrt(demand * table.lanes + 1) / table.lanes
+        headroom = (capacity - demand.sum()) / swing.sum()
+        # A small shortage is shared. The largest models bear a deep one, so that a flood on one spares the others.
+        depth = np.interp(demand.sum() / max(capacity, 1e-9), _DEEP_SHORTAGE, (0, 1))
+        ample = demand + _MAX_HEADROOM * swing
+        served = demand + depth * (_capped(ample, capacity) - ample)
+        self._local = table.demand_pods * (served / demand.clip(min=1e-9)).clip(0, 1)[:, None]
+        # Only differences between models may move pods. So what all of them lack or owe is taken off.
+        lacking = max(_MIN_HEADROOM - (capacity - served.sum()) / swing.sum(), 0.0)
+        debt = table.debt - np.average(table.debt, weights=swing)
+        self._needed = served + (weights.debt * debt - lacking) * swing
+        self._swing = swing * min(max(headroom / _MAX_HEADROOM, 1.0), _MAX_STRETCH)
+        self._miss_weight = 1 + math.exp(min(max(headroom, _MIN_HEADROOM), _MAX_HEADROOM))
+        self._standby = weights.standby * min(max((headroom - _MIN_HEADROOM) / _MAX_HEADROOM, 0.0), 1.0)
+
+    def __call__(self, model: int, movable: Vector) -> Vector:
+        """Returns one model's cost, for each row of pod counts that it might have."""
+        table, weights = self.table, self._weights
+        start = table.movable[model] + table.fixed[model]
+        pods = movable + table.fixed[model]
+        has_pool, local = pods > 0, self._local[model]
+        forwarded = (local - self._capacity(pods)).clip(min=0)
+        nearest_s = np.where(has_pool[:, None, :], table.rtt_s, table.rtt_s.max()).min(axis=2)
+        meanwhile = np.minimum(pods, start)
+        cost: Vector = (
+            self._shortage(model, pods)
+            + self._standby / 3 ** pods.sum(axis=1).clip(0, 10)
+            + weights.pool_cache_lanes / table.lanes * (has_pool.sum(axis=1) - 1).clip(min=0)
+            + weights.forwarding * forwarded**2 @ (0.5 / local.clip(min=1e-9))
+            + weights.travel_per_s * nearest_s @ local
+            + weights.one_region * local.sum() * (has_pool.sum(axis=1) < 2)
+            + weights.change * (pods - meanwhile).sum(axis=1)
+            + weights.first_change * (has_pool & (start == 0)).sum(axis=1)
+            + weights.resize * abs(pods.sum(axis=1) - start.sum())
+            + weights.gap * self._shortage(model, meanwhile)
+        )
+        is_allowed = (movable >= table.kept[model]) & ((pods <= start) | (table.may_grow[model] > 0))
+        return np.where(is_allowed.all(axis=1), cost, _IMPOSSIBLE)
+
+    def _capacity(self, pods: Vector) -> Vector:
+        capacity: Vector = pods * self.table.pod_capacity - self._weights.pool_lanes / self.table.lanes
+        return capacity.clip(min=0)
+
+    def _shortage(self, model: int, pods: Vector) -> Vector:
+        """Returns the cost of the work that the model would be expected to miss."""
+        count, fewest = pods.sum(axis=1), self.table.fewest[model]
+        swing = self._swing[model]
+        missed = swing * np.logaddexp(0, (self._needed[model] - self._capacity(pods).sum(axis=1)) / swing)
+        cost: Vector = self._miss_weight * missed + _MUST * (
+            count if fewest < 0 else (fewest - count).clip(min=0)
+        )
+        return cost
+
+
+def _capped(wishes: Vector, total: float) -> Vector:
+    """Lowers the largest wishes to one level, at which all add up to no more than `total`."""
+    ordered = np.sort(wishes)
+    levels = (total - ordered.cumsum() + ordered) / np.arange(len(wishes), 0, -1)
+    return wishes.clip(max=levels.max())
+
+
+def share_out(objective: Objective, budget: float = math.inf) -> Vector:
+    """Returns the movable pods that each model should have, changing the models of at most `budget`.
+
+    It takes the best move until none helps. In a move, one model gives another some pods in one region, and may get
+    as many back in a second. Several pods may go at once, since a pool of one is seldom worth opening.
+    """
+    pods = objective.table.movable.copy()
+    models, regions = pods.shape
+    steps = _STEPS[: max(np.searchsorted(_STEPS, pods.max(), "right"), 1)]
+    units = np.vstack([np.zeros(regions), np.eye(regions)])
+    moves = steps[:, None, None, None] * (units[:, None] - units[None])
+    opposite = np.arange(moves[..., 0].size).reshape(moves.shape[:3]).swapaxes(1, 2).ravel()
+    moves = moves.reshape(-1, regions)  # The first is to stay.
+    sizes, each = abs(moves).sum(axis=1), np.arange(len(moves))
+
+    def changes_in_cost(model: int) -> Vector:
+        costs = objective(model, pods[model] + moves)
+        changes: Vector = costs - costs[0]
+        return changes
+
+    changes = np.array([changes_in_cost(model) for model in range(models)])
+    for _ in range(_MAX_MOVES):
+        firsts = changes.argmin(axis=0)
+        answers = changes[:, opposite]
+        answers[firsts, each] = _IMPOSSIBLE
+        seconds = answers.argmin(axis=0)
+        gains = -(changes[firsts, each] + answers[seconds, each]) * (sizes <= budget)
+        # By the root of its size, so that one model is not stripped when several could each give a little.
+        best = (gains / np.sqrt(sizes.clip(min=1))).argmax()
+        if gains[best] < 1e-6:
+            break
+        budget -= sizes[best]
+        for model, sign in ((firsts[best], 1), (seconds[best], -1)):
+            pods[model] += sign * moves[best]
+            changes[model] = changes_in_cost(model)
+    return pods

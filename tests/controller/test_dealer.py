@@ -1,0 +1,189 @@
+"""Which model each pod runs, with real controllers and the emulated cloud around a fluid fleet."""
+
+from collections import Counter
+from dataclasses import replace as changed
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.config.loader import load_fleet
+from lanternfall.config.models import Model
+from lanternfall.controller.provider import EmulatedProvider
+from lanternfall.protocol.sizing import ListingPage
+from lanternfall.runtime.cores import controller_for
+from tests.controller.rig import Rig
+
+SERVERS = load_fleet("servers", 0.0125)  # Six regions of 18.
+
+
+def dealt(shares, sizer="fixed", demand_pods=12.0, fleet=SERVERS, seconds=120):
+    """The pods start evenly divided among the models. A test may change `rig.mix` at any time."""
+    models = tuple(Model(name=name) for name in shares)
+    rig = Rig(
+        sizer, demand_pods, regions=fleet.regions, links=fleet.links, profiles=fleet.profiles, models=models
+    )
+    rig.mix = shares
+    rig.shares = lambda at_s: rig.mix
+    rig.run(seconds)
+    return rig
+
+
+def serving(rig, role=None):
+    return Counter(
+        pod.model for pod in rig.pods.values() if pod.draining_s is None and role in (None, pod.role)
+    )
+
+
+def homes(rig, model):
+    return {pod.io.me.region for pod in rig.pods.values() if pod.model == model}
+
+
+def good_share(rig, model, last_s):
+    seconds = [second.by_model[model] for second in rig.seconds[-last_s:]]
+    return sum(each.good for each in seconds) / sum(each.offered for each in seconds)
+
+
+def publish(rig, *models):
+    rig.fleet = replace(rig.fleet, models=models)
+    rig.cluster.config = changed(rig.cluster.config, fleet=rig.fleet)
+    for name in ("controller-0", "controller-1"):
+        rig.cluster.hosts[name].node.reconfigure(rig.fleet)
+
+
+def test_pods_follow_each_models_demand_and_then_stay_as_they_are():
+    rig = dealt({"large": 0.7, "middle": 0.28, "rare": 0.02}, seconds=400)
+    assert all(good_share(rig, model, 300) > 0.95 for model in rig.mix)
+    assert (len(homes(rig, "large")), rig.total()) == (6, 108)
+    assert len(homes(rig, "rare")) <= 2
+    changes = rig.launches.total()
+    rig.run(600)
+    assert rig.launches.total() == changes
+
+
+def test_demand_that_swings_quickly_does_not_make_pods_follow_it():
+    rig = dealt({"one": 0.5, "other": 0.5}, seconds=300)
+    changes = rig.launches.total()
+    for share in [0.45, 0.55] * 15:
+        rig.mix = {"one": share, "other": 1 - share}
+        rig.run(10)
+    assert rig.launches.total() == changes
+
+
+def test_a_rare_model_that_surges_is_served():
+    rig = dealt({"usual": 0.98, "new": 0.02}, seconds=300)
+    for step in range(1, 41):
+        rig.mix = {"usual": 0.98 - 0.0045 * step, "new": 0.02 + 0.0045 * step}
+        rig.run(3)
+    rig.run(180)
+    assert min(good_share(rig, model, 300) for model in rig.mix) > 0.95
+    assert serving(rig)["new"] > 18
+
+
+def test_a_flood_on_one_model_leaves_the_others_their_pods():
+    rig = dealt({"flooded": 0.6, "quiet": 0.4}, demand_pods=10)
+    before = serving(rig)["flooded"]
+    rig.demand_pods = dict.fromkeys(rig.demand_pods, 40.0)
+    rig.mix = {"flooded": 0.9, "quiet": 0.1}
+    rig.run(300)
+    assert good_share(rig, "quiet", 300) > 0.97
+    assert serving(rig)["flooded"] > before
+
+
+def test_a_model_that_nobody_wants_gives_up_its_last_pod_and_gets_one_when_it_is_asked_for():
+    rig = dealt({"busy": 1.0, "idle": 0.0}, demand_pods=17)
+    assert not serving(rig)["idle"]
+    rig.mix = {"busy": 0.9999, "idle": 0.0001}
+    rig.run(160)
+    assert serving(rig)["idle"] == 1
+
+
+def test_a_model_that_is_added_gets_pods_before_it_is_asked_for_and_one_that_is_removed_frees_them():
+    rig = dealt({"old": 1.0}, demand_pods=6)
+    publish(rig, Model(name="old"), Model(name="new", min_pods=5))
+    rig.run(160)
+    assert serving(rig)["new"] >= 5
+    rig.mix = {"new": 1.0}
+    publish(rig, Model(name="new"))
+    rig.run(300)
+    assert serving(rig) == {"new": 108}
+
+
+def test_a_model_whose_only_region_is_cut_off_is_loaded_elsewhere():
+    rig = dealt({"usual": 0.995, "rare": 0.005}, seconds=300)
+    [home] = homes(rig, "rare")
+    rig.cluster.network.cut = {pair for pair in rig.fleet.link_between if home in pair}
+    rig.run(170)
+    assert homes(rig, "rare") - {home}
+
+
+def test_prefill_pods_follow_their_models_decode_pods():
+    rig = dealt({"large": 0.85, "small": 0.15}, demand_pods=6, fleet=Rig().fleet, seconds=600)
+    assert serving(rig, "prefill")["large"] > 2 * serving(rig, "prefill")["small"]
+    assert min(good_share(rig, model, 300) for model in rig.mix) > 0.99
+
+
+def test_with_more_models_wanted_than_pods_none_is_taken_from_another():
+    rig = dealt(
+        {f"model-{n}": 1 / 9 for n in range(9)}, demand_pods=0.5, fleet=load_fleet("laptop"), seconds=300
+    )
+    changes = rig.launches.total()
+    rig.run(600)
+    assert (len(serving(rig, "decode")), rig.launches.total()) == (6, changes)
+
+
+def test_pods_that_are_rented_and_retired_leave_every_model_served():
+    rig = dealt({"large": 0.8, "small": 0.2}, "dpp", demand_pods=8, seconds=400)
+    few = rig.total()
+    for demand_pods in [*range(8, 20), *range(20, 7, -1)]:
+        rig.demand_pods = dict.fromkeys(rig.demand_pods, demand_pods)
+        rig.run(60)
+    assert few < 100 and rig.total() < 100
+    assert min(good_share(rig, model, 1500) for model in rig.mix) > 0.98
+
+
+@pytest.mark.parametrize("killed_after_s", [0, 2, 5, 9])
+def test_a_new_leader_finishes_the_changes_that_the_old_one_began(killed_after_s):
+    rig = dealt({"large": 0.8, "small": 0.2}, seconds=0)
+    while all(pod.draining_s is None for pod in rig.pods.values()):
+        rig.run(0.5)
+    rig.run(killed_after_s)
+    rig.cluster.kill(rig.leaders()[0])
+    rig.run(400)
+    assert serving(rig).total() == rig.total() == 108
+    assert good_share(rig, "large", 200) > 0.99
+
+
+class StartsAndStops:
+    """Like a real provider, it can give a pod no other model."""
+
+    def __init__(self, node):
+        self.cloud = EmulatedProvider(node)
+
+    def __getattr__(self, name):
+        return getattr(self.cloud, name)
+
+
+@pytest.mark.parametrize("max_pods", [18, 36])
+def test_a_provider_that_only_starts_and_stops_pods_has_them_replaced(max_pods):
+    def controller(io, config):
+        node = controller_for("fixed", provider=StartsAndStops)(io, config)
+        node.handlers[ListingPage] = node._provider.on_page
+        return node
+
+    fleet = replace(SERVERS, regions=tuple(replace(each, max_pods=max_pods) for each in SERVERS.regions))
+    rig = dealt({"large": 0.8, "small": 0.2}, fleet=fleet, seconds=0)
+    rig.controller = controller
+    rig.restart("controller-0"), rig.restart("controller-1")
+    rig.run(700)
+    assert serving(rig).total() == rig.total() == 108
+    assert max(rig.launches.values()) == 1 and rig.launches.total() < 45
+    assert min(good_share(rig, model, 300) for model in rig.mix) > 0.99
+
+
+def test_a_model_that_shrinks_gathers_in_one_cell():
+    fleet = load_fleet("servers", 0.3)
+    fleet = replace(fleet, regions=fleet.regions[:1], links=())
+    rig = dealt({"large": 0.96, "small": 0.04}, demand_pods=340, fleet=fleet, seconds=200)
+    cells = {model: Counter(p.io.me.cell for p in rig.pods.values() if p.model == model) for model in rig.mix}
+    assert len(cells["large"]) == 3
+    assert max(cells["small"].values()) > 0.7 * cells["small"].total()
