@@ -9,11 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.dialects.openai import read_options
-from lanternfall.api.models import ModelDirectory
+from lanternfall.api.models import ModelDirectory, packed_alphabets
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.errors import InputError
 from lanternfall.config.models import Model
 from lanternfall.protocol import reference
+from lanternfall.protocol.node import ClusterConfig
 from tests.api.rig import FLEET, TOKENIZER, completion
 
 OLD, NEW = Model(name="lanternfall"), Model(name="maker/v2")
@@ -69,6 +70,13 @@ async def test_each_model_has_its_own_template_vocabulary_and_window(site, small
     for model, prompt in (("small", [5] * 64), ("small", [1000]), (OLD.name, long), (NEW.name, [*long, 5])):
         assert (await site.open(completion(model=model, prompt=prompt))).response.status_code == 400
     assert (await site.run(completion(model=NEW.name, prompt=long))).tokens == reply_of(NEW.name, long)
+
+
+def test_a_pod_gets_its_models_alphabet_without_the_tokenizers_files(small):
+    fleet = replace(FLEET, models=(OLD, small))
+    config = ClusterConfig(replace(fleet, alphabets=packed_alphabets(fleet, None)), b"", TOKENIZER.alphabet)
+    for model in fleet.model_named.values():
+        assert config.for_model(model).alphabet.tolist() == load_tokenizer(model.tokenizer).alphabet.tolist()
 
 
 async def test_the_list_of_models_follows_publications(site):

@@ -26,6 +26,7 @@ from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import Aliases, ModelSpec
+from lanternfall.protocol.reference import pack_alphabet
 
 # A plain prompt has no turns, so this much of its start stands for its conversation.
 _OPENING_CHARACTERS = 2048
@@ -68,6 +69,14 @@ def model_digests(fleet: Fleet) -> dict[str, str]:
         name: meaning_digest(spec, text_digest(fleet.for_model(spec)))
         for name, spec in fleet.model_named.items()
     }
+
+
+def packed_alphabets(fleet: Fleet, known_tokenizer: str | None) -> dict[str, bytes]:
+    """Returns `Fleet.alphabets` for pods that start with the alphabet of that tokenizer."""
+    paths = dict.fromkeys(
+        [model.tokenizer for model in fleet.served_models if model.tokenizer != known_tokenizer]
+    )
+    return {path or "": pack_alphabet(load_tokenizer(path).alphabet) for path in paths}
 
 
 def load_offering(fleet: Fleet) -> Offering:
@@ -145,12 +154,21 @@ class ModelDirectory:
         card = {"id": name, "object": "model", "created": self._created_s, "owned_by": "lanternfall"}
         if weights := aliases.get(name):
             shares = {target: weight / sum(weights.values()) for target, weight in weights.items() if weight}
-            window_tokens = min([self.window_tokens(named[target]) for target in shares])
+            window_tokens = self._known_window([named[target] for target in shares])
             return card | {"max_model_len": window_tokens, "alias_for": shares}
         if not (model := named.get(name)):
             raise self._not_found()
         parent = {"parent": model.spec.name} if model.adapter else {}
-        return card | parent | {"max_model_len": self.window_tokens(model)}
+        return card | parent | {"max_model_len": self._known_window([model])}
+
+    def _known_window(self, models: list[ApiModel]) -> int | None:
+        """Returns the smallest of their windows, or None while no engine of one of them has reported its own."""
+        windows = [self.window_tokens(model) for model in models]
+        is_known = [
+            tokens < MAX_CONTEXT_TOKENS or model.spec.max_context_tokens
+            for model, tokens in zip(models, windows, strict=True)
+        ]
+        return min(windows) if all(is_known) else None
 
     def _not_found(self) -> ApiError:
         names = list({**self._offering.named, **self._offering.aliases})

@@ -20,6 +20,7 @@ from msgspec import Struct
 
 from lanternfall.cluster.local.layout import Layout
 from lanternfall.cluster.pod_lists import pod_incarnation, with_pods
+from lanternfall.config.catalog import Catalog
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import MIN_CELL_SCHEDULERS, Fleet
 from lanternfall.config.settings import model_digest, models_agree, startup_digest
@@ -136,6 +137,7 @@ class BootstrapConfig(Struct):
         0  # No node serves on older live settings. Except under `up`, its fleet has those very ones.
     )
     text_digest: str = ""
+    catalog: Catalog | None = None  # Under `up`: the one that was in force at its start.
 
     @property
     def model_digest(self) -> str:

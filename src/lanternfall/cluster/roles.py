@@ -301,7 +301,9 @@ async def _run_behind_admin_server(
     reconfigure_frontend = None
     if me.role == "world":
         alphabet = setup.alphabet.tobytes()
-        bootstrap = BootstrapConfig(setup.layout, alphabet, setup.settings_serial, setup.text_digest)
+        bootstrap = BootstrapConfig(
+            setup.layout, alphabet, setup.settings_serial, setup.text_digest, setup.published_catalog
+        )
         jobs = [keep_published(runtime.control, bootstrap)]
         if emulation := find_emulation():
             node, job = emulation.build_cloud(setup, runtime, server)

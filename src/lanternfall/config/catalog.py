@@ -5,6 +5,7 @@ name keeps its meaning: while nodes run, other weights, files or limits can be p
 """
 
 from hashlib import blake2s
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
@@ -26,15 +27,19 @@ from lanternfall.config.models import (
 class Catalog(Struct, frozen=True, kw_only=True):
     """Some fields of a `Fleet`. This is stored with the live settings, and must open in every later release."""
 
+    version: Literal[1] = 1
     models: tuple[Model, ...]
     aliases: Aliases
     profiles: dict[str, Profile]  # Those that only models name.
     first_model: str
     model_digests: dict[str, str]
     lineage: Lineage | None
+    alphabets: dict[str, bytes]
 
     def over(self, fleet: Fleet) -> Fleet:
-        return replace(fleet, **asdict(self) | {"profiles": regions_profiles(fleet) | self.profiles})
+        fields = asdict(self) | {"profiles": regions_profiles(fleet) | self.profiles}
+        del fields["version"]
+        return replace(fleet, **fields)
 
 
 def catalog_of(fleet: Fleet) -> Catalog:
@@ -46,13 +51,16 @@ def catalog_of(fleet: Fleet) -> Catalog:
         first_model=fleet.first_model or fleet.default_model.name,
         model_digests=fleet.model_digests,
         lineage=fleet.lineage,
+        alphabets=fleet.alphabets,
     )
 
 
 def without_catalog(fleet: Fleet) -> Fleet:
     """Returns the same for any two fleets that differ only in their models and aliases."""
     plain = Model(name=DEFAULT_MODEL)
-    empty = Catalog(models=(), aliases={}, profiles={}, first_model="", model_digests={}, lineage=None)
+    empty = Catalog(
+        models=(), aliases={}, profiles={}, first_model="", model_digests={}, lineage=None, alphabets={}
+    )
     return replace(
         empty.over(fleet), model=plain.name, **{key: getattr(plain, key) for key in TOP_LEVEL_KEYS}
     )

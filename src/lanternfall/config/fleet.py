@@ -135,9 +135,11 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     models: Annotated[tuple[Model, ...], Meta(max_length=MAX_MODELS)] = ()
     aliases: Aliases = field(default_factory=dict)
     first_model: str = ""  # The first that the fleet was ever published with, if that is not the first now.
-    # `publish` fills in these two. Each name that the running nodes may have served has its `meaning_digest`.
+    # `publish` fills in these three. Each name that running nodes may have served has its `meaning_digest`.
     model_digests: dict[str, str] = field(default_factory=dict)
     lineage: Lineage | None = None
+    # By tokenizer, packed, since pods have no tokenizer files. That of the top-level `tokenizer` may be left out.
+    alphabets: dict[str, bytes] = field(default_factory=dict)
     # This key and the next seven describe the one model of a fleet that lists no `models`.
     model: str = DEFAULT_MODEL
     revision: str = ""  # Any name for this version of the model. Other weights need another.

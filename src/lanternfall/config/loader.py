@@ -55,7 +55,8 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
         names = ", ".join(sorted([*BUILT_IN, *DERIVED]))
         raise InputError(f"fleet {name_or_path}: No such file or directory; the built-in fleets are {names}")
     fleet = _with_top_level_model(read_settings_file(path, Fleet, f"fleet {name_or_path}"))
-    fleet = replace(fleet, model_digests={}, lineage=None)  # The file may be a copy of a published fleet.
+    # The file may be a copy of a published fleet.
+    fleet = replace(fleet, model_digests={}, lineage=None, alphabets={})
     if problem := next(problems(fleet), None):
         raise InputError(f"fleet {name_or_path}: {problem}")
     return checked(fleet.scaled(scale), f"fleet {name_or_path}")

@@ -19,7 +19,7 @@ from msgspec import Struct
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
 from lanternfall.protocol.message import Message
-from lanternfall.protocol.reference import Tokens
+from lanternfall.protocol.reference import Tokens, unpack_alphabet
 
 Role = Literal["scheduler", "prefill", "decode", "link", "controller", "store", "world"]
 POD_ROLES = ("prefill", "decode")
@@ -49,14 +49,11 @@ class ClusterConfig:
     is_founding: bool = False  # Every node is being started at once, so none is left from before.
     fleet_serial: int = 0  # Higher for a fleet file that was published later.
     pod_model: str = ""  # The model that a pod was launched for. By default, as `starting_model` says.
-    # Reads the alphabet of a simulated model whose tokenizer is not the one that `alphabet` came from.
-    read_alphabet: Callable[[str | None], Tokens] | None = None
 
     def for_model(self, model: ModelSpec) -> "ClusterConfig":
         """Returns what an engine of that model is told."""
-        alphabet = self.alphabet
-        if self.read_alphabet and model.tokenizer != self.fleet.tokenizer and not self.fleet.has_real_engines:
-            alphabet = self.read_alphabet(model.tokenizer)
+        packed = self.fleet.alphabets.get(model.tokenizer or "")
+        alphabet = unpack_alphabet(packed) if packed else self.alphabet
         return replace(self, fleet=self.fleet.for_model(model), alphabet=alphabet)
 
 

@@ -21,6 +21,15 @@ Tokens = NDArray[np.uint32]
 STAND_IN_ALPHABET: Tokens = np.arange(1000, 5096, dtype=np.uint32)
 
 
+def pack_alphabet(alphabet: Tokens) -> bytes:
+    """Returns one bit for each id of the vocabulary. That form is stored with the live settings."""
+    return np.packbits(np.bincount(alphabet)).tobytes()
+
+
+def unpack_alphabet(packed: bytes) -> Tokens:
+    return np.flatnonzero(np.unpackbits(np.frombuffer(packed, np.uint8))).astype(np.uint32)
+
+
 def term(token: int, position: int) -> int:
     """What one token adds to the state."""
     return mix(token + (position + 1) * POSITION_STEP & MASK)

@@ -23,12 +23,14 @@ from itertools import combinations
 from math import comb
 from pathlib import Path
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lanternfall.config.catalog import Catalog
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.settings import digest, model_digest
+from lanternfall.config.settings import Settings, digest, model_digest
 from lanternfall.protocol.node import ClusterConfig, Role, starting_nodes, store_regions
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.sizing import CLOUD_NODE, PodRole
@@ -301,8 +303,11 @@ class Setup:
             self.is_founding,
             serial,
             pod_model=self.pod_model,
-            read_alphabet=_read_alphabet,
         )
+
+    @property
+    def published_catalog(self) -> Catalog | None:
+        return msgspec.msgpack.decode(self.published, type=Settings).catalog if self.published else None
 
     @property
     def operator_key(self) -> str:
@@ -344,12 +349,6 @@ class Setup:
             self.url_of(spec),
             self.min_incarnation,
         )
-
-
-def _read_alphabet(tokenizer: str | None) -> Tokens:
-    from lanternfall.api.prompt.tokenizer import load_tokenizer  # Slow to import, and seldom needed.
-
-    return load_tokenizer(tokenizer).alphabet
 
 
 def with_cluster_key(fleet: Fleet, secret: bytes) -> Fleet:

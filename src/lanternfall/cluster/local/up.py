@@ -560,6 +560,8 @@ def node(
         incarnation = thread.submit(next_incarnation, access, name, region if role in POD_ROLES else "")
         bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation")
     layout = replace(bootstrap.layout, hosts=(*bootstrap.layout.hosts, host))
+    if bootstrap.catalog:
+        layout = replace(layout, fleet=bootstrap.catalog.over(layout.fleet))
     is_dynamic = _is_dynamic(layout, name, role, region, rented)
     own_text_digest = _checked_text_digest(bootstrap) if role == "scheduler" else bootstrap.text_digest
     listed = engine_urls(layout.fleet)

@@ -16,7 +16,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.api.models import model_digests
+from lanternfall.api.models import model_digests, packed_alphabets
 from lanternfall.cluster.local.layout import Setup
 from lanternfall.cluster.manifest import (
     BOOTSTRAP_KEY,
@@ -127,7 +127,11 @@ class FleetFile:
     def _founded(self, last: Settings, earlier_file: Fleet | None = None) -> Fleet:
         """Returns the file as the first of a lineage. The salt 0 stays with the model that had it."""
         first_model = (last.catalog or catalog_of(earlier_file or self._fleet)).first_model
-        fleet = replace(self._fleet, first_model=first_model)
+        fleet = replace(
+            self._fleet,
+            first_model=first_model,
+            alphabets=packed_alphabets(self._fleet, self._fleet.tokenizer),
+        )
         return founded(fleet, self._setup.config.model_digest, self._model_digests)
 
     def _successor(self, last: Settings, earlier_files: dict[str, Fleet], serial: int) -> Settings:

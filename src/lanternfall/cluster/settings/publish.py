@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.api.models import model_digests
+from lanternfall.api.models import model_digests, packed_alphabets
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.local.layout import Layout
@@ -196,6 +196,8 @@ class _Publisher:
             old_fleet = founded(old_fleet, before.model_digest, {old_fleet.default_model.name: meaning})
         is_running = is_under_up or (bool(members) and not self._force)
         fleet = succeeding(old_fleet, self._as_first.layout.fleet, is_running=is_running)
+        known_tokenizer = (before.layout.fleet if is_under_up else fleet).tokenizer
+        fleet = replace(fleet, alphabets=packed_alphabets(fleet, known_tokenizer))
         wanted = replace(self._as_first, layout=replace(self._as_first.layout, fleet=fleet))
         changes = changed_keys(old_fleet, fleet)
         # The store's digest may be missing, restored, or of an earlier release. The nodes know what they serve.
