@@ -144,6 +144,19 @@ async def test_a_list_of_tenants_that_no_message_can_hold_is_passed_on_all_the_s
     assert cut_off.takes("team-6999")
 
 
+async def test_a_pod_is_not_sent_a_long_list_of_tenants_and_misleads_no_scheduler(tmp_path):
+    content = settings(2, "first", *(f"team-{number}" for number in range(1000)), history=(1,))
+    scheduler = Follower(tmp_path, FakeTable(content, 5))
+    pod = Follower(tmp_path, FakeTable(is_away=True), "pod", "decode", peers=[scheduler])
+    async with scheduler.following(), pod.following():
+        await until(lambda: pod.settings.status() == SettingsStatus(2))
+    assert len(pod.settings.content()) < 1000
+    cut_off = Follower(tmp_path, FakeTable(is_away=True), "cut-off", peers=[pod])
+    cut_off.settings.ask_peers()
+    await cut_off.settings.hear_peers_out()
+    assert cut_off.settings.status().serial == 1 and cut_off.takes("first")
+
+
 async def test_settings_that_a_disk_kept_from_another_cluster_are_neither_used_nor_passed_on(tmp_path):
     trial = Follower(tmp_path, FakeTable(settings(9, "tester"), 5), secret=b"of a trial")
     async with trial.following():

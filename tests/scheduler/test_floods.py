@@ -14,6 +14,7 @@ ASKED = {  # Of 100 lanes: what the named tenants ask, what the unnamed do, and 
     "a full fleet": ({"a": 50, "b": 25, "c": 15, "d": 10}, 0, []),
     "everybody asks a little too much": ({"a": 65, "b": 32, "c": 20, "d": 13}, 0, []),
     "everybody asks twice too much": ({"a": 100, "b": 50, "c": 30, "d": 20}, 0, []),
+    "everybody asks far too much": ({"a": 200, "b": 100, "c": 60, "d": 40}, 0, []),
     "thousands ask too much": ({"a": 15, "b": 4}, 150, []),
     "one among thousands": ({"a": 94, "b": 12, "c": 8}, 36, ["a"]),
     "one beside one": ({"a": 94, "b": 56}, 0, ["a"]),

@@ -85,7 +85,7 @@ async def starting_config(setup: Setup, engine_url: str) -> ClusterConfig:
     """Returns a pod's config, with the models that were last published and with its engine's model."""
     config = setup.config
     if setup.layout.nodes:  # Under `up`, the layout has the fleet file, which publications do not change.
-        known = [newest_copy_in(setup.state / "settings", setup.secret)]
+        known = [newest_copy_in(setup.state / "settings", setup.secret, needs_tenants=False)]
         known += [msgspec.msgpack.decode(setup.published, type=Settings)] if setup.published else []
         newest = max(filter(None, known), key=attrgetter("serial"), default=None)
         if newest and newest.catalog and newest.serial >= setup.settings_serial:

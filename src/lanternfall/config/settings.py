@@ -33,7 +33,7 @@ class Settings(Struct, frozen=True):
     serial: int  # Rises with each publication, so an old copy or a lagging replica never undoes a newer one.
     # Under `up`, a digest of the fleet that it was started with. An `up` with another publishes that one.
     basis: str
-    tenants: tuple[Tenant, ...]
+    tenants: tuple[Tenant, ...]  # A pod is sent none, if there are many.
     objectives: Objectives
     model_digest: str = ""  # A node that missed a change of model learns of it here, and stops.
     revoked_sha256: frozenset[str] = frozenset()  # Under `up`, whose fleet file may list them still.
@@ -43,7 +43,9 @@ class Settings(Struct, frozen=True):
 
     def over(self, fleet: Fleet) -> Fleet:
         fleet = self.catalog.over(fleet) if self.catalog else fleet
-        return replace(fleet, tenants=self.tenants, objectives=self.objectives)
+        return replace(
+            fleet, tenants=self.tenants or (Tenant(name=fleet.tenants[0].name),), objectives=self.objectives
+        )
 
 
 class SettingsStatus(Struct, frozen=True):

@@ -9,6 +9,7 @@ class AskSettings(Message, tag="AskSettings"):
     serial: Id  # Of the newest tenants and objectives that it has seen.
     checksum: Id = 0  # Of those that it has a part of,
     offset: Id = 0  # and how much.
+    checks_keys: bool = True  # If not, a long list of tenants is left out of the answer.
 
 
 class TellSettings(Message, tag="TellSettings"):

@@ -53,12 +53,12 @@ def highest_serial_in(folder: Path, setup: Setup | None = None) -> int:
     return max((int(mark.name.rpartition("-")[2]) for mark in marks), default=0)
 
 
-def newest_copy_in(folder: Path, secret: bytes) -> Settings | None:
+def newest_copy_in(folder: Path, secret: bytes, *, needs_tenants: bool = True) -> Settings | None:
     """The newest publication that any node of `up` has saved in that folder."""
     newest = None
     for content in {read_copy(path, secret) for path in folder.glob("[!.]*")}:
         with suppress(msgspec.DecodeError):
             settings = msgspec.msgpack.decode(content or b"", type=Settings)
-            if settings.basis:
+            if settings.basis and (settings.tenants or not needs_tenants):
                 newest = newer_of(newest or settings, settings)
     return newest

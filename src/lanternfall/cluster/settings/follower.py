@@ -34,7 +34,7 @@ from lanternfall.config.settings import (
     SettingsStatus,
     models_agree,
 )
-from lanternfall.protocol.node import Node, StoreEntry
+from lanternfall.protocol.node import POD_ROLES, Node, StoreEntry
 from lanternfall.protocol.settings import AskSettings, TellSettings
 from lanternfall.runtime.process import rest, write_atomically
 from lanternfall.runtime.store import StoreAway, Table
@@ -81,8 +81,8 @@ class SettingsFollower:
         self._newest = Settings(serial, "", fleet.tenants, fleet.objectives, setup.config.model_digest)
         self._stored: Settings | None = None  # The last that it found in the store, or a successor of those.
         self._followed: Settings | None = None  # The last publication that it took up, before a restart too.
-        self._content = msgspec.msgpack.encode(self._newest)
-        self._checksum = zlib.crc32(self._content)
+        self._set_content(msgspec.msgpack.encode(self._newest))
+        self._checks_keys = core.io.me.role not in POD_ROLES or reconfigure_api is not None
         self._pieces: dict[int, bytearray] = {}  # What peers have begun to tell it, by checksum.
         self._saved = b""
         self._seen_revision = self._read_on = 0
@@ -90,6 +90,15 @@ class SettingsFollower:
         self._taking, self._has_changed = asyncio.Lock(), asyncio.Event()
         self._told = asyncio.Queue[bytes](_MAX_TOLD)
         core.handlers |= {AskSettings: self._on_ask, TellSettings: self._on_tell}
+
+    def _set_content(self, content: bytes) -> None:
+        """Notes the newest settings as they are encoded, and what peers that ask for them will be told."""
+        self._content = for_pods = content
+        if len(content) > _PIECE_BYTES:
+            brief = replace(self._newest, tenants=(), revoked_sha256=frozenset(), history=())
+            for_pods = msgspec.msgpack.encode(brief)
+        # Each with its checksum, by whether the asker checks keys.
+        self._answers = {True: (content, zlib.crc32(content)), False: (for_pods, zlib.crc32(for_pods))}
 
     def status(self) -> SettingsStatus:
         return replace(
@@ -220,13 +229,17 @@ class SettingsFollower:
         self._saved = content
 
     def _question(self, checksum: int = 0, offset: int = 0) -> AskSettings:
-        return AskSettings(max(self._newest.serial, self._status.refused_serial), checksum, offset)
+        return AskSettings(
+            max(self._newest.serial, self._status.refused_serial), checksum, offset, self._checks_keys
+        )
 
     def _on_ask(self, sender: str, ask: AskSettings) -> None:
         if ask.serial < self._newest.serial:
-            offset = ask.offset if ask.checksum == self._checksum else 0
-            piece = self._content[offset : offset + _PIECE_BYTES]
-            self._core.io.send(sender, TellSettings(piece, self._checksum, offset, len(self._content)))
+            content, checksum = self._answers[ask.checks_keys]
+            offset = ask.offset if ask.checksum == checksum else 0
+            if self._newest.tenants or not ask.checks_keys:
+                piece = content[offset : offset + _PIECE_BYTES]
+                self._core.io.send(sender, TellSettings(piece, checksum, offset, len(content)))
         elif ask.serial > (question := self._question()).serial:  # Its store replica may be a stale one.
             self._core.io.send(sender, question)
 
@@ -249,6 +262,8 @@ class SettingsFollower:
         serial = None
         try:
             settings = msgspec.msgpack.decode(content, type=Settings)
+            if self._checks_keys and not settings.tenants:
+                return None  # A pod of this name left them on the disk.
             serial = settings.serial
             if not is_stored and self._stored and is_rival(self._stored, settings):
                 await self.catch_up()  # The peer may only have been quicker to read it there.
@@ -261,8 +276,7 @@ class SettingsFollower:
                 if newest is not self._newest:
                     await self._apply(newest)
                     self._newest = newest
-                    self._content = content if newest is settings else msgspec.msgpack.encode(newest)
-                    self._checksum = zlib.crc32(self._content)
+                    self._set_content(content if newest is settings else msgspec.msgpack.encode(newest))
                     self._has_changed.set()
                     if not is_stored:  # The store may lack these, so the next poll reads what it has.
                         self._seen_revision = 0

@@ -34,9 +34,10 @@ def is_rival(stored: Settings, newest: Settings) -> bool:
 
 def moves_cluster_key(earlier: Settings, later: Settings) -> bool:
     """Whether the later publication gives the cluster's own API key to another tenant, unaware of its owner."""
+    if not _is_unknown_to(later, earlier):
+        return False
     first = later.tenants[0]
-    is_moved = first.name != earlier.tenants[0].name and first.has_cluster_key is not False
-    return is_moved and _is_unknown_to(later, earlier)
+    return first.name != earlier.tenants[0].name and first.has_cluster_key is not False
 
 
 def _is_unknown_to(settings: Settings, other: Settings) -> bool:

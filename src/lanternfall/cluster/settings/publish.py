@@ -49,7 +49,7 @@ from lanternfall.config.settings import (
     models_agree,
     startup_digest,
 )
-from lanternfall.protocol.node import Member, starting_nodes
+from lanternfall.protocol.node import POD_ROLES, Member, starting_nodes
 from lanternfall.runtime.members import MemberRecord, read_members
 from lanternfall.runtime.node import MEMBERS_TABLE
 from lanternfall.runtime.store import StoreAway, Table
@@ -161,11 +161,14 @@ class _Publisher:
             await read_members(Table(table.connection, MEMBERS_TABLE)) or [], self._access
         )
         statuses = await statuses_of(_running(records), self._access)
-        if not (stored_bootstrap and statuses) or self._force:
+        informed = [
+            member for member in statuses if member.role not in POD_ROLES
+        ]  # Pods may lack the tenants.
+        if not (stored_bootstrap and informed) or self._force:
             return None
         before = decode_bootstrap(stored_bootstrap.value)
         async with aclosing(AdminClient(self._access)) as client:
-            best_informed = max(statuses, key=lambda member: statuses[member].serial)
+            best_informed = max(informed, key=lambda member: statuses[member].serial)
             try:
                 in_force = await client.call(best_informed.url, "published", None, bytes)
             except Unreachable:

@@ -258,11 +258,13 @@ class FairShareLimiter:
         return profile.decode_load_s(1, context_tokens) / fleet.objectives.decode_room_s(profile)
 
     def _measure_pods(self, decode_lanes: float) -> None:
-        pods = [pod for region in self._cluster_state.regions.values() for pod in region.pods]
-        decoders = [pod for pod in pods if pod.load.decodes]
-        self._lanes = sum([pod.profile.lanes for pod in pods])
-        self._prefill_lanes = max(sum([pod.load.prefill_lanes for pod in pods]), 1)
-        self._room_lanes = max(sum([pod.profile.lanes for pod in decoders]), 1)
-        memory_fill = sum([pod.load.memory_fill for pod in decoders]) / max(len(decoders), 1)
+        """Usage is that of whole regions, so each pod that is followed here stands for others too."""
+        regions = self._cluster_state.regions.values()
+        pods = [(pod, region.size / len(region.pods)) for region in regions for pod in region.pods]
+        decoders = [(pod, count) for pod, count in pods if pod.load.decodes]
+        self._lanes = sum([count * pod.profile.lanes for pod, count in pods])
+        self._prefill_lanes = max(sum([count * pod.load.prefill_lanes for pod, count in pods]), 1)
+        self._room_lanes = max(sum([count * pod.profile.lanes for pod, count in decoders]), 1)
+        memory_fill = sum([pod.load.memory_fill for pod, _ in decoders]) / max(len(decoders), 1)
         if memory_fill > 0 and decode_lanes:
             self._room_lanes = min(self._room_lanes, decode_lanes / memory_fill)

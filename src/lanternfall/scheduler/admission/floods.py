@@ -19,8 +19,8 @@ from lanternfall.protocol.tenants import EVERYONE, Work
 _TIMES_ITS_SHARE = (
     1.4  # The cost model is not exact, and a fleet that is merely full keeps its largest tenant.
 )
-_TIMES_THE_NEXT = 3.0
-_TIMES_THE_REST = 1.5
+_TIMES_THE_NEXT, _OF_THE_REST = 3.0, 0.8  # It must ask for both of these,
+_TIMES_THE_REST = 1.5  # or else for this.
 # Less than this fits in what `FairShareLimiter` always keeps from a dominant tenant, who may then have the rest.
 _REST_MATTERS = 0.12  # Of the lanes, and half a lane more.
 _SMALLEST_FLOOD = 0.2  # Of the lanes, and one lane more.
@@ -135,23 +135,25 @@ class Floods:
         }
 
     def _flooding(self, lanes: float) -> list[str]:
+        """Returns the longest run of the heaviest tenants that stands apart from the rest."""
+        least_rest_lanes = _REST_MATTERS * lanes + 0.5
+        if self._rest_granted_lanes < least_rest_lanes:
+            return []
         fair_lanes = self._lanes_for_each_weight(self._asked_lanes, lanes)
         in_order = sorted(self._asked_lanes, key=self._asked_for_its_weight, reverse=True)
-        rest_lanes = self._unnamed_lanes + sum([self._asked_lanes[tenant] for tenant in in_order[1:]])
-        if self._rest_granted_lanes < _REST_MATTERS * lanes + 0.5:
-            return []
+        all_lanes = rest_lanes = self._unnamed_lanes + sum(self._asked_lanes.values())
         count = 0
         for number, tenant in enumerate(in_order, start=1):
+            rest_lanes -= self._asked_lanes[tenant]
             factor = _STILL_FLOODING if tenant in self._seconds_left else 1.0
             asked = factor * self._asked_for_its_weight(tenant)
             is_large = factor * self._asked_lanes[tenant] > _SMALLEST_FLOOD * lanes + 1
-            if not (is_large and asked > _TIMES_ITS_SHARE * fair_lanes):
+            if not (is_large and asked > _TIMES_ITS_SHARE * fair_lanes and rest_lanes > least_rest_lanes):
                 break
+            times_the_rest = (all_lanes - rest_lanes) / rest_lanes
             next_asked = sum(map(self._asked_for_its_weight, in_order[number : number + 1]))
-            if (
-                asked > _TIMES_THE_NEXT * next_asked
-                or self._asked_lanes[tenant] > _TIMES_THE_REST * rest_lanes
-            ):
+            stands_out = asked > _TIMES_THE_NEXT * next_asked and factor * times_the_rest > _OF_THE_REST
+            if stands_out or (number == 1 and times_the_rest > _TIMES_THE_REST):
                 count = number
         return in_order[:count]
 
