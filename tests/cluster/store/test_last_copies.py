@@ -168,6 +168,23 @@ async def test_a_vanished_file_of_the_oldest_records_is_copied_again_though_all_
     store.until_all_hold(range(6))
 
 
+async def test_two_disks_that_are_rolled_back_together_catch_up_from_the_third(store, tmp_path):
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    await store.freeze(0, 1)
+    for node in (0, 1):
+        shutil.copytree(store.disks[node], tmp_path / f"backup-{node}")
+    store.signal(signal.SIGCONT, 0, 1)
+    await store.append(range(1, 6))
+    store.until_all_hold(range(6))
+    with store.stopped(signal.SIGKILL, 0, 1, 2):
+        for node in (0, 1):
+            store.erase(node)
+            shutil.copytree(tmp_path / f"backup-{node}", store.disks[node], dirs_exist_ok=True)
+    assert not await store.denied(range(6))
+    store.until_all_hold(range(6))
+
+
 @pytest.mark.parametrize("third_lags", [False, True], ids=["which runs", "which lags, and restarts too"])
 async def test_two_damaged_disks_are_copied_again_from_the_third(store, third_lags):
     await store.append(range(6), size_bytes=2_000_000)
