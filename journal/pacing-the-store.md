@@ -43,4 +43,19 @@ limit makes it that much cheaper to shut our own nodes out. The routes' cure, a 
 ordinary NATS client. So only a relay that ends TLS and reads the password can close this, and every read and write of every node
 would pass through its one thread, at the cost above and more for TLS. We judged that worse than a firewall rule, and did not build it.
 
-**Answers to clients in other regions** leave by that port, so they are not paced either.
+**Membership and settings** leave by that port for clients in other regions, so they are not paced either.
+
+## Records that are read from another region
+
+A region with no store node, or whose node is down, reads its look-ups, views and totals over a link. One look-up may read a page of a thousand requests, so tenants could cause any amount of it.
+
+| Option | Why, or why not |
+|---|---|
+| Each reader paces itself | A fixed part for each of 40 schedulers is under 300 KB/s on the large fleets, and an answer of 1 MiB has crossed before it can be charged |
+| Ask a scheduler beside the store to read and filter | The least traffic. But it needs a message for each kind of read, and fails when that scheduler does |
+| All of a far client's traffic through the relay | Leases and membership would wait behind pages. A connection that then missed its pings would read the whole membership again |
+| **A second connection, for records, through the relay** | Chosen. It exists only while the node's store node is in another region |
+
+It needs no new quota. The store's quota on a link is idle exactly when clients at its far end must cross it: there is no peer there, or the peer is down. So they share that peer's pace.
+
+A store that was started by hand may have its route port closed to other nodes, and we would not break their records, so only `up`'s nodes use it.

@@ -27,7 +27,7 @@ from lanternfall.cluster.local.supervisor import HURRY, Supervisor, SupervisorPi
 from lanternfall.cluster.manifest import BootstrapConfig, keep_published
 from lanternfall.cluster.pods import VllmPod, pod_health, restart_for_another_model, starting_config
 from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
-from lanternfall.cluster.store.server import store_site
+from lanternfall.cluster.store.server import client_greeting, store_site
 from lanternfall.cluster.store.start import become_store
 from lanternfall.cluster.tenants.follower import follower_for
 from lanternfall.cluster.tenants.service import TenantService
@@ -38,12 +38,14 @@ from lanternfall.controller.controller import Controller
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.node import POD_ROLES, Node, NodeIO, engine_urls
+from lanternfall.protocol.node import POD_ROLES, Node, NodeIO, engine_urls, paced_regions
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall.records.live import live_records, recording
+from lanternfall.records.settling import SETTLING_ROLES
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall.runtime.process import log_to, logging_in_background, tune_garbage_collector
 from lanternfall.runtime.registry.registrar import Registrar
+from lanternfall.runtime.store import RelayedConnection
 from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics
 
 log = logging.getLogger(__name__)
@@ -242,6 +244,15 @@ async def _unless_stopped(step: Coroutine[None, None, None], stopping: Stopping)
     return True
 
 
+def _connection_for_records(setup: Setup, runtime: NodeRuntime) -> RelayedConnection:
+    site, layout = runtime.site, setup.layout
+    relays = layout.store_relays_from(site.region) if site.role in SETTLING_ROLES else {}
+    pace = paced_regions(layout.fleet).index(site.region) if relays else 0
+    return RelayedConnection(
+        runtime.connection, relays, client_greeting(setup.secret, pace), setup.secret, site.tls
+    )
+
+
 async def _run_scheduler(
     setup: Setup, runtime: NodeRuntime, pipe: SupervisorPipe, stopping: Stopping
 ) -> None:
@@ -249,7 +260,8 @@ async def _run_scheduler(
     site = runtime.site
     REGISTRY.register(CoreMetrics(scheduler))
     scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
-    records = live_records(scheduler, runtime.connection, site.disk)
+    connection = _connection_for_records(setup, runtime)
+    records = live_records(scheduler, connection, site.disk)
     server = ApiServer(scheduler, records)
     settings = _follow_settings(setup, runtime, scheduler, server.offer_models_of, stopping)
     _offer_operations(server, settings, stopping)
@@ -269,7 +281,7 @@ async def _run_scheduler(
         await settings.until_current()
 
     await settings.load_copy()
-    async with runtime.running(scheduler), recording(scheduler, runtime.connection, records, server.offer):
+    async with runtime.running(scheduler), recording(scheduler, connection, records, server.offer):
         if not await _unless_stopped(wait_until_connected(), stopping):
             return
         await server.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
@@ -315,7 +327,8 @@ async def _run_behind_admin_server(
     else:
         node = setup.cores.for_role(me.role)(runtime.io, setup.config)
     REGISTRY.register(CoreMetrics(node))
-    records = live_records(node, runtime.connection, runtime.site.disk)
+    connection = _connection_for_records(setup, runtime)
+    records = live_records(node, connection, runtime.site.disk)
     if isinstance(node, Controller):
         server.offer("snapshot", node.snapshot)
         server.offer("listing", node.listing)
@@ -326,7 +339,7 @@ async def _run_behind_admin_server(
     await settings.load_copy()
     async with (
         runtime.running(node, has_recorder=records.has_recorder),
-        recording(node, runtime.connection, records, server.offer),
+        recording(node, connection, records, server.offer),
     ):
         if reconfigure_frontend and not await _unless_stopped(settings.until_current(), stopping):
             return

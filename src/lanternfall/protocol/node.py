@@ -177,6 +177,12 @@ def engine_urls(fleet: Fleet) -> dict[str, str]:
     return {f"{place.name}-pod-{n}": url for place in fleet.regions for n, url in enumerate(place.engines)}
 
 
+def paced_regions(fleet: Fleet) -> list[str]:
+    """Where each of a store node's paces leads: to each store node in turn, and then to each region with none."""
+    regions = store_regions(fleet)
+    return regions + [name for name in fleet.region_named if name not in regions]
+
+
 def store_regions(fleet: Fleet) -> list[str]:
     """The region of each store node."""
     in_turn = (fleet.regions[n % len(fleet.regions)].name for n in range(fleet.stores))

@@ -77,14 +77,28 @@ def _usage_config() -> dict[str, Any]:
     return table_config(USAGE_TABLE) | {"subjects": [f"{USAGE_TABLE}.>"], "allow_msg_ttl": False}
 
 
+class WritePace:
+    """Spaces out writes to the store, since they may cross a link."""
+
+    def __init__(self, bytes_per_s: float = math.inf) -> None:
+        self._bytes_per_s = bytes_per_s
+        self._free_at_s = 0.0
+        self._turn = asyncio.Lock()
+
+    async def await_turn(self, size_bytes: int) -> None:
+        """A caller that is cancelled while it waits uses up no time."""
+        async with self._turn:
+            if (wait_s := self._free_at_s - time.monotonic()) > 0:
+                await rest(wait_s)
+            self._free_at_s = time.monotonic() + size_bytes / self._bytes_per_s
+
+
 class StoreLog:
     def __init__(
         self, connection: StoreConnection, size_bytes: int = MIN_LIVE_BYTES, bytes_per_s: float = math.inf
     ) -> None:
-        """Appends may cross a link, so they are paced to `bytes_per_s`, as compressed."""
-        self._bytes_per_s = bytes_per_s
-        self._free_at_s = 0.0
-        self._turn = asyncio.Lock()
+        """Appends are paced to `bytes_per_s`, as compressed."""
+        self.pace = WritePace(bytes_per_s)
         self._connection = connection
         self._partition_bytes = size_bytes // PARTITIONS
         self._readers = [LogReader(connection, stream_name(each)) for each in range(PARTITIONS)]
@@ -98,7 +112,7 @@ class StoreLog:
         if kind is Kind.MARKS:
             await self._prepare_once(partition)
         message = zlib.compress(body, 1)
-        await self._await_turn(len(message))
+        await self.pace.await_turn(len(message))
         reply = await self._connection.ask(_subject(kind, page), message, length_header(message))
         if not (error := reply.get("error")):
             self._last_refusal = ""
@@ -134,13 +148,6 @@ class StoreLog:
 
     async def release(self, partition: int, before: int) -> None:
         await archive.release(self._connection, stream_name(partition), before)
-
-    async def _await_turn(self, size_bytes: int) -> None:
-        """A caller that is cancelled while it waits uses up no time."""
-        async with self._turn:
-            if (wait_s := self._free_at_s - time.monotonic()) > 0:
-                await rest(wait_s)
-            self._free_at_s = time.monotonic() + size_bytes / self._bytes_per_s
 
     async def _prepare_once(self, partition: int) -> None:
         """A store of one node founds no streams, and a recorder reads the log before it writes to it."""
@@ -185,8 +192,13 @@ class StoreLog:
 class UsageTable(Table):
     """Its keys are words joined by dots, so that the store can list those with one prefix."""
 
-    def __init__(self, connection: StoreConnection) -> None:
+    def __init__(self, connection: StoreConnection, pace: WritePace | None = None) -> None:
         super().__init__(connection, USAGE_TABLE)
+        self._pace = pace or WritePace()
+
+    async def put(self, key: str, value: bytes, *, revision: int | None = None, keep_s: int = 0) -> int:
+        await self._pace.await_turn(len(value))
+        return await super().put(key, value, revision=revision, keep_s=keep_s)
 
     async def create(self) -> None:
         await open_stream(self.connection, _usage_config())

@@ -21,7 +21,7 @@ from lanternfall.records.service import Records
 from lanternfall.records.settling import SETTLING_ROLES, Progress, SettlerStatus, settle_own_share
 from lanternfall.records.shipping import ENTRY_BYTES
 from lanternfall.records.trios import planned_trios
-from lanternfall.runtime.store import StoreConnection
+from lanternfall.runtime.store import RelayedConnection, StoreConnection
 
 FOLDER = "recorder"
 _DRAIN_S = 2.0
@@ -59,7 +59,7 @@ def live_records(node: Node, connection: StoreConnection, disk: Path) -> Records
 @asynccontextmanager
 async def recording(
     node: Node,
-    connection: StoreConnection,
+    connection: RelayedConnection,
     records: Records,
     offer: Callable[[str, Callable[[], object]], None],
 ) -> AsyncIterator[None]:
@@ -78,9 +78,9 @@ async def recording(
         fleet = node.config.fleet
         bytes_per_s = _SETTLERS_PART / PARTITIONS * _quota_bytes_per_s(node)
         log = StoreLog(connection, live_bytes(fleet), bytes_per_s)
-        jobs.append(settle_own_share(node, log, records.usage_table, progress))
+        jobs.append(settle_own_share(node, log, UsageTable(connection, log.pace), progress))
         REGISTRY.register(SettlerMetrics(progress))
-    async with asyncio.TaskGroup() as group:
+    async with connection.kept(), asyncio.TaskGroup() as group:
         tasks = [group.create_task(job) for job in jobs]
         yield
         await records.drain(_DRAIN_S)

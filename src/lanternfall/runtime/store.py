@@ -11,7 +11,7 @@ import math
 import re
 import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from datetime import datetime
 from itertools import cycle
@@ -65,6 +65,14 @@ def _unless_moved(value: bytes, length: str | None) -> bytes:
 
 
 class _Client(Client):
+    greeting = b""
+
+    async def _process_connect_init(self) -> None:
+        """nats-py has no way to speak before the server does, and a relay admits only a caller that does."""
+        if self.greeting and self._transport:
+            self._transport.write(self.greeting)
+        await super()._process_connect_init()
+
     async def _close(self, status: int, do_cbs: bool = True) -> None:
         """nats-py first sends what is pending. If the server has hung up, that fails, and nothing is closed."""
         try:
@@ -100,6 +108,7 @@ class StoreConnection:
     ) -> None:
         self._probe_s = probe_s if len(addresses) > 1 else math.inf
         self._refused_by: set[str] = set()
+        self._greeting = b""
         self._address, self._user = "", user
         self.replicas = replicas  # The fleet's count of stores. One of 0.2.0 may say fewer than there are.
         self._size = (0, 0)  # On which connection the store was asked, and how many nodes it had.
@@ -283,6 +292,7 @@ class StoreConnection:
             stop_if_cancelled()  # Otherwise nats-py would dial a closed port for two minutes more.
 
         client = _Client()
+        client.greeting = self._greeting
         unwanted: Client | None = client
         try:
             async with asyncio.timeout(2 * TIMEOUT_S):
@@ -313,6 +323,49 @@ class StoreConnection:
         finally:
             await _close(unwanted)
         return self._client is client
+
+
+class RelayedConnection(StoreConnection):
+    """Stands for another connection, but reaches a store node in another region through the relay that paces it.
+
+    It is for records. Membership and leases stay on the other connection, so they never wait behind those.
+    """
+
+    def __init__(
+        self,
+        direct: StoreConnection,
+        relays: Mapping[str, str],
+        greeting: bytes,
+        secret: bytes,
+        tls: Tls | None,
+    ) -> None:
+        """`relays` maps the address of each far store node to its relay's."""
+        super().__init__((), secret, direct.replicas, tls)
+        self._direct = direct
+        self._relays = relays
+        self._greeting = greeting
+        self._direct_count = 0
+
+    @property
+    def client(self) -> Client:
+        if self._direct_count != self._direct.count:
+            self._direct_count = self._direct.count
+            self.count += 1
+        return super().client if self._direct._address in self._relays else self._direct.client
+
+    async def keep(self) -> None:
+        try:
+            while self._relays:
+                relay = self._relays.get(self._direct._address)
+                if self._client and relay != self._address:
+                    self._former[self._client] = time.monotonic() + TIMEOUT_S
+                    self._client = None
+                if relay and self._direct.is_up and not self.is_up:
+                    await self._move_to(relay)
+                await self._close_former()
+                await rest(_RETRY_S)
+        finally:
+            await asyncio.gather(*map(_close, (self._client, *self._former)))
 
 
 async def _reaches_leader(client: Client) -> bool:

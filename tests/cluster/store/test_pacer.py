@@ -20,9 +20,10 @@ from lanternfall.cluster.local.up import tls_from
 from lanternfall.cluster.manifest import BOOTSTRAP_KEY, BootstrapConfig
 from lanternfall.cluster.store import pacer, quota, start
 from lanternfall.config.quotas import LinkQuotas
-from lanternfall.protocol.node import StoreEntry, store_regions
-from lanternfall.runtime.store import Table
+from lanternfall.protocol.node import StoreEntry, paced_regions, store_regions
+from lanternfall.runtime.store import RelayedConnection, StoreConnection, Table
 from tests.link.rig import two_regions
+from tests.runtime.test_rpc import until
 
 NARROW = two_regions(20, 0.15, 40)
 QUOTA_BYTES_PER_S = 400_000
@@ -37,7 +38,7 @@ def test_the_nodes_on_a_link_together_have_its_quota(stores):
     fleet, total = replace(NARROW, stores=stores), Counter()
     regions = store_regions(fleet)
     for source in regions:
-        for target, bytes_per_s in zip(regions, quota.towards_each(fleet, source), strict=True):
+        for target, bytes_per_s in zip(paced_regions(fleet), quota.towards_each(fleet, source), strict=True):
             total[source, target] += bytes_per_s
             assert quota.least_in(fleet) <= bytes_per_s
     for link in fleet.links:
@@ -78,6 +79,7 @@ async def pair(tmp_path, quota_bytes_per_s, greet, tls_folders=(None, None)):
                 inner.sockets[0].getsockname()[1],
                 [each.detach() for each in dialling],
                 [str(folder / name) for name in ("ca.pem", "cert.pem", "key.pem")] if folder else [],
+                f"127.0.0.1:{inner.sockets[0].getsockname()[1]}",
             )
             stack.callback(asyncio.create_task(pacer.Pacer(plan).serve()).cancel)
         yield ports[0][0], ports[1][1]
@@ -145,6 +147,36 @@ async def test_no_second_holds_more_than_the_quota_over_all_connections(
     times_s, totals = list(sent), [0, *accumulate(sent.values())]
     assert totals[-1] == 3 * len(content) > 2 * limit
     assert max(totals[bisect_left(times_s, at_s + 1)] - totals[n] for n, at_s in enumerate(times_s)) <= limit
+
+
+async def test_records_from_a_far_store_node_come_at_its_pace_and_other_answers_do_not_wait(
+    tmp_path, monkeypatch
+):
+    async def greet(reader, writer):
+        callers.append(writer)
+        writer.write(info)
+        await reader.readline()
+        writer.write(b"PONG\r\n")
+
+    async def wait_to_send(pace, size_bytes):
+        paced[pace.quota_bytes_per_s] += size_bytes
+
+    info, callers, paced = b'INFO {"max_payload": 1000}\r\n', [], Counter()
+    monkeypatch.setattr(pacer.Pace, "wait_to_send", wait_to_send)
+    async with (
+        pair(tmp_path, QUOTA_BYTES_PER_S, greet) as (_, route_port),
+        await asyncio.start_server(greet, "127.0.0.1", 0) as server,
+    ):
+        address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        direct, greeting = StoreConnection([address], b"", 1), b"key" + bytes([pacer.FIRST_CLIENT_RANK])
+        far = RelayedConnection(direct, {address: f"127.0.0.1:{route_port}"}, greeting, b"", None)
+        near = RelayedConnection(direct, {}, greeting, b"", None)
+        async with direct.kept(), far.kept(), near.kept():
+            await until(lambda: far.is_up)
+            assert near.client is direct.client is not far.client
+        for writer in callers:
+            writer.close()
+    assert paced[QUOTA_BYTES_PER_S] >= len(info)
 
 
 async def test_only_a_few_strangers_may_stay_and_none_reaches_the_server_or_keeps_a_peer_out(tmp_path):

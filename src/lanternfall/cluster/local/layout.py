@@ -187,6 +187,16 @@ class Layout(Struct, frozen=True, dict=True):
         stores = sorted(self.stores, key=lambda store: self.fleet.rtt_s(region, store.region))
         return [self.route_to_store(region, store, store.port) for store in stores]
 
+    def store_relays_from(self, region: str) -> dict[str, str]:
+        """Maps the address of each store node in another region to its pacer's. A store of one has no pacer."""
+        return {
+            self.route_to_store(region, store, store.port): self.route_to_store(
+                region, store, store.route_port
+            )
+            for store in self.stores
+            if store.region != region and len(self.stores) > 1
+        }
+
     def machine_of_pod(self, name: str, region: str) -> int:
         if name in self._machine_of:
             return self._machine_of[name]

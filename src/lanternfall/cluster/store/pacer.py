@@ -4,6 +4,9 @@ NATS cannot limit a rate, so its routes run on loopback, and this process relays
 peer through one pace, whichever side dialled. It also guards the route port: a caller must begin with a key, and
 only a few that have yet to do so may stay. TLS starts after that key, and ends here.
 
+A client in another region calls at that port too, to read records. Its answers take the pace of the peer in its
+region, which is idle while clients must go so far. Its TLS passes through to the server.
+
 Like `watchdog`, this runs as a script, in an interpreter of its own that imports nothing else of ours. It reads a
 `Plan` from its standard input, as JSON.
 """
@@ -22,6 +25,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 MAX_STRANGERS = 256
+FIRST_CLIENT_RANK = 128  # A client adds the number of its pace to this, and gives the sum as its rank.
 _CONNECT_S, _REREAD_S = 5.0, 1.0
 _CHUNK_BYTES = 64 * 1024
 # A second may hold the steady rate, what was saved up, and one chunk. The rest is left for TLS.
@@ -34,12 +38,13 @@ class Plan(NamedTuple):
     key: str
     rank: int
     route_addresses: list[str]  # Of every node, in order of rank.
-    quotas_bytes_per_s: list[float]  # Towards each.
+    quotas_bytes_per_s: list[float]  # Towards each, and then towards each region that has no store node.
     published_quota_file: str  # It may hold a lower quota, which then applies towards all.
     outer_fd: int  # Listens for the peers' pacers.
     inner_port: int  # Where this node's server listens for routes.
     dialling_fds: list[int]  # By rank: each listens for this node's server.
     tls_files: list[str]  # The authority, the certificate and its key, or none.
+    client_address: str  # Where this node's server listens for clients.
 
 
 class Pace:
@@ -125,16 +130,19 @@ class Pacer:
                     rank = await self._read_rank(caller)
             finally:
                 self._strangers.pop(asyncio.current_task(), None)  # type: ignore[arg-type]
-            inner = await asyncio.open_connection("127.0.0.1", self._plan.inner_port)
+            is_client = rank >= FIRST_CLIENT_RANK
+            address = self._plan.client_address if is_client else f"127.0.0.1:{self._plan.inner_port}"
+            host, _, port = address.rpartition(":")
+            inner = await asyncio.open_connection(host, port)
             with closing(inner[1]):
                 loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
                 transport, protocol = await loop.connect_accepted_socket(
                     lambda: asyncio.StreamReaderProtocol(reader),
                     caller,
-                    ssl=self._tls_context(ssl.PROTOCOL_TLS_SERVER),
+                    ssl=None if is_client else self._tls_context(ssl.PROTOCOL_TLS_SERVER),
                 )
                 outer = reader, asyncio.StreamWriter(transport, protocol, reader, loop)
-                await _join(inner, outer, self._paces[rank])
+                await _join(inner, outer, self._paces[rank % FIRST_CLIENT_RANK])
 
     async def _read_rank(self, caller: socket.socket) -> int:
         """Reads the key and the rank that follows it, and nothing of the handshake after them."""
@@ -143,7 +151,7 @@ class Pacer:
             if not (more := await asyncio.get_running_loop().sock_recv(caller, missing_bytes)):
                 raise ConnectionError
             said += more
-        if not hmac.compare_digest(said[:-1], key) or said[-1] >= len(self._paces):
+        if not hmac.compare_digest(said[:-1], key) or said[-1] % FIRST_CLIENT_RANK >= len(self._paces):
             raise ConnectionError
         return said[-1]
 

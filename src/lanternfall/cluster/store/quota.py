@@ -11,7 +11,7 @@ from lanternfall.cluster.manifest import BOOTSTRAP_KEY, decode_bootstrap
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet, Link
 from lanternfall.config.quotas import LinkQuotas
-from lanternfall.protocol.node import store_regions
+from lanternfall.protocol.node import paced_regions, store_regions
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_if_room
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
@@ -28,11 +28,11 @@ def _on_link(fleet: Fleet, link: Link) -> float:
 
 
 def towards_each(fleet: Fleet, region: str) -> Sequence[float]:
-    """Returns bytes a second by rank, for a node in that region. The pairs of nodes on a link share it equally."""
-    regions = store_regions(fleet)
-    nodes_in = Counter(regions)
+    """Returns bytes a second by `paced_regions`, for a node in that region. Paces share a link equally."""
+    regions = paced_regions(fleet)
+    paces_to = Counter(regions)
     return [
-        _on_link(fleet, fleet.link_between[region, other]) / (nodes_in[region] * nodes_in[other])
+        _on_link(fleet, fleet.link_between[region, other]) / (paces_to[region] * paces_to[other])
         if other != region
         else math.inf
         for other in regions

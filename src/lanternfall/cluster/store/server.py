@@ -21,7 +21,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from time import monotonic
-from typing import Any, NoReturn
+from typing import Any, Final, NoReturn
 
 import aiohttp
 import msgspec
@@ -44,6 +44,7 @@ from lanternfall.runtime.tls import Tls, key_for
 # Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
 _GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}
 _POLL_S, _HANDING_OVER_S, _LEADERLESS_S = 0.05, 3.0, 10.0
+_PACER_KEY: Final = "store-pacer"
 _SYSTEM_USER = "admission"
 _NO_LIMIT_BYTES = 2**60
 _DIRECT_READS = "$JS.API.DIRECT.>"
@@ -121,6 +122,11 @@ def behind_our_monitor(site: StoreSite) -> StoreSite:
     return replace(site, monitor_port=nats_port)
 
 
+def client_greeting(secret: bytes, pace: int) -> bytes:
+    """Returns what a client must say first to a pacer, to be answered at that one of its paces."""
+    return key_for(_PACER_KEY, secret).encode() + bytes([pacer.FIRST_CLIENT_RANK + pace])
+
+
 def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
     """Starts the process that carries this node's routes. Returns the site with the ends that its servers use."""
     if not site.peers:
@@ -130,7 +136,7 @@ def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
         outer = stack.enter_context(socket.create_server((site.bind_host, site.route_port)))
         dialling = [stack.enter_context(socket.create_server((LOOPBACK, 0))) for _ in site.route_addresses]
         plan = pacer.Plan(
-            key_for("store-pacer", site.secret),
+            key_for(_PACER_KEY, site.secret),
             site.rank,
             list(site.route_addresses),
             list(site.quotas_bytes_per_s or [math.inf] * len(dialling)),
@@ -139,6 +145,7 @@ def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
             ports.take(),
             [each.fileno() for each in dialling],
             [str(tls.ca_file), str(tls.cert_file), str(tls.key_file)] if tls else [],
+            site.own_address,
         )
         with lifelines() as ends:  # Or the node would run on, cut off from its peers.
             process = subprocess.Popen(
