@@ -425,6 +425,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Without the store, a failure that was already final named no pods](bugs/bug-new-a-failure-lost-its-pods.md)
 - [A late try completed a reply whose client had been told of an error](bugs/bug-new-a-late-try-completed-after-an-error.md) (**partly fixed**)
 - [A resume was sent an older attempt than the one on its record](bugs/bug-new-a-claim-names-no-attempt.md) (**open**)
+- [A resume whose claim was lost began another reply](bugs/bug-new-a-lost-claim-began-another-reply.md)
+- [A scheduler with an unconfirmed clock timed resumes out](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md)
 - [A resume failed while a connection that its client had left went on to complete](bugs/bug-new-a-resume-gave-up-on-open-legs.md) (**open**)
 - [Two late tries in a partition became the record of a reply that their client never had](bugs/bug-new-two-late-tries.md)
 - [One resume just before the deadline could void a bill](bugs/bug-new-a-hurried-resume-voided-a-bill.md)

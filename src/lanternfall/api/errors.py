@@ -92,6 +92,9 @@ KEPT_WAITING = ApiError(
 )
 CROWDED = ApiError(503, "scheduler_busy", "This scheduler has too many requests of this kind. Try again.")
 UNREAD = ApiError(503, "reply_not_read", "This key has left too much unread here. Read faster, or resume.")
+UNCONFIRMED_CLOCK = ApiError(
+    503, "scheduler_busy", "No other node has yet confirmed this scheduler's clock. Resume at another."
+)
 UNRECORDED = ApiError(
     503, "ledger_unavailable", "This scheduler cannot record more requests. Try again.", move_to=ANY_OTHER
 )

@@ -13,7 +13,7 @@ import pytest
 
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.pod.replay import StoppedReply
-from lanternfall.protocol.serving import Reply
+from lanternfall.protocol.serving import Attach, Reply
 from lanternfall.records.shipping import Shipper
 from lanternfall.runtime.store import StoreAway
 from lanternfall_lab.fuzz.api import checks
@@ -479,5 +479,47 @@ def test_an_attempt_that_is_claimed_during_its_prefill_makes_no_rival():
         answer = client.answers[-1]
         assert [step["scheduler"] for step in answer["timeline"] if step["event"] == "completed"] == [other]
         assert "usage_in_doubt" not in answer
+
+    run_in_virtual_time(0, story)
+
+
+@pytest.mark.parametrize("is_stopped", [False, True], ids=["still running", "stopped meanwhile"])
+def test_a_resume_from_the_first_event_whose_claim_is_lost_begins_no_other_reply(is_stopped):
+    async def story(world):
+        client, (one, other, _) = slow_client(world, Habit.REWINDS), world.schedulers
+        unread = world.call(
+            one, "POST /v1/completions", client.headers(None, is_latest=False, tries=0), client.body
+        )
+        with suppress(TimeoutError):
+            await asyncio.wait_for(client.read(unread, 0), 4 * TOKEN_S)
+        (pod,) = [name for name in world.pods if world.nodes[name].streams.by_attempt]
+        streams, had = world.nodes[pod].streams, list(client.tokens)
+        handlers = world.nodes[pod].handlers
+        on_attach, handlers[Attach] = handlers[Attach], lambda *_: None
+        resuming = asyncio.create_task(read_from(client, other, 0, 30, is_latest=False))
+        await asyncio.sleep(1)
+        if is_stopped:
+            world.kill(one)
+            streams.cancel(*streams.by_attempt)
+        handlers[Attach] = on_attach
+        await resuming
+        assert had and (client.ending, client.wrongs) == ("completed", [])
+
+    run_in_virtual_time(0, story)
+
+
+def test_a_wrong_clock_that_no_peer_has_confirmed_ends_no_resume():
+    async def story(world):
+        client, name = slow_client(world, Habit.OURS), world.schedulers[0]
+        await read_from(client, name, None, 4 * TOKEN_S)
+        for each in world.schedulers:
+            world.kill(each)
+        await world.restart(name)
+        world.set_wall_clock(name, 30_000)
+        await read_from(client, name, -1, 2)
+        assert not client.ending
+        world.set_wall_clock(name, 0)
+        await read_from(client, name, -1, 40, tries=2)
+        assert (client.ending, client.wrongs) == ("completed", [])
 
     run_in_virtual_time(0, story)

@@ -44,6 +44,7 @@ _SCAN_S = 1.3 * SWEEP_S
 _CHECK_PATHS_S, _PATHS_AT_ONCE = 0.5, 50
 # Resumes are never refused, so this is what stops one request from becoming many.
 MAX_CONNECTIONS_PER_REQUEST = 4
+_LONG_OVERDUE_MS = 5000
 # HTTP/1.0 comes from an nginx at its defaults, which takes a scheduler for dead after 60 s without a status line.
 MAX_PROXIED_WAIT_S = 45.0
 _RECENT_REQUESTS = 6
@@ -109,6 +110,9 @@ class OutputProcessor:
             raise replace(errors.BUSY)  # Its time went by before it could be read.
         if not parsed.resume_token and self._services.records.writer.is_full:
             raise replace(errors.UNRECORDED)
+        clock = self._services.records.clock
+        if not clock.is_settled and clock.now_ms() > parsed.signed_id.deadline_ms + _LONG_OVERDUE_MS:
+            raise replace(errors.UNCONFIRMED_CLOCK)  # If the clock is right, no ending is owed any more.
         earlier = self._streams_by_request.get(request.id)
         # A resume must not wait for its own earlier connection, which may be dead without our knowing.
         if earlier and (len(earlier) >= MAX_CONNECTIONS_PER_REQUEST or parsed.account.is_at_stream_limit):

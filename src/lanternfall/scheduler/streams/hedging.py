@@ -163,7 +163,10 @@ class Hedging:
         if not self._sequencer.holds(stream) or hedge.pods[0] not in stream.pool.cluster_state.pods:
             self._lifecycle.drop_hedge(stream, hedge)
             return
-        is_unclaimed = bool(stream.silent_until)  # A resume's own claim may have been lost too.
+        # A resume's own claim may have been lost too.
+        is_unclaimed = bool(
+            stream.silent_until or (stream.request.resume and not stream.running.was_replayed)
+        )
         age_s = self._io.now_s() - stream.request.arrived_s
         self._io.send(
             hedge.pods[0],

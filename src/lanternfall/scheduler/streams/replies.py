@@ -142,13 +142,16 @@ class Replies:
         if replay.cached_tokens is not None:
             self.on_cache_hit(sender, CacheHit(replay.attempt, replay.cached_tokens))
         stream = self._sequencer.find(replay.attempt)
-        if stream and replay.is_last and stream.has_attempt(replay.attempt):
-            _note_replayed(stream, replay)
+        is_awaited = stream and replay.is_last and stream.has_attempt(replay.attempt)
         if stream and stream.hedge and stream.hedge.attempt == replay.attempt:
             self._hedging.on_replay(stream, stream.hedge, replay)
         if not (stream and stream.request.is_passthrough):  # Its tokens came just before, with their deltas.
             self._take(sender, replay.attempt, replay.position, replay.tokens, replay.end)
         stream = self._sequencer.find(replay.attempt)
+        # A hedge that has stopped is dropped with its tokens, and an earlier piece may have been lost.
+        length = replay.position + len(replay.tokens) // TOKEN_BYTES
+        if stream and is_awaited and self._sequencer.position(stream) >= length:
+            _note_replayed(stream, replay)
         if not stream or stream.live != replay.attempt or sender != stream.pods[0]:
             return
         if replay.running:

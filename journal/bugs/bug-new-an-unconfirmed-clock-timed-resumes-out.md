@@ -1,0 +1,13 @@
+# A scheduler with an unconfirmed clock timed resumes out
+
+**Status:** fixed for large errors
+
+**Found by:** [the campaign through the API](../the-campaign-through-the-api.md), in seeds 7200106 and 7300152
+
+**How it showed.** A scheduler restarted while its peers were down, and its wall clock was then set hours ahead. Resumes with time to spare got `resume_timed_out`, which ends a call.
+
+**Fix.** If a clock that no peer has confirmed puts a resume over 5 s past its deadline, the resume gets `503`, and its client tries elsewhere. If that clock is right, the deadline has passed and nothing is owed.
+
+**What is left.** An error of less than the time that is left, plus those 5 s, still shortens a resume. A lone scheduler cannot know of it, and to distrust its clock there would end other resumes after their deadlines.
+
+**Test.** `tests/engine/vllm/test_rival_replies.py::test_a_wrong_clock_that_no_peer_has_confirmed_ends_no_resume`.
