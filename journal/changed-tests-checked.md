@@ -243,3 +243,14 @@ This is a partial reading, by someone who wrote none of the changes. It covers t
 | `test_one_model.py`: the tests of weights that are loaded under a running reply are gone | By design, since such engines are now refused, and that is tested. With `?weights=fixed` nothing is promised or tested about a load | By reading |
 
 **Not read:** every other changed or deleted test, among them all of `tests/api`, the old request log's and the store's. Nor were `fuzz/api/faults.py`, `loop.py`, `machine.py` and `pipes.py`, or the records' models. No bug was planted.
+
+## Fixes and checkers that had had no second reader
+
+| Change | Verdict | How checked |
+|---|---|---|
+| A late batch goes to the log once | Right. One other place still inferred that from whether a trio answers, so a resume whose trio was lost in those 50 ms waited 0.5 s more. Mended | By reading |
+| `up` on one machine retires an earlier fleet's trios | Right. Only the first start of a child of `up` does it, and a failure only delays verdicts. It assumes that nobody has kept two of an old trio running by hand | By reading |
+| A claim makes a pod forget a stopped attempt | Incomplete, and [replaced](bugs/bug-new-a-claim-names-no-attempt.md) | By reading |
+| `tests/api/test_live.py` asks again after a `503`, once the store may be back | The excuse is fair, but it had **no limit of time. Restored,** to a minute | By reading |
+| The outside check lets a request stay `unknown` if its last connection died with its scheduler | The right cases, but **looser** in three ways: it never had to become final, it could have usage with no flag, and for the shipped client the excuse came from a field that a final answer lacks. All three are mended | Run: 16 of 16 spoiled records are still caught |
+| The audit's excuse for a SIGTERM, and the campaign's for errors on real engines | Both are tightened. The first needs another fault of the same node. The second allows `resume_mismatch` only where engines do not repeat themselves, and with no fault only for a reply that must be made again | Run |

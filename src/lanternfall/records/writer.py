@@ -253,7 +253,7 @@ class Writer:
         if sent.is_saved:
             return
         self._widen(sent, self._reach.another_trio(sent.message.holders))
-        if self._reach.has_trio:  # Otherwise it has gone there already.
+        if not sent.went_to_log:
             self._append_to_log(sent)
         self._io.call_at(self._io.now_s() + _RESTAMP_AFTER_S, self._restamp, sent)
 

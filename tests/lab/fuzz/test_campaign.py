@@ -106,10 +106,10 @@ def test_replies_that_are_kept_too_long_are_caught(monkeypatch, for_s):
 
 def test_a_reply_whose_expiry_is_renewed_once_is_caught(monkeypatch):
     def expire_at_the_second_time(self, now_s):
-        for request, (until_s, tokens, end) in list(self.replies.items()):
-            if until_s < now_s and (self, request) not in renewed:
-                renewed.add((self, request))
-                self.keep(request, tokens, end, now_s)
+        for name, kept in list(self.replies.items()):
+            if kept.until_s < now_s and (self, name) not in renewed:
+                renewed.add((self, name))
+                self.replies[name] = kept._replace(until_s=now_s + replay.REPLAY_BUFFER_S)
         rightly(self, now_s)
 
     renewed, rightly = set(), replay.ReplayBuffer.expire
