@@ -5,6 +5,7 @@ them at a scrape, between two events. So a request pays nothing for them, and th
 Labels take only values that the fleet file bounds: never a tenant's text or a request's id.
 """
 
+from collections import Counter
 from collections.abc import Iterator, Mapping
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -18,6 +19,7 @@ from lanternfall.protocol.serving import DeclineReason
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall.scheduler.admission.policy import REFUSALS
 from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall.scheduler.state.pods import Knowledge
 
 # An alert on an increase cannot see the first one unless the series began at 0.
 _ALERTED_ERRORS = ("core_error", "full_queue", "protocol_error")
@@ -111,6 +113,9 @@ def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
     }
     meaning = "The pause between long prompts sent to that region; 0 unless it is congested."
     yield _gauge_by("to", "lanternfall_scheduler_backpressure_pause_seconds", meaning, pauses_s)
+    known = Counter([pod.knowledge for pod in fleet_state.pods.values() if pod.up])
+    pods = {knowledge.name.lower(): float(known[knowledge]) for knowledge in Knowledge}
+    yield _gauge_by("known_by", "lanternfall_scheduler_pods", "Pods that it believes to be alive.", pods)
 
 
 def _of_pod(pod: Pod) -> Iterator[Metric]:

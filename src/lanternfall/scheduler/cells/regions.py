@@ -18,7 +18,7 @@ from lanternfall.scheduler.state.pods import Knowledge, PodState, RestOfRegion
 
 _MAX_FORWARDED_BYTES = 400_000  # A summary must fit the sender's quota on the link. Keys are only hints.
 _BYTES_PER_CHANGE = 80  # Beside its keys.
-_MIN_SHOWN_PODS = 12  # Of each model.
+MIN_SHOWN_PODS = 12  # Of each model.
 _LOSS_TOLD_FOR_S = 4.0  # Long enough for a follower to turn to another scheduler.
 _MAX_LOSSES_TOLD = 1000
 
@@ -156,9 +156,9 @@ class SummaryPublisher:
         added = []
         own_by_model = by_model(pod for pod in own if pod.usable and pod.load.decodes) if borrowed else {}
         for model, pods in by_model(pod for pod in borrowed if pod.up).items():
-            first = self._io.me.cell * _MIN_SHOWN_PODS % len(pods)
+            first = self._io.me.cell * MIN_SHOWN_PODS % len(pods)
             in_turn = sorted(pods[first:] + pods[:first], key=lambda pod: not pod.load.decodes)
-            added += in_turn[: max(_MIN_SHOWN_PODS - len(own_by_model.get(model, ())), 0)]
+            added += in_turn[: max(MIN_SHOWN_PODS - len(own_by_model.get(model, ())), 0)]
         return added
 
     def _unshown(self, extent: Extent, shown: set[PodState], changes: list[KeyChanges]) -> Unshown:

@@ -8,7 +8,6 @@ its pod. So a pod of another cell costs a small part of what a pod that reports 
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from math import ceil
 
 import msgspec
 
@@ -19,9 +18,7 @@ from lanternfall.scheduler.cells.subscription import SILENT_S, Extent, Followers
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.pods import Knowledge, PodState
 
-# Digests go out at every tick in a region of up to this many cells, and at every second tick in a larger one.
-_CELLS_PER_TICK = 16
-_MAX_TICKS = 2
+_MANY_CELLS = 16
 _ROOMY_FILL = 0.95
 _HISTORY_S = 60.0  # Most conversations go on within this long.
 _HISTORY_CELLS = 10  # More cells keep a shorter history, so that a new scheduler has no more to read.
@@ -191,6 +188,10 @@ def extent_of(pods: list[PodState]) -> Extent:
     return sum([pod.load.decodes for pod in pods]), len(pods)
 
 
+def ticks_per_digest(cells: int) -> int:
+    return 2 if cells > _MANY_CELLS else 1
+
+
 class DigestPublisher:
     """Tells the schedulers that follow this one about the pods that report to it."""
 
@@ -199,7 +200,7 @@ class DigestPublisher:
         self._io = io
         self._own_pods = own_pods
         self._followers = Followers(io)
-        self._every_ticks = min(ceil(cells / _CELLS_PER_TICK), _MAX_TICKS)
+        self._every_ticks = ticks_per_digest(cells)
         self._history_s = _HISTORY_S * min(_HISTORY_CELLS / cells, 1.0) if cells > 1 else 0.0
         self._history: deque[tuple[float, MissedKeys]] = deque()
         self._incarnations: dict[str, int] = {}  # Of its followers.

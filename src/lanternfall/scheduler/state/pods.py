@@ -451,7 +451,7 @@ class ClusterState:
     def _add(self, region: RegionState, load: Load, now_s: float) -> PodState:
         if old := self.pods.get(load.pod):
             self.drop(old)
-        number = self._numbers.take()
+        number = self._numbers.take(has_few_keys=region.cells > 1 and not region.is_local)
         pod = PodState(load.pod, number, region, load, now_s, self.fleet.objectives)
         pod.adapters = old.adapters if old else ()
         self.pods[load.pod] = self.by_number[number] = self.by_number[number + 1] = pod

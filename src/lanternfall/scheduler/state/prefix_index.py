@@ -4,13 +4,16 @@ Each key goes in a bucket of four words, each a fingerprint and a pod's number. 
 call to `native.buckets`, and so are a tick's additions from all pods. A full bucket overwrites, and a lost
 removal leaves a stale entry. Either costs one recompute or one more offer, because the pod has the last word.
 
-A word has room for the numbers of 16,383 pods, so each further 16,383 get a table of their own. The entries of a
-pod that has gone are swept out before its number is used again. Otherwise they would crowd out the living pods'
-keys, and be credited to the number's next owner.
+A word has room for the numbers of 16,383 pods, so each further 16,383 get a table of their own. The pods of large
+remote regions are many, and few of their keys are heard, so they have smaller tables: those with odd numbers.
+
+The entries of a pod that has gone are swept out before its number is used again. Otherwise they would crowd out the
+living pods' keys, and be credited to the number's next owner.
 """
 
 from collections import deque
 from collections.abc import Callable
+from itertools import islice
 
 import numpy as np
 
@@ -20,6 +23,7 @@ _NUMBERS_PER_TABLE = 1 << buckets.POD_BITS
 # A table is usually under a third full. Past this many buckets (64 MB) it is left to run half full instead,
 # which loses a few keys in a hundred and cost no hits (journal/simulator-speed.md).
 _MAX_ROOMY_BUCKETS = 2**22
+_ODD_TABLES_SMALLER_BY = 4
 _SWEPT_BUCKETS = 2**15  # At each `apply`, which then takes about half a millisecond longer.
 
 
@@ -27,19 +31,22 @@ class PodNumbers:
     """Gives each pod an even number for its GPU memory. The odd one after it stands for its host memory."""
 
     def __init__(self) -> None:
-        self._free: deque[int] = deque()
-        self._unused = 2
+        self._free: tuple[deque[int], deque[int]] = deque(), deque()
+        self._unused = [0, _NUMBERS_PER_TABLE]
 
-    def take(self) -> int:
-        if self._free:
-            return self._free.popleft()
-        if self._unused % _NUMBERS_PER_TABLE == 0:  # A table's number 0 marks an empty word.
-            self._unused += 2
-        self._unused += 2
-        return self._unused - 2
+    def take(self, *, has_few_keys: bool = False) -> int:
+        """A pod of which only a few keys will be heard is numbered in an odd table."""
+        if free := self._free[has_few_keys]:
+            return free.popleft()
+        number = self._unused[has_few_keys]
+        if number % _NUMBERS_PER_TABLE == 0:  # A table's number 0 marks an empty word.
+            number += 2
+        is_last = (number + 2) % _NUMBERS_PER_TABLE == 0
+        self._unused[has_few_keys] = number + 2 + _NUMBERS_PER_TABLE * is_last
+        return number
 
     def give_back(self, number: int) -> None:
-        self._free.append(number)
+        self._free[number // _NUMBERS_PER_TABLE % 2].append(number)
 
 
 class _Table:
@@ -89,7 +96,7 @@ class PrefixIndex:
         self._rows = 1 << max(expected_keys // 2, 1024).bit_length()
         if self._rows > _MAX_ROOMY_BUCKETS:
             self._rows //= 2
-        self._tables = [_Table(self._rows)]
+        self._tables = {0: _Table(self._rows)}
 
     def note(self, pod: int, added: bytes, removed: bytes) -> None:
         """Records a pod's changes of keys. They take effect at the next `apply`."""
@@ -100,7 +107,7 @@ class PrefixIndex:
             table.removed.append((pod % _NUMBERS_PER_TABLE, removed))
 
     def apply(self) -> None:
-        for table in self._tables:
+        for table in self._tables.values():
             table.apply()
 
     def forget(self, pod: int, keys: bytes) -> None:
@@ -114,12 +121,13 @@ class PrefixIndex:
     def holders(self, hashes: bytes) -> dict[int, int]:
         """For each pod that is known to hold some of this prefix, at least how many blocks."""
         found = buckets.holders(self._tables[0].words, hashes)
-        for place in range(1, len(self._tables)):
-            for number, blocks in buckets.holders(self._tables[place].words, hashes).items():
+        for place, table in islice(self._tables.items(), 1, None):
+            for number, blocks in buckets.holders(table.words, hashes).items():
                 found[place * _NUMBERS_PER_TABLE + number] = blocks
         return found
 
     def _table_of(self, pod: int) -> _Table:
-        while pod >= len(self._tables) * _NUMBERS_PER_TABLE:
-            self._tables.append(_Table(self._rows))
-        return self._tables[pod // _NUMBERS_PER_TABLE]
+        place = pod // _NUMBERS_PER_TABLE
+        if place not in self._tables:
+            self._tables[place] = _Table(self._rows // _ODD_TABLES_SMALLER_BY if place % 2 else self._rows)
+        return self._tables[place]
