@@ -111,7 +111,7 @@ class FairShareLimiter:
         decode_lanes = spare.decode * (self._room_lanes if is_room_scarce else self._lanes)
         if granted.decode > decode_lanes and self._life_s(request) > _LONG_LIFE_S:
             return True
-        allowed_s = spare.prefill * self._lanes * (_BURST_S + self._now_s() - self._reviewed_s)
+        allowed_s = spare.prefill * self._lanes * (self._now_s() - self._reviewed_s)
         return granted.prefill > allowed_s and self._prefill_s(request) > _SHORT_PREFILL_S
 
     def _prefill_s(self, request: Request) -> float:
@@ -202,7 +202,9 @@ class FairShareLimiter:
         )
         self._unreported[request.tenant].decode += lanes
         self._unreported[EVERYONE].decode += lanes
-        self._lives.note_running(request.tenant, count)
+        self._lives.note_running(
+            request.tenant, count, position * self._cluster_state.fleet.objectives.step_target_s
+        )
 
     def take_report(self) -> Usage:
         """Returns what this scheduler has granted since it was last asked."""
@@ -224,13 +226,11 @@ class FairShareLimiter:
             t: c for t, c in self._claimed_pods.items() if now_s - c[1] < _CLAIMED_POD_KEPT_S
         }
         self._measure_pods(sum([usage.work.get(EVERYONE, Work()).decode for usage in (own, others)]))
-        backlogs = {tenant: self._drained(tenant, work) for tenant, work in self._granted.items()}
-        self._granted = defaultdict(
-            Work, {tenant: work for tenant, work in backlogs.items() if work != Work()}
-        )
         for tenant, work in others.work.items():
             self._granted[tenant] = plus(self._granted[tenant], work)
-        for tenant, work in own.work.items():
+        backlogs = {tenant: self._drained(tenant, work) for tenant, work in self._granted.items()}
+        self._granted = defaultdict(Work, {t: work for t, work in backlogs.items() if work != Work()})
+        for tenant, work in (*own.work.items(), *others.work.items()):
             self._granted[tenant].decode += work.decode
         self._lives.review()
         self._floods.review(sum_of([own, others]).work, self._lanes)

@@ -9,7 +9,7 @@ cost.
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -38,6 +38,7 @@ _NEGLIGIBLE = 0.001
 _TIMED_TENANTS = 16
 _LIFE_KEPT = 0.97
 _USUAL_LIFE_S, _USUAL_LIFE_WEIGHT = 15.0, 5.0  # A first guess, which counts as that many streams.
+_MAX_LIFE_BY_AGE = 8.0  # None has ended just after a surge either, however short the replies are.
 
 
 @dataclass(slots=True)
@@ -46,6 +47,7 @@ class _Turnover:
     started: int = 0  # In this second.
     stream_s: float = 0.0  # These two fade.
     ended: float = 0.0
+    max_life_s: float = _USUAL_LIFE_S
 
 
 class StreamLives:
@@ -57,21 +59,22 @@ class StreamLives:
 
     def __init__(self) -> None:
         self._running: Counter[str] = Counter()
+        self._ages_s: defaultdict[str, float] = defaultdict(float)  # Summed over those.
         self._turnovers: dict[str, _Turnover] = {}
 
     def life_s(self, tenant: str) -> float:
         if not (seen := self._turnovers.get(tenant)):
             return _USUAL_LIFE_S
-        return (seen.stream_s + _USUAL_LIFE_WEIGHT * _USUAL_LIFE_S) / (
-            max(seen.ended, 0.0) + _USUAL_LIFE_WEIGHT
-        )
+        stream_s = seen.stream_s + _USUAL_LIFE_WEIGHT * _USUAL_LIFE_S
+        return min(stream_s / (max(seen.ended, 0.0) + _USUAL_LIFE_WEIGHT), seen.max_life_s)
 
     def note_started(self, tenant: str) -> None:
         if seen := self._turnovers.get(tenant):
             seen.started += 1
 
-    def note_running(self, tenant: str, count: int) -> None:
+    def note_running(self, tenant: str, count: int, age_s: float) -> None:
         self._running[tenant] += count
+        self._ages_s[tenant] += count * age_s
 
     def review(self) -> None:
         """Called each second, after the running streams have been noted."""
@@ -80,7 +83,10 @@ class StreamLives:
         for tenant, running in self._running.most_common(_TIMED_TENANTS):
             last = before.get(tenant) or _Turnover(running)
             ended = _LIFE_KEPT * last.ended + last.running + last.started - running
-            self._turnovers[tenant] = _Turnover(running, 0, _LIFE_KEPT * last.stream_s + running, ended)
+            stream_s = _LIFE_KEPT * last.stream_s + running
+            max_life_s = max(_MAX_LIFE_BY_AGE * self._ages_s[tenant] / running, _USUAL_LIFE_S)
+            self._turnovers[tenant] = _Turnover(running, 0, stream_s, ended, max_life_s)
+        self._ages_s.clear()
         self._running.clear()
 
 

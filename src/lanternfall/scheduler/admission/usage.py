@@ -117,7 +117,9 @@ class UsageExchange:
             if report := self._from_regions.get(region):
                 io.send(report.sender, to_regions)
             elif region != me.region and (names := self._node.names_of("scheduler", region)):
-                io.send(io.rng.choice(names), to_regions)
+                io.send(
+                    names[int(io.now_s()) % len(names)], to_regions
+                )  # Each in turn, since some may be dead.
         used_s = self._buckets.emptiest()
         for name in self._node.names_of("scheduler", me.region):
             if name != me.name:
