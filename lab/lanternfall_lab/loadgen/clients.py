@@ -88,6 +88,8 @@ class Client:
 
 
 class Clients:
+    options = b"Connection: keep-alive, heartbeat\r\nX-Resumable: 1\r\n"  # What a plain client leaves out.
+
     def __init__(
         self,
         fleet: Fleet,
@@ -111,8 +113,7 @@ class Clients:
         }
         self._heads = {
             tenant: b"POST /v1/chat/completions HTTP/1.1\r\nHost: lanternfall\r\n"
-            b"Connection: keep-alive, heartbeat\r\nX-Resumable: 1\r\n"
-            b"Content-Type: application/json\r\nAuthorization: Bearer %s\r\n" % key.encode()
+            b"%bContent-Type: application/json\r\nAuthorization: Bearer %b\r\n" % (self.options, key.encode())
             for tenant, key in keys.items()
         }
         self._idle: dict[Endpoint, list[SseConnection]] = {endpoint: [] for endpoint in known}

@@ -46,7 +46,7 @@ class Judge:
         self._speech, self._history = speech, history
         self._turns = TurnLogger(self.counters.turn_log, measure_from_s)
 
-    def judge(self, client: Client) -> None:
+    def judge(self, client: Client) -> Verdict:
         call, transcript, arrival = client.call, client.transcript, client.call.arrival
         tokens: list[int] = []
         deliveries: list[tuple[float, int]] = []
@@ -114,6 +114,7 @@ class Judge:
                 attempts=transcript.attempts,
             )
             self._history.write(line_of(exchange))
+        return verdict
 
     def _time(self, client: Client, deliveries: list[tuple[float, int]]) -> Verdict:
         """Counts the gaps, and gives the verdict that the timing alone deserves."""
