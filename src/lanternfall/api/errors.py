@@ -84,9 +84,7 @@ NO_PODS = ApiError(503, "no_pods", "No pod is in service. Try again shortly.")
 OVER_QUOTA = ApiError(
     429, "overloaded", "This caller is using its whole share of this scheduler. Try again.", move_to=ANY_OTHER
 )
-SATURATED = ApiError(
-    429, "overloaded", "This scheduler has no CPU time to spare. Try again.", move_to=ANY_OTHER
-)
+SATURATED = ApiError(429, "overloaded", "This scheduler has no CPU time to spare. Try again.")
 KEPT_WAITING = ApiError(
     429, "overloaded", "No pod is free yet, and a request in HTTP/1.0 cannot be kept waiting. Try again."
 )

@@ -1,6 +1,6 @@
-"""Tells waiting clients that this scheduler is running, and notices when its event loop is overloaded."""
+"""Tells waiting clients that this scheduler is running."""
 
-from math import exp, inf
+from math import inf
 
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.request import HttpRequest
@@ -64,44 +64,3 @@ class EarlyHeartbeats:
     def is_abandoned(self, connection: HttpConnection, now_s: float) -> bool:
         """Whether the client has already hung up. That costs a system call, so it is asked only after a stall."""
         return now_s - self._stalled_s <= _BACKLOG_S and connection.has_hung_up()
-
-
-LATE_SWEEP_S = 2 * SWEEP_S  # Since the one before.
-# With less CPU time than this between two sweeps, the loop was only paused, and refusing would not help.
-_MIN_BUSY_CPU_S = 0.005
-# A burst of requests, or catching up after a pause, is over sooner than the first of these.
-_LATE_SWEEPS_TO_SATURATE, _LATE_SWEEPS_TO_RELAPSE, _RELAPSE_S = 8, 2, 5.0
-
-
-class LoopSaturation:
-    """Whether the event loop has more work than CPU time, as told by its sweeps coming late, one after another.
-
-    Pods decline what they have no room for, but nothing else protects a scheduler's own CPU. Each stream that it
-    accepts commits it to many writes, so past its limit it would fall ever further behind with all of them. It
-    refuses new requests instead, until a sweep is on time again.
-    """
-
-    def __init__(self, now_s: float, cpu_s: float) -> None:
-        self._swept_s, self._cpu_s = now_s, cpu_s
-        self._late_sweeps, self._saturated_s = 0.0, -inf
-        self._recent_use = 1.0
-
-    def recent_use(self) -> float:
-        """The share of a core that the loop has had in about the last second."""
-        return self._recent_use
-
-    def is_saturated(self, cpu_s: float) -> bool:
-        """A flood of requests is read in one long turn, so the sweeps that it is holding up count too."""
-        is_recent = self._swept_s - self._saturated_s < _RELAPSE_S
-        limit = _LATE_SWEEPS_TO_RELAPSE if is_recent else _LATE_SWEEPS_TO_SATURATE
-        return self._late_sweeps + (cpu_s - self._cpu_s) / LATE_SWEEP_S >= limit
-
-    def sweep(self, now_s: float, cpu_s: float) -> None:
-        used_s = cpu_s - self._cpu_s
-        if (elapsed_s := now_s - self._swept_s) > 0:
-            self._recent_use += (used_s / elapsed_s - self._recent_use) * (1 - exp(-elapsed_s))
-        is_late = now_s - self._swept_s > LATE_SWEEP_S and used_s > _MIN_BUSY_CPU_S
-        self._late_sweeps = self._late_sweeps + max(used_s / LATE_SWEEP_S, 1) if is_late else 0
-        self._swept_s, self._cpu_s = now_s, cpu_s
-        if self.is_saturated(cpu_s):
-            self._saturated_s = now_s

@@ -34,6 +34,12 @@ from lanternfall.api.models import ModelDirectory, load_offering
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.observe.stats import StatsQuery, stats
 from lanternfall.api.observe.tracing import Tracer, collector_from
+from lanternfall.api.liveness import EarlyHeartbeats, asks_for_heartbeats
+from lanternfall.api.observe.metrics import Metrics
+from lanternfall.api.observe.stats import StatsQuery, stats
+from lanternfall.api.observe.tracing import Tracer, collector_from
+from lanternfall.api.overload import LATE_SWEEP_S, CpuGate, LoopSaturation
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.prompt.workers import EngineRendering, TaskPool, weigh_body
 from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
 from lanternfall.api.reply.stream import ReplyServices
@@ -60,7 +66,6 @@ log = logging.getLogger(__name__)
 _SPARE_DESCRIPTORS = 1536
 _CONNECT_S = 1.5
 _DIALECTS = (CHAT, COMPLETIONS)
-_HEAVY_SHARE = 0.2  # Of the CPU time that the event loop gets.
 _LAST_CALL_S = 0.4  # Before the deadline, for the ending to arrive in.
 _REUSE_METRICS_S = 1.0
 _MODEL_PATH = b"/v1/models/"
@@ -116,7 +121,7 @@ class ApiServer:
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())
         self._extra_sweep_at_s = time.monotonic() + LATE_SWEEP_S
-        self._saturation = LoopSaturation(time.monotonic(), time.thread_time())
+        self.gate = CpuGate(LoopSaturation(time.monotonic(), time.thread_time()))
         self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.io.me.region.encode()
         self.listener.on_queued = self._heartbeats.watch
         self.lost_to_drain = asyncio.Future[int]()  # How many streams a drain cut that cannot be resumed.
@@ -235,7 +240,7 @@ class ApiServer:
         while True:
             for _ in range(round(1 / SWEEP_S)):
                 await asyncio.sleep(SWEEP_S)
-                self._saturation.sweep(time.monotonic(), time.thread_time())
+                self.gate.sweep(time.monotonic(), time.thread_time())
                 self._send_heartbeats(time.monotonic())
             self.listener.sweep(time.monotonic())
             self._keyring.close_idle(time.monotonic())
@@ -298,6 +303,9 @@ class ApiServer:
             routed.on_refused = partial(self._count_refusal, account)
         elif account and has_body:
             routed.last_call = self._last_call_for(account, http)
+        is_new_work = account and has_body and not routed.last_call
+        if is_new_work and not self.gate.admits(quota.cpu, http.arrived_s, time.monotonic()):
+            return Routed(quota, errors.SATURATED, on_refused=routed.on_refused, skips_queue=True)
         return routed
 
     def _last_call_for(self, account: Account, http: HttpRequest) -> LastCall | None:
@@ -340,7 +348,8 @@ class ApiServer:
             return
         if not http.headers.get(b"last-event-id"):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
-            self._check_cpu_time(account)
+            if connection.quota.cpu.waiting and self.gate.is_stale(http.arrived_s, time.monotonic()):
+                raise replace(errors.SATURATED)
         begin = partial(self._begin, connection, http)
         if self._rendering:
             parsed = partial(self._rendering.parse, connection, http, account, dialect)
@@ -351,18 +360,6 @@ class ApiServer:
                 connection, size_bytes, partial(self._preprocessor.parse, http, account, dialect), begin
             )
 
-    def _check_cpu_time(self, account: Account) -> None:
-        """Only the tenants that cause most of the load are refused, so that one cannot shut the others out."""
-        if not self._saturation.is_saturated(time.thread_time()):
-            return
-        now_s, accounts = time.monotonic(), [account, *self._keyring.busiest(8)]
-        loads = {each: each.quota.cpu.recent_use(now_s) for each in accounts}
-        if max(loads.values()) < _HEAVY_SHARE * self._saturation.recent_use():
-            # The time goes on what nobody is charged for, stream by stream.
-            loads = {each: each.open_streams for each in accounts}
-        if 2 * loads[account] >= max(loads.values()):
-            raise replace(errors.SATURATED)
-
     def _list_models(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         connection.respond(200, msgspec.json.encode({"object": "list", "data": self._models.cards()}))
 
@@ -371,8 +368,6 @@ class ApiServer:
         connection.respond(200, msgspec.json.encode(self._models.card(name)))
 
     def _tokenize(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
-        if account:
-            self._check_cpu_time(account)
         respond = partial(connection.respond, 200)
         if self._rendering:
             ask = partial(self._rendering.preview, connection, http, account)

@@ -256,7 +256,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
             self._switch_quota(request, routed)
             in_turn = False
         cpu, started_s = self.quota.cpu, time.monotonic()
-        if not (in_turn or cpu.is_free(started_s)):
+        if not (in_turn or routed.skips_queue or cpu.is_free(started_s)):
             if not routed.is_urgent:
                 self.expires_s = min(self.expires_s, started_s + MAX_WAIT_FOR_CPU_S)
                 cpu.wait(self._take_turn)
@@ -395,7 +395,8 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
             self._parse(data)
         self.quota.cpu.charge(started_s, _CALL_S + len(data) * _COPY_S_PER_BYTE)
         # A lone, whole request leaves nothing more to read, and reading on is how a disconnect is seen.
-        is_sending = self._routed or self._ignores_input or self.closing or len(self._waiting) + self.busy > 1
+        is_uploading = self._routed and not self._routed.skips_queue
+        is_sending = is_uploading or self._ignores_input or self.closing or len(self._waiting) + self.busy > 1
         self._serve_next()
         if self._receiving or self._waiting or self._heads:
             self._charge_heads()

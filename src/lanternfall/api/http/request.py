@@ -58,6 +58,8 @@ class Routed:
     # Told if the request is refused before it has a responder, and whether it had been served by then.
     on_refused: Callable[[ApiError, bool], None] | None = None
     last_call: LastCall | None = None
+    # A refusal for overload costs less than a place in the queue would, so it does not wait for CPU time either.
+    skips_queue: bool = False
 
 
 def no_room_for(routed: Routed) -> ApiError:

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
-from math import exp
+from math import exp, inf, log
 
 _BURST_S = 0.05  # Of CPU time, which a caller that has been quiet may use at once.
 _MAX_DELIVERY_DEBT_S, _MAX_DELIVERY_CHARGE_S = 0.25, 0.005
@@ -21,6 +21,7 @@ class CpuPeers:
     def __init__(self) -> None:
         self.waiting_weight = 0.0
         self._waiting = 0
+        self.heaviest = -inf  # The highest `CpuBudget._heaviness` so far.
 
     def join(self, weight: float) -> None:
         self._waiting += 1
@@ -43,6 +44,8 @@ class CpuBudget:
         self._credit_s = self._delivery_credit_s = _BURST_S
         self._updated_s = time.monotonic()
         self._recent_s = 0.0  # What has been charged, fading with age.
+        # The logarithm of that for its weight, plus the time. All fade alike, so two can be compared at any time.
+        self._heaviness = -inf
 
     @property
     def share(self) -> float:
@@ -61,6 +64,10 @@ class CpuBudget:
         self._refill(now_s)
         return self._recent_s / _RECENT_S
 
+    def use_against_heaviest(self) -> float:
+        """Returns its recent use for its weight, as a share of the highest among its peers."""
+        return exp(min(self._heaviness - self._peers.heaviest, 0.0)) if self._recent_s else 0.0
+
     def charge(self, started_s: float, unmeasured_s: float = 0.0, *, cpu_s: float = 0.0) -> None:
         """For work from then until now, and for what it costs the kernel or a later turn of the loop.
 
@@ -71,13 +78,13 @@ class CpuBudget:
         self._credit_s = max(
             self._credit_s - used_s, min(-self._share * _MAX_DEBT_S, -used_s, self._credit_s)
         )
-        self._recent_s += used_s
+        self._note_use(used_s)
 
     def charge_delivery(self, started_s: float) -> None:
         """Running streams cannot wait, so their CPU time delays new work instead, by a bounded debt."""
         self._refill(started_s)
         used_s = min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
-        self._recent_s += used_s
+        self._note_use(used_s)
         if self._delivery_credit_s > -_MAX_DELIVERY_DEBT_S:
             self._delivery_credit_s -= used_s
 
@@ -88,6 +95,12 @@ class CpuBudget:
             self._waiting_weight = self._weight
             self._peers.join(self._weight)
             self._sleep()
+
+    def _note_use(self, used_s: float) -> None:
+        if used_s > 0:
+            self._recent_s += used_s
+            self._heaviness = log(self._recent_s / self._weight) + self._updated_s / _RECENT_S
+            self._peers.heaviest = max(self._peers.heaviest, self._heaviness)
 
     @property
     def _min_credit_s(self) -> float:
