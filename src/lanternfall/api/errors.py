@@ -7,8 +7,6 @@ from http import HTTPStatus
 
 import msgspec
 
-from lanternfall.protocol.interfaces import ANY_OTHER
-
 _RETRY_AFTER_MS = (1000, 3000)
 _OUTCOME_NOT_KNOWN = (
     "An earlier connection may have been sent the whole reply. `GET /v1/requests/{id}` has the outcome."
@@ -27,6 +25,7 @@ class ApiError(Exception):
     request_status: str = ""  # `unknown`, if this ends one connection and the request may have completed.
     ends_stream_of: str = ""  # The id of an accepted request. Its client takes only an event as an ending.
     retry_after_s: float = 0.0  # If it is known when the same request will be allowed. It may be infinite.
+    is_local: bool = False  # Whether it is this scheduler that has no room, so that another might.
 
     def for_a_resume(self) -> "ApiError":
         """The same error, in words that make no claim about the request.
@@ -82,9 +81,9 @@ SHED = ApiError(
 )
 NO_PODS = ApiError(503, "no_pods", "No pod is in service. Try again shortly.")
 OVER_QUOTA = ApiError(
-    429, "overloaded", "This caller is using its whole share of this scheduler. Try again.", move_to=ANY_OTHER
+    429, "overloaded", "This caller is using its whole share of this scheduler. Try again.", is_local=True
 )
-SATURATED = ApiError(429, "overloaded", "This scheduler has no CPU time to spare. Try again.")
+SATURATED = ApiError(429, "overloaded", "This scheduler has no CPU time to spare. Try again.", is_local=True)
 KEPT_WAITING = ApiError(
     429, "overloaded", "No pod is free yet, and a request in HTTP/1.0 cannot be kept waiting. Try again."
 )
@@ -94,7 +93,7 @@ UNCONFIRMED_CLOCK = ApiError(
     503, "scheduler_busy", "No other node has yet confirmed this scheduler's clock. Resume at another."
 )
 UNRECORDED = ApiError(
-    503, "ledger_unavailable", "This scheduler cannot record more requests. Try again.", move_to=ANY_OTHER
+    503, "ledger_unavailable", "This scheduler cannot record more requests. Try again.", is_local=True
 )
 DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down. Retry or resume at another.")
 DEADLINE = ApiError(504, "deadline_exceeded", "The reply did not finish within `X-Deadline-Ms`.")

@@ -1,101 +1,139 @@
-"""Decides from a new request's headers whether this scheduler has the CPU time to serve it.
+"""Queues new requests for the event loop, and refuses them at their headers when that queue is full.
 
-Pods decline what they have no room for, but nothing else protects a scheduler's event loop. New requests queue for
-it in the kernel, and for their tenant's share of it in a `CpuBudget`. A burst may fill both queues. Once that has
-lasted, the scheduler is *overloaded*, and takes only requests that have hardly waited. Whatever else the loop has
-to do makes new requests wait, so open streams and resumes get all the time that they need, and new requests get the
-rest. See journal/refusing-at-the-headers.md.
+Pods decline what they have no room for, but nothing else protects a scheduler's CPU. Each turn of the loop does all
+its other work: tokens, resumes, probes and reports. New requests get what is left of `TURN_S`, and the rest wait
+here. So turns stay short at any load, and accepted streams never give way to new ones.
+
+A burst may fill the queue. Once it is full, or has not been empty for a second, the scheduler is *overloaded*, and
+keeps only as many waiting as it can serve on time. See journal/refusing-at-the-headers.md.
 """
 
+import asyncio
 import time
-from math import inf
+from bisect import insort
+from collections.abc import Callable
+from math import exp, inf
+from typing import NamedTuple
 
-from lanternfall.api.reply.delivery import SWEEP_S
 from lanternfall.api.tenants.cpu import CpuBudget
 
-LATE_SWEEP_S = 2 * SWEEP_S  # Since the one before.
-# With less CPU time than this between two sweeps, the loop was only paused, and refusing would not help.
-_MIN_BUSY_CPU_S = 0.005
-# A burst of requests, or catching up after a pause, is over sooner than the first of these.
-_LATE_SWEEPS_TO_SATURATE, _LATE_SWEEPS_TO_RELAPSE, _RELAPSE_S = 8, 2, 5.0
-
-MAX_WAIT_S = 0.03  # A first token waits for the loop about four times.
-MAX_QUEUED = 512  # For one tenant's share.
+TURN_S = 0.04  # A first token waits for about four turns.
+MAX_QUEUED = 1024
+_BURST_S = 1.0
+_MIN_STANDING = 32  # A shorter queue is no sign of overload, however long the process was paused with it.
+# In an overload the queue holds what is served in the first of these, and nothing for longer than the second.
+_QUEUE_S, _STALE_S = 0.08, 0.25
+_MIN_ROOM = 8
 _CALM_S = 0.5  # An overload is over once nothing has been refused for this long.
-_LIGHT_BELOW, _NONE_LIGHT_BELOW = 0.75, 1e-3  # As shares of the heaviest tenant's use.
-# The bar for a light tenant falls with each late request that it lets in, and rises with each request that is on
-# time and with each sweep. It settles where late requests are five in six of those that are let in.
-_BAR_FALL, _BAR_RISE = 0.98, 1.1
+# Callers who ask again at once could fill every turn with refusals, so each lengthens the turn by twice its cost.
+_TURN_S_PER_REFUSAL, _MAX_SERVING_S = 100e-6, 0.1
+_EXPECTED_CPU_S = 0.001  # Counted against a tenant for each request that it queues.
 
 
-class LoopSaturation:
-    """Whether the event loop has more work than CPU time, as told by its sweeps coming late, one after another."""
-
-    def __init__(self, now_s: float, cpu_s: float) -> None:
-        self._swept_s = now_s
-        self._cpu_s = cpu_s
-        self._late_sweeps = 0.0
-        self._saturated_s = -inf
-
-    def may_be_saturated(self, now_s: float) -> bool:
-        """Saves reading the CPU clock, which is a system call, while sweeps are on time."""
-        return self._late_sweeps > 0 or now_s - self._swept_s > LATE_SWEEP_S
-
-    def is_saturated(self, cpu_s: float) -> bool:
-        """A flood of requests is read in one long turn, so the sweeps that it is holding up count too."""
-        is_recent = self._swept_s - self._saturated_s < _RELAPSE_S
-        limit = _LATE_SWEEPS_TO_RELAPSE if is_recent else _LATE_SWEEPS_TO_SATURATE
-        return self._late_sweeps + (cpu_s - self._cpu_s) / LATE_SWEEP_S >= limit
-
-    def sweep(self, now_s: float, cpu_s: float) -> None:
-        used_s = cpu_s - self._cpu_s
-        is_late = now_s - self._swept_s > LATE_SWEEP_S and used_s > _MIN_BUSY_CPU_S
-        self._late_sweeps = self._late_sweeps + max(used_s / LATE_SWEEP_S, 1) if is_late else 0
-        self._swept_s, self._cpu_s = now_s, cpu_s
-        if self.is_saturated(cpu_s):
-            self._saturated_s = now_s
+class _Waiter(NamedTuple):
+    heaviness: float  # Its tenant's, when it came.
+    number: int
+    queued_s: float
+    proceed: Callable[[bool], None]
 
 
 class CpuGate:
-    """Admits new requests to the event loop, at a cost that does not depend on the number of tenants.
+    """The queue. It is ordered by each tenant's recent CPU time for its weight, and the heaviest is refused first.
 
-    In an overload, a tenant that has lately used less CPU time for its weight than the heaviest is *light*, and
-    is admitted however long it has waited. Thousands of light tenants can be an overload by themselves, so the bar
-    for being light falls until other requests are on time again.
+    No step depends on the number of tenants.
     """
 
-    def __init__(self, saturation: LoopSaturation) -> None:
-        self.saturation = saturation
+    def __init__(self, turn_s: float = TURN_S) -> None:
+        self._turn_s = turn_s
+        self._queue: list[_Waiter] = []
+        self._numbers = 0
+        self._empty_s = -inf  # When the queue was last empty.
         self._overloaded_until_s = -inf
-        self._refused = 0  # In this overload.
-        self._light_below = _LIGHT_BELOW
+        self._serves_until_s: float | None = None  # In this turn. None if no next turn is planned.
+        self._served_s = -inf
+        self._served = 0.0  # In about the last second.
+        self._refused_in_turn = 0
 
-    def sweep(self, now_s: float, cpu_s: float) -> None:
-        self.saturation.sweep(now_s, cpu_s)
-        self._raise_bar()
-        if now_s > self._overloaded_until_s:
-            self._refused = 0
+    @property
+    def queued(self) -> int:
+        return len(self._queue)
 
-    def admits(self, cpu: CpuBudget, arrived_s: float, now_s: float) -> bool:
-        """Judges a new request whose headers have just been read. `cpu` is its tenant's."""
-        saturation = self.saturation
-        is_saturated = saturation.may_be_saturated(now_s) and saturation.is_saturated(time.thread_time())
-        if not (is_saturated or now_s < self._overloaded_until_s or len(cpu.waiting) >= MAX_QUEUED):
+    def admits(self, cpu: CpuBudget) -> bool:
+        """Whether a new request's body is worth reading. `cpu` is its tenant's."""
+        now_s, queue = time.monotonic(), self._queue
+        if not (now_s < self._overloaded_until_s or self._is_overrun(cpu, now_s)):
             return True
-        if cpu.is_free(now_s):
-            if not is_saturated and now_s - arrived_s < MAX_WAIT_S:
-                self._raise_bar()
-                return True
-            if max(cpu.use_against_heaviest(), _NONE_LIGHT_BELOW) < self._light_below:
-                self._light_below *= _BAR_FALL
-                return True
-        self._overloaded_until_s = now_s + _CALM_S
-        self._refused += 1
+        if (len(queue) < self._room or cpu.heaviness < queue[-1].heaviness) and cpu.is_free(now_s):
+            return True
+        self._note_refusal(now_s)
         return False
 
-    def is_stale(self, arrived_s: float, now_s: float) -> bool:
-        """Whether a request was queued as part of a burst that has proved to be an overload, and is now late."""
-        return self._refused > MAX_QUEUED and now_s - arrived_s > _CALM_S
+    def submit(self, cpu: CpuBudget, proceed: Callable[[bool], None]) -> bool:
+        """Calls `proceed` once, with whether the request is to be served. Returns whether that may be later."""
+        now_s, queue = time.monotonic(), self._queue
+        is_overloaded = now_s < self._overloaded_until_s
+        if self._serves_until_s is None:
+            self._begin_turn(now_s + self._turn_s)
+        if is_overloaded and len(cpu.waiting) > self._room:  # It has waited long for its tenant's share.
+            proceed(False)
+        elif queue or now_s > (self._serves_until_s or 0.0):
+            self._empty_s = self._empty_s if queue else now_s
+            self._numbers += 1
+            insort(queue, _Waiter(cpu.heaviness, self._numbers, now_s, proceed))
+            cpu.expect(now_s, _EXPECTED_CPU_S)
+            if len(queue) > (self._room if is_overloaded else MAX_QUEUED):
+                self._note_refusal(now_s)
+                queue.pop().proceed(False)
+            return True
+        else:
+            self._serve(proceed)
+        return False
 
-    def _raise_bar(self) -> None:
-        self._light_below = min(self._light_below * _BAR_RISE, _LIGHT_BELOW)
+    @property
+    def _room(self) -> int:
+        return max(int(self._served * _QUEUE_S), _MIN_ROOM)
+
+    def _is_overrun(self, cpu: CpuBudget, now_s: float) -> bool:
+        """Whether this queue, or the one for the tenant's own share, holds more than a burst."""
+        return _is_standing(len(self._queue), now_s - self._empty_s) or _is_standing(
+            len(cpu.waiting), now_s - cpu.waiting_since_s
+        )
+
+    def _note_refusal(self, now_s: float) -> None:
+        self._overloaded_until_s = now_s + _CALM_S
+        self._refused_in_turn += 1
+
+    def _serve(self, proceed: Callable[[bool], None]) -> None:
+        proceed(True)
+        now_s = time.monotonic()
+        self._served = self._served * exp(self._served_s - now_s) + 1
+        self._served_s = now_s
+
+    def _begin_turn(self, until_s: float) -> None:
+        self._serves_until_s = until_s
+        self._refused_in_turn = 0
+        asyncio.get_running_loop().call_soon(self._take_turn)
+
+    def _take_turn(self) -> None:
+        """Serves at least one request, so that even a starved scheduler serves its lightest tenants."""
+        now_s, queue = time.monotonic(), self._queue
+        self._serves_until_s = None
+        if not queue:
+            return
+        left_s = self._turn_s + self._refused_in_turn * _TURN_S_PER_REFUSAL - (now_s - self._served_s)
+        self._begin_turn(until_s := now_s + min(left_s, _MAX_SERVING_S))
+        self._serve(queue.pop(0).proceed)
+        if now_s < self._overloaded_until_s:
+            self._refuse_stale(now_s - _STALE_S)
+        while queue and self._served_s < until_s:
+            self._serve(queue.pop(0).proceed)
+
+    def _refuse_stale(self, before_s: float) -> None:
+        stale = [waiter for waiter in self._queue if waiter.queued_s < before_s]
+        self._queue[:] = [waiter for waiter in self._queue if waiter.queued_s >= before_s]
+        for waiter in stale:
+            waiter.proceed(False)
+
+
+def _is_standing(length: int, for_s: float) -> bool:
+    return length >= (_MIN_STANDING if for_s > _BURST_S else MAX_QUEUED)

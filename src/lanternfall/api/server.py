@@ -29,17 +29,11 @@ from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.listener import Listener
 from lanternfall.api.http.request import HttpRequest, LastCall, Routed
 from lanternfall.api.intake import ParsedRequest, Preprocessor
-from lanternfall.api.liveness import LATE_SWEEP_S, EarlyHeartbeats, LoopSaturation, asks_for_heartbeats
+from lanternfall.api.liveness import EarlyHeartbeats, asks_for_heartbeats
 from lanternfall.api.models import ModelDirectory, load_offering
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.observe.stats import StatsQuery, stats
 from lanternfall.api.observe.tracing import Tracer, collector_from
-from lanternfall.api.liveness import EarlyHeartbeats, asks_for_heartbeats
-from lanternfall.api.observe.metrics import Metrics
-from lanternfall.api.observe.stats import StatsQuery, stats
-from lanternfall.api.observe.tracing import Tracer, collector_from
-from lanternfall.api.overload import LATE_SWEEP_S, CpuGate, LoopSaturation
-from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.prompt.workers import EngineRendering, TaskPool, weigh_body
 from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
 from lanternfall.api.reply.stream import ReplyServices
@@ -66,6 +60,7 @@ log = logging.getLogger(__name__)
 _SPARE_DESCRIPTORS = 1536
 _CONNECT_S = 1.5
 _DIALECTS = (CHAT, COMPLETIONS)
+_LATE_SWEEP_S = 2 * SWEEP_S  # Since the one before.
 _LAST_CALL_S = 0.4  # Before the deadline, for the ending to arrive in.
 _REUSE_METRICS_S = 1.0
 _MODEL_PATH = b"/v1/models/"
@@ -120,8 +115,7 @@ class ApiServer:
         self._metrics.lost_facts = lambda: records.writer.lost_facts
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())
-        self._extra_sweep_at_s = time.monotonic() + LATE_SWEEP_S
-        self.gate = CpuGate(LoopSaturation(time.monotonic(), time.thread_time()))
+        self._extra_sweep_at_s = time.monotonic() + _LATE_SWEEP_S
         self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.io.me.region.encode()
         self.listener.on_queued = self._heartbeats.watch
         self.lost_to_drain = asyncio.Future[int]()  # How many streams a drain cut that cannot be resumed.
@@ -240,7 +234,6 @@ class ApiServer:
         while True:
             for _ in range(round(1 / SWEEP_S)):
                 await asyncio.sleep(SWEEP_S)
-                self.gate.sweep(time.monotonic(), time.thread_time())
                 self._send_heartbeats(time.monotonic())
             self.listener.sweep(time.monotonic())
             self._keyring.close_idle(time.monotonic())
@@ -250,7 +243,7 @@ class ApiServer:
         self._heartbeats.sweep(now_s)
         self.streams.sweep(now_s)
         # On a starved scheduler a sweep can outlast its interval, and must not then be repeated for each request.
-        self._extra_sweep_at_s = now_s + max(LATE_SWEEP_S, 2 * (time.monotonic() - now_s))
+        self._extra_sweep_at_s = now_s + max(_LATE_SWEEP_S, 2 * (time.monotonic() - now_s))
 
     def _is_wanted(self, connection: HttpConnection, http: HttpRequest) -> bool:
         """Keeps a request's client informed until its status line, unless the client has already gone."""
@@ -299,14 +292,24 @@ class ApiServer:
             except ApiError as error:
                 return Routed(quota, replace(error))
         routed = Routed(quota, partial(self._serve, route, account), has_body, path in (b"/health", b"/live"))
-        if account and has_body and route.access is Access.TENANT and not http.headers.get(b"last-event-id"):
-            routed.on_refused = partial(self._count_refusal, account)
-        elif account and has_body:
-            routed.last_call = self._last_call_for(account, http)
-        is_new_work = account and has_body and not routed.last_call
-        if is_new_work and not self.gate.admits(quota.cpu, http.arrived_s, time.monotonic()):
-            return Routed(quota, errors.SATURATED, on_refused=routed.on_refused, skips_queue=True)
+        if account and has_body:
+            if route.access is Access.TENANT and http.headers.get(b"last-event-id"):
+                routed.last_call = self._last_call_for(account, http)
+            else:
+                self._admit(account, route, routed)
         return routed
+
+    def _admit(self, account: Account, route: Route, routed: Routed) -> None:
+        """Refuses new work at its headers if this scheduler, or its recorders, cannot keep up."""
+        is_reply = route.access is Access.TENANT
+        if is_reply:
+            routed.on_refused = partial(self._on_refused, account)
+        if not self.listener.gate.admits(account.quota.cpu):
+            routed.refuse_at_once(errors.SATURATED)
+        elif is_reply and self._records.writer.is_full:
+            routed.refuse_at_once(errors.UNRECORDED)
+        else:
+            routed.is_new_work = True
 
     def _last_call_for(self, account: Account, http: HttpRequest) -> LastCall | None:
         if not (resumed := self._preprocessor.resumed_id(http, account)):
@@ -315,12 +318,15 @@ class ApiServer:
         ending = replace(errors.DEADLINE.for_a_resume(), ends_stream_of=resumed.id)
         return LastCall(time.monotonic() + left_s, ending)
 
-    def _count_refusal(self, account: Account, error: ApiError, was_served: bool) -> None:
-        """The core counts its own refusals, and never hears of a request that is refused here."""
-        if error.status in (429, 503) and error.code != "rate_limit_exceeded":
-            account.totals.offered += not was_served or error is errors.DRAINING
-            account.totals.refused += 1
-            self._scheduler.count_refusal()
+    def _on_refused(self, account: Account, error: ApiError, was_served: bool) -> ApiError:
+        """Counts a refusal that the core never hears of, and adds a hint if other schedulers have room."""
+        if error.status not in (429, 503) or error.code == "rate_limit_exceeded":
+            return error
+        account.totals.offered += not was_served or error is errors.DRAINING
+        account.totals.refused += 1
+        self._scheduler.count_refusal()
+        region = error.is_local and self._scheduler.region_with_room()
+        return replace(error, move_to=region) if region else error
 
     def _serve(
         self, route: Route, account: Account | None, connection: HttpConnection, http: HttpRequest
@@ -348,8 +354,6 @@ class ApiServer:
             return
         if not http.headers.get(b"last-event-id"):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
-            if connection.quota.cpu.waiting and self.gate.is_stale(http.arrived_s, time.monotonic()):
-                raise replace(errors.SATURATED)
         begin = partial(self._begin, connection, http)
         if self._rendering:
             parsed = partial(self._rendering.parse, connection, http, account, dialect)

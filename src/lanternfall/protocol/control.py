@@ -132,8 +132,9 @@ class Pong(Message, tag="Pong"):
 
 
 class AskHealth(Message, tag="AskHealth"):
-    """From a scheduler whose timers run late, to its neighbours."""
+    """From a scheduler whose timers run late, or that has no room, to its neighbours."""
 
 
 class TellHealth(Message, tag="TellHealth"):
     stalled_share: Quantity  # The share of the last few seconds by which its timers were late.
+    has_room: bool = False  # Whether it has pods, keeps time, and has not lately refused for want of room.

@@ -124,7 +124,7 @@ class Scheduler(Node):
         self.losses = PodLosses(shared, dispatcher, self.hedging)
         self.pod_health = self.pod_health_kind(io, state, self.sequencer, self.counters, self._on_pod_silent)
         self.state_sync = StateSync(self, state, self.pod_health, self.losses.on_lost, self.losses.on_ejected)
-        self.health = SchedulerHealth(self, self.sequencer, self.counters)
+        self.health = SchedulerHealth(self, self.sequencer, self.counters, self.has_pods)
         self.partitions = PartitionDetector(shared, dispatcher, self.state_sync.forget_summary)
         self.demand = DemandReporter(shared)
         for model in config.fleet.model_named.values():
@@ -264,6 +264,10 @@ class Scheduler(Node):
         self.pool.offered += 1
         self.pool.refused += 1
         self._budgeted_requests += 1
+        self.health.note_no_room()
+
+    def region_with_room(self) -> str:
+        return self.health.region_with_room
 
     def has_pods(self) -> bool:
         """Whether it can serve some model."""

@@ -15,12 +15,13 @@ import random
 import time
 from collections import deque
 from dataclasses import replace
+from functools import partial
 from math import inf
 from typing import Protocol, cast
 
 import httptools
 
-from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
+from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, SATURATED, ApiError
 from lanternfall.api.http.listener import Listener
 from lanternfall.api.http.orphans import unread_bytes
 from lanternfall.api.http.request import HttpRequest, LastCall, Routed, no_room_for, refuse_instead
@@ -164,7 +165,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
 
     def refuse(self, error: ApiError, request_id: str = "") -> None:
         if (routed := self._serving) and routed.on_refused and not self.responder:
-            routed.on_refused(error, not isinstance(routed.serve, ApiError))
+            error = routed.on_refused(error, not isinstance(routed.serve, ApiError))
         if error.ends_stream_of:
             self.begin_events(error.ends_stream_of, b"", b"")
             self.end_events(b"data: %b\n\n" % error.body)
@@ -259,20 +260,38 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         if not (in_turn or routed.skips_queue or cpu.is_free(started_s)):
             if not routed.is_urgent:
                 self.expires_s = min(self.expires_s, started_s + MAX_WAIT_FOR_CPU_S)
-                cpu.wait(self._take_turn)
+                cpu.wait(self._take_turn, goes_first=routed.last_call is not None)
                 self._listener.on_queued(self, request)
                 return
             request.keep_alive &= self._is_new
         self._waiting.popleft()
         self._cancel_last_call()
-        routed.quota.buffered_bytes.add(-len(request.body))
         if self._heads:
             self._charge_heads()
-        self.busy, self._is_new, cpu_s = True, False, time.thread_time()
+        self.busy = True
+        self._is_new = False
         self._keep_alive = request.keep_alive
         self._frame_for(request)
         self._head_only = request.method == b"HEAD"
         self._serving, self.head_held_bytes = routed, request.head_held_bytes
+        if routed.skips_queue:
+            self.refuse(cast(ApiError, routed.serve))
+            return
+        routed.quota.buffered_bytes.add(self.head_held_bytes)
+        if not routed.is_new_work:
+            self._serve(request, routed, True)
+        elif self._listener.gate.submit(cpu, partial(self._serve, request, routed)) and self.busy:
+            self._listener.on_queued(self, request)
+
+    def _serve(self, request: HttpRequest, routed: Routed, is_admitted: bool) -> None:
+        routed.quota.buffered_bytes.add(-len(request.body) - self.head_held_bytes)
+        if self.closing:
+            return
+        if not is_admitted:
+            routed.serve = SATURATED
+            self.refuse(SATURATED)
+            return
+        cpu, started_s, cpu_s = routed.quota.cpu, time.monotonic(), time.thread_time()
         try:
             if isinstance(routed.serve, ApiError):
                 self.refuse(routed.serve)
@@ -393,19 +412,29 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         started_s = read_at_s(self.transport)
         if not (self._ignores_input or self.closing):
             self._parse(data)
-        self.quota.cpu.charge(started_s, _CALL_S + len(data) * _COPY_S_PER_BYTE)
+        # If refusals were charged, enough of them would leave their tenant no time in which to be served.
+        if not (is_refused := self._is_only_refusing()):
+            self.quota.cpu.charge(started_s, _CALL_S + len(data) * _COPY_S_PER_BYTE)
         # A lone, whole request leaves nothing more to read, and reading on is how a disconnect is seen.
-        is_uploading = self._routed and not self._routed.skips_queue
-        is_sending = is_uploading or self._ignores_input or self.closing or len(self._waiting) + self.busy > 1
+        is_sending = self._routed or self._ignores_input or self.closing or len(self._waiting) + self.busy > 1
         self._serve_next()
         if self._receiving or self._waiting or self._heads:
             self._charge_heads()
-        if is_sending and not (self.quota.cpu.is_free(started_s) or self.transport.is_closing()):
+        if is_sending and not (
+            is_refused or self.quota.cpu.is_free(started_s) or self.transport.is_closing()
+        ):
             self._paused = self._was_paused = True
             self.transport.pause_reading()
-            self.quota.cpu.wait(self._take_turn)
+            self.quota.cpu.wait(self._take_turn, goes_first=bool(self._routed and self._routed.last_call))
             if self._routed and not self.busy:
                 self._listener.on_queued(self, self._incoming)
+
+    def _is_only_refusing(self) -> bool:
+        """Whether it is reading one ordinary request, which was refused at its headers for overload."""
+        if self.busy or len(self._waiting) + self._receiving != 1:
+            return False
+        routed = self._waiting[0][1] if self._waiting else self._routed
+        return routed is not None and routed.skips_queue and self._chunks <= _CHUNKS_ON_CREDIT
 
     def _parse(self, data: bytes) -> None:
         self._unparsed_bytes += len(data)  # The parser gathers a header for as long as it goes on.

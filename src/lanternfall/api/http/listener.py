@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 from lanternfall.api.http.orphans import Orphans
 from lanternfall.api.http.request import HttpRequest, Routed
 from lanternfall.api.http.sockets import drop
+from lanternfall.api.overload import CpuGate
 from lanternfall.api.tenants.quotas import Quota, Quotas
 
 if TYPE_CHECKING:
@@ -25,6 +26,7 @@ class Listener:
     unauthenticated: dict["HttpConnection", None] = field(default_factory=dict)
     # Those that have finished a response, oldest first. Any may be busy again.
     served: dict[Quota, dict["HttpConnection", None]] = field(default_factory=dict)
+    gate: CpuGate = field(default_factory=CpuGate)
     orphans: Orphans = field(default_factory=Orphans)
     draining: bool = False
     # Called when a request must wait for CPU time.

@@ -55,11 +55,18 @@ class Routed:
     # A health check costs less than a connection does, so it never waits for CPU time. If it is served ahead of
     # its quota, a connection that has been used before is then closed.
     is_urgent: bool = False
-    # Told if the request is refused before it has a responder, and whether it had been served by then.
-    on_refused: Callable[[ApiError, bool], None] | None = None
+    # Told if the request is refused before it has a responder, and whether it had been served by then. It
+    # returns the error to send.
+    on_refused: Callable[[ApiError, bool], ApiError] | None = None
     last_call: LastCall | None = None
     # A refusal for overload costs less than a place in the queue would, so it does not wait for CPU time either.
     skips_queue: bool = False
+    is_new_work: bool = False  # Whether it takes its turn at the `CpuGate`.
+
+    def refuse_at_once(self, error: ApiError) -> None:
+        self.serve = error
+        self.keeps_body = False
+        self.skips_queue = True
 
 
 def no_room_for(routed: Routed) -> ApiError:

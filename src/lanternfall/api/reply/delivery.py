@@ -108,8 +108,6 @@ class OutputProcessor:
         request = parsed.request
         if not parsed.resume_token and request.give_up_s <= time.monotonic():
             raise replace(errors.BUSY)  # Its time went by before it could be read.
-        if not parsed.resume_token and self._services.records.writer.is_full:
-            raise replace(errors.UNRECORDED)
         clock = self._services.records.clock
         if not clock.is_settled and clock.now_ms() > parsed.signed_id.deadline_ms + _LONG_OVERDUE_MS:
             raise replace(errors.UNCONFIRMED_CLOCK)  # If the clock is right, no ending is owed any more.

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Callable
 from math import exp, inf, log
 
@@ -21,7 +22,6 @@ class CpuPeers:
     def __init__(self) -> None:
         self.waiting_weight = 0.0
         self._waiting = 0
-        self.heaviest = -inf  # The highest `CpuBudget._heaviness` so far.
 
     def join(self, weight: float) -> None:
         self._waiting += 1
@@ -38,6 +38,8 @@ class CpuBudget:
     def __init__(self, share: float, weight: float = 1.0, peers: CpuPeers | None = None) -> None:
         """Budgets with the same `peers` divide `share` by weight, among those that have work waiting."""
         self.waiting: dict[Callable[[], None], None] = {}  # In order of arrival.
+        self.waiting_since_s = 0.0  # When `waiting` was last empty.
+        self._urgent: deque[Callable[[], None]] = deque()  # These go first, if they are still waiting.
         self._share, self._weight = share, weight
         self._peers = peers or CpuPeers()
         self._waiting_weight = 0.0  # What it has added to its peers' sum. Zero unless a turn is due.
@@ -45,7 +47,7 @@ class CpuBudget:
         self._updated_s = time.monotonic()
         self._recent_s = 0.0  # What has been charged, fading with age.
         # The logarithm of that for its weight, plus the time. All fade alike, so two can be compared at any time.
-        self._heaviness = -inf
+        self.heaviness = -inf
 
     @property
     def share(self) -> float:
@@ -64,17 +66,19 @@ class CpuBudget:
         self._refill(now_s)
         return self._recent_s / _RECENT_S
 
-    def use_against_heaviest(self) -> float:
-        """Returns its recent use for its weight, as a share of the highest among its peers."""
-        return exp(min(self._heaviness - self._peers.heaviest, 0.0)) if self._recent_s else 0.0
+    def expect(self, now_s: float, cpu_s: float) -> None:
+        """Counts work that has been queued towards its recent use, without charging for it."""
+        self._refill(now_s)
+        self._note_use(cpu_s)
 
     def charge(self, started_s: float, unmeasured_s: float = 0.0, *, cpu_s: float = 0.0) -> None:
         """For work from then until now, and for what it costs the kernel or a later turn of the loop.
 
-        Work that its caller can make long must also give `cpu_s`, the thread's own time for it.
+        Work that its caller can make long must also give `cpu_s`, the thread's own time for it. Only that then
+        counts: on a shared core, reading the thread's clock is just when the kernel lets another process run.
         """
         self._refill(started_s)
-        used_s = max(min(time.monotonic() - started_s, _MAX_CHARGE_S), cpu_s) + unmeasured_s
+        used_s = (cpu_s or min(time.monotonic() - started_s, _MAX_CHARGE_S)) + unmeasured_s
         self._credit_s = max(
             self._credit_s - used_s, min(-self._share * _MAX_DEBT_S, -used_s, self._credit_s)
         )
@@ -88,8 +92,12 @@ class CpuBudget:
         if self._delivery_credit_s > -_MAX_DELIVERY_DEBT_S:
             self._delivery_credit_s -= used_s
 
-    def wait(self, take_turn: Callable[[], None]) -> None:
+    def wait(self, take_turn: Callable[[], None], *, goes_first: bool = False) -> None:
         """Calls `take_turn` once there is credit, unless it has been taken out of `waiting` by then."""
+        if not self.waiting:
+            self.waiting_since_s = time.monotonic()
+        if goes_first and take_turn not in self.waiting:
+            self._urgent.append(take_turn)
         self.waiting[take_turn] = None
         if not self._waiting_weight:
             self._waiting_weight = self._weight
@@ -99,8 +107,7 @@ class CpuBudget:
     def _note_use(self, used_s: float) -> None:
         if used_s > 0:
             self._recent_s += used_s
-            self._heaviness = log(self._recent_s / self._weight) + self._updated_s / _RECENT_S
-            self._peers.heaviest = max(self._peers.heaviest, self._heaviness)
+            self.heaviness = log(self._recent_s / self._weight) + self._updated_s / _RECENT_S
 
     @property
     def _min_credit_s(self) -> float:
@@ -123,12 +130,14 @@ class CpuBudget:
         self._refill(time.monotonic())
         try:
             while self.waiting and self._min_credit_s > 0:
-                take_turn = next(iter(self.waiting))
-                del self.waiting[take_turn]
-                take_turn()
+                take_turn = self._urgent.popleft() if self._urgent else next(iter(self.waiting))
+                if take_turn in self.waiting:
+                    del self.waiting[take_turn]
+                    take_turn()
         finally:
             if self.waiting:
                 self._sleep()
             else:
+                self._urgent.clear()
                 self._peers.leave(self._waiting_weight)
                 self._waiting_weight = 0.0

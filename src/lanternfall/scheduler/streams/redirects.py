@@ -8,6 +8,7 @@ can serve nobody breaks its clients' connections.
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 
 from lanternfall.protocol.control import AskHealth, Ping, Pong, TellHealth
@@ -34,6 +35,7 @@ _ASK_EVERY_S, _DEGRADED_HINT_EVERY_S = 0.3, 0.5
 _HINTS_PER_NEIGHBOUR, _MIN_HINTS = 50, 150  # In each round.
 _CLIENTS_LEAVE_AFTER_S = 0.15  # A shorter stall makes no stream miss its heartbeat.
 _RECOVERY_S = 3.0
+_ROOM_LASTS_S = 1.0
 _FAILOVER_BURST, _BURST_LASTS_S = 50, 5.0
 
 
@@ -49,11 +51,20 @@ class SchedulerHealth:
     group have long been stalling a quarter as much. No more than half can therefore be avoided at once, and a
     calm fleet sends no message at all. Its new requests go elsewhere at once. Its streams are told to move no
     faster than its neighbours can read their resumes, each of which costs as much as a new request.
+
+    A scheduler that refuses requests for want of room asks its neighbours too. It sends those clients elsewhere
+    only while most of the neighbours say that they have room. Otherwise each refusal would cause more.
     """
 
-    def __init__(self, node: Node, sequencer: TokenSequencer, counters: SchedulerCounters) -> None:
+    def __init__(
+        self, node: Node, sequencer: TokenSequencer, counters: SchedulerCounters, has_pods: Callable[[], bool]
+    ) -> None:
         self.is_degraded = False
         self._witnesses = Witnesses(node)
+        self.region_with_room = ""
+        self._has_pods = has_pods
+        self._no_room_s = -inf
+        self._had_room_s: dict[str, float] = {}  # When each neighbour last said that it had room.
         self._node, self._io, self._sequencer = node, node.io, sequencer
         self._stalls: deque[tuple[float, float]] = deque()  # When each ended, and how long it was.
         self._on_time_s: dict[str, float] = {}  # When each neighbour was last found to be much quicker.
@@ -72,6 +83,9 @@ class SchedulerHealth:
         is_waking = now_s - self._ticked_s - _HEALTH_TICK_S > _CLIENTS_LEAVE_AFTER_S
         return is_waking or now_s - max(self._long_stall_s, self._hinted_s) < _RECOVERY_S
 
+    def note_no_room(self) -> None:
+        self._no_room_s = self._ticked_s
+
     def _tick(self) -> None:
         now_s = self._io.now_s()
         self._io.call_at(now_s + _HEALTH_TICK_S, self._tick)
@@ -89,11 +103,30 @@ class SchedulerHealth:
             self._stalls.popleft()
         if (share := self._stalled_share(now_s, _WINDOW_S)) > _MAX_STALLED_SHARE:
             self._late_s, self._late_share = now_s, share
-        if self._was_late(now_s) and now_s - self._asked_s > _ASK_EVERY_S:
+        if (self._was_late(now_s) or self._was_full(now_s)) and now_s - self._asked_s > _ASK_EVERY_S:
             self._asked_s = now_s
             self._io.broadcast(self._neighbours(), AskHealth())
         if self.is_degraded:
             self._judge(now_s)
+        if self._had_room_s:
+            self._look_for_room(now_s)
+
+    def _was_full(self, now_s: float) -> bool:
+        return now_s - self._no_room_s < _RECOVERY_S
+
+    def _look_for_room(self, now_s: float) -> None:
+        """Names a region, since a client takes that hint to be about one request, and `ANY_OTHER` about all."""
+        members = self._node.members
+        self._had_room_s = {
+            name: at_s
+            for name, at_s in self._had_room_s.items()
+            if now_s - at_s < _ROOM_LASTS_S and name in members
+        }
+        is_most = 2 * len(self._had_room_s) > len(self._neighbours())
+        regions = [members[name].region for name in self._had_room_s] if is_most else []
+        self.region_with_room = min(
+            regions, key=partial(self._node.config.fleet.rtt_s, self._io.me.region), default=""
+        )
 
     def _stalled_share(self, now_s: float, window_s: float) -> float:
         return sum([stall_s for ended_s, stall_s in self._stalls if ended_s > now_s - window_s]) / window_s
@@ -110,10 +143,14 @@ class SchedulerHealth:
         now_s = self._io.now_s()
         share = max(self._stalled_share(now_s, _WINDOW_S), self._stalled_share(now_s, _LONG_WINDOW_S))
         share += max(now_s - self._ticked_s - _HEALTH_TICK_S, 0.0) / _WINDOW_S  # It may have only just woken.
-        self._io.send(sender, TellHealth(1.0 if self.is_degraded else share))
+        has_room = (
+            share < _MAX_STALLED_SHARE / _OUTLIER_FACTOR and not self._was_full(now_s) and self._has_pods()
+        )
+        self._io.send(sender, TellHealth(1.0 if self.is_degraded else share, has_room))
 
     def on_tell(self, sender: str, tell: TellHealth) -> None:
         now_s = self._io.now_s()
+        self._had_room_s[sender] = now_s if tell.has_room else -inf
         if _OUTLIER_FACTOR * tell.stalled_share < self._late_share and sender in self._node.members:
             self._on_time_s[sender] = now_s
         else:
