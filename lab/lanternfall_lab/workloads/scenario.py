@@ -13,13 +13,13 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.tenants import Tenant
+from lanternfall.protocol.request import default_deadline_ms
 from lanternfall_lab.emulation.events import Event
 from lanternfall_lab.emulation.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 
 DEFAULT_DEADLINE_S = 600.0
 MAX_TOKENS = 4096  # What clients allow, far above most replies, so that it tells the planner nothing.
 KEY_BITS = 44
-_DEADLINE_S_A_TOKEN = 0.1
 TENANT_SHARES = {"consumer": 0.5, "teams": 0.25, "enterprise": 0.15, "developers": 0.1}
 
 # A key and a length in tokens. Passages with one key start alike, and others differ in their first words.
@@ -118,7 +118,7 @@ def allowed_tokens(reply_tokens: int) -> int:
 
 def default_deadline_s(reply_tokens: int) -> float:
     """Returns the time that a request with no deadline of its own is allowed, which grows with its `max_tokens`."""
-    return max(DEFAULT_DEADLINE_S, _DEADLINE_S_A_TOKEN * allowed_tokens(reply_tokens))
+    return default_deadline_ms(allowed_tokens(reply_tokens)) / 1000
 
 
 def with_equal_tenants(fleet: Fleet, names: Iterable[str]) -> Fleet:

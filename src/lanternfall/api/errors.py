@@ -97,6 +97,7 @@ UNRECORDED = ApiError(
 )
 DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down. Retry or resume at another.")
 DEADLINE = ApiError(504, "deadline_exceeded", "The reply did not finish within `X-Deadline-Ms`.")
+STALLED = replace(DEADLINE, message="The reply had no token for 600 s. Send `X-Deadline-Ms` to wait longer.")
 _RESUME_TIMED_OUT = ApiError(504, "resume_timed_out", "This resume could not finish within `X-Deadline-Ms`.")
 MISMATCH = ApiError(409, "resume_mismatch", "The reply can no longer be continued from what was delivered.")
 SUPERSEDED = ApiError(409, "superseded", "This stream has been resumed on other connections.")

@@ -30,14 +30,19 @@ from lanternfall.api.prompt.template import Moment, template_inputs
 from lanternfall.api.resume.ids import IdSigner, ResumeToken, model_tag_in
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.protocol.node import ClusterConfig
-from lanternfall.protocol.request import RenderedPrompt, Request, Resume, deadline_margin_s
+from lanternfall.protocol.request import (
+    RenderedPrompt,
+    Request,
+    Resume,
+    deadline_margin_s,
+    default_deadline_ms,
+)
 from lanternfall.protocol.tokens import TOKEN_BYTES, PrefixHasher
 from lanternfall.records.facts import RequestRef
 from lanternfall.records.log import Pages
 
 T = TypeVar("T")
 
-DEFAULT_DEADLINE_MS = 600_000
 # Small enough for messages to pods to carry. A deadline this far off is reported as none.
 MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000
 _MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
@@ -136,7 +141,7 @@ class Preprocessor:
         if signed_id := self.resumed_id(http, account):
             allowed_s = (signed_id.deadline_ms - signed_id.arrived_ms) / 1000
             return signed_id.deadline_ms / 1000 - deadline_margin_s(allowed_s) - self._wall_s()
-        allowed_s = _allowed_ms(http.headers.get(b"x-deadline-ms")) / 1000
+        allowed_s = (_asked_ms(http) or default_deadline_ms(0)) / 1000
         return http.arrived_s + allowed_s - deadline_margin_s(allowed_s) - time.monotonic()
 
     def most_renderings(self, http: HttpRequest, account: Account) -> int:
@@ -161,7 +166,7 @@ class Preprocessor:
         options = dialect.read_options(
             http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
         )
-        allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
+        asked_ms = _asked_ms(http)
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         # A template may print the date, and a resume after midnight must still get the same prompt.
         resumed = self.resumed_id(http, account)
@@ -174,6 +179,11 @@ class Preprocessor:
         )
         if rendered and rendered.max_tokens:
             max_tokens = min(max_tokens, rendered.max_tokens)
+        allowed_ms = asked_ms or default_deadline_ms(max_tokens)
+        # A resume keeps its request's deadline, whether or not it repeats the header.
+        has_default_deadline = not asked_ms and (
+            not resumed or resumed.deadline_ms - resumed.arrived_ms == allowed_ms
+        )
         ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
         root = self._hasher.root(account.cache_domain, options.cache_salt, model.adapter, model.spec.salt)
         hashes = self._hasher.chain(root, tokens)
@@ -264,6 +274,7 @@ class Preprocessor:
             identity=resume_token.stem.identity if resume_token else 0,
             may_resume=is_resumable,
             names_a_sample=options.has_seed,
+            has_default_deadline=has_default_deadline,
             may_defer=http.headers.get(b"x-may-defer") == b"1",
             margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
         )
@@ -460,9 +471,11 @@ def _tries_before(http: HttpRequest) -> int:
     return int(count) if count.isdigit() and len(count) < 10 else 1
 
 
-def _allowed_ms(header: bytes | None) -> int:
+def _asked_ms(http: HttpRequest) -> int | None:
+    if (header := http.headers.get(b"x-deadline-ms")) is None:
+        return None
     try:
-        allowed_ms = float(DEFAULT_DEADLINE_MS if header is None else header)
+        allowed_ms = float(header)
     except ValueError:
         allowed_ms = 0
     if not 1 <= allowed_ms < float("inf"):

@@ -119,7 +119,9 @@ class Journey:
         roots = [root for root in map(root_of, endpoints.all) if path.startswith(root + b"/")]
         self._path = path.removeprefix(max(roots, key=len, default=b""))
         self._deadline_s = self._call.began_s + self._allowed_s
+        self._has_own_deadline = "x-deadline-ms" in request.headers  # Otherwise the first `200` states one.
         self._raise_by_s = self._deadline_s - min(_RAISING_S, _RAISING_SHARE * self._allowed_s)
+        self._take_stated_deadline()
         # The SDK's `timeout`. As with the stock SDK, it limits a wait for an answer, or for a stream's next bytes.
         self._patience_s: float = request.extensions.get("timeout", {}).get("read") or math.inf
         self._patient_until_s = monotonic() + self._patience_s
@@ -282,7 +284,7 @@ class Journey:
             limits |= {
                 step: min(limits.get(step) or limit_s, limit_s) for step in ("connect", "read", "write")
             }
-        if self._deadline_s < math.inf:
+        if self._has_own_deadline and self._deadline_s < math.inf:
             headers["X-Deadline-Ms"] = str(max(math.ceil((self._deadline_s - monotonic()) * 1000), 1))
         if self._may_be_deferred:  # What is left of its deadline may no longer show that.
             headers["X-May-Defer"] = "1"
@@ -406,6 +408,7 @@ class Journey:
             kept = [(name, value) for name, value in headers.multi_items() if name not in _FRAMING]
             self._call.headers = httpx2.Headers(kept)
             self._call.event_id = headers.get("x-resume-from", "").encode()
+            self._take_stated_deadline()
         self._short_tries = 0
         if self.streamed:
             self._patient_until_s = math.inf
@@ -420,6 +423,14 @@ class Journey:
         self.silence_s = min(silence_s * 2.0 ** min(self._mute_connections, 10), self._patience_s)
         self._mute_connections += 1
         self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.
+
+    def _take_stated_deadline(self) -> None:
+        """Only a scheduler knows how many tokens a reply may have, and so what its default deadline is."""
+        headers = self._call.headers
+        if headers and not self._has_own_deadline and (stated_s := _seconds(headers.get("x-deadline-ms"))):
+            more_s, self._allowed_s = stated_s - self._allowed_s, stated_s
+            self._deadline_s += more_s
+            self._raise_by_s += more_s
 
     def stream_of(self, events: httpx2.SyncByteStream | httpx2.AsyncByteStream) -> httpx2.Response:
         return httpx2.Response(200, headers=self._call.headers, stream=events)

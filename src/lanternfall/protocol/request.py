@@ -1,6 +1,7 @@
 """A request as the API server hands it to the scheduler core, and the timing that its deadline implies."""
 
 from dataclasses import dataclass
+from math import inf
 from typing import Any
 
 from msgspec import Struct
@@ -28,7 +29,14 @@ QUIET_S, HEARTBEAT_S = 0.25, 0.4
 # A short deadline has a short margin, so its client must notice sooner. That costs a write between frames.
 FAST_QUIET_S, FAST_HEARTBEAT_S = 0.1, 0.2
 _SHORT_DEADLINE_S = 7.0
-_DEFERRABLE_DEADLINE_S = 900.0  # Well above the default, so that only a client who asks is kept waiting.
+_DEFERRABLE_DEADLINE_S = 900.0
+DEFAULT_DEADLINE_S = 600.0
+_DEFAULT_MS_PER_TOKEN = 100
+
+
+def default_deadline_ms(max_tokens: int) -> int:
+    """Returns the time allowed for a reply of at most that many tokens, if its client names none."""
+    return max(int(1000 * DEFAULT_DEADLINE_S), _DEFAULT_MS_PER_TOKEN * max_tokens)
 
 
 @dataclass(slots=True, frozen=True)
@@ -111,6 +119,10 @@ class Request:
     recovery: Recovery = Recovery.CONTINUE  # That model's.
     # Of the weights that make its reply, once it has been offered: see `ServedModel.id_with`. A resume brings it.
     identity: int = 0
+    has_default_deadline: bool = False  # It then also ends after `DEFAULT_DEADLINE_S` without a token.
+    worked_s: float = (
+        -inf
+    )  # When its engine last showed that it is making tokens, which it sends only at the end.
 
     @property
     def is_passthrough(self) -> bool:
@@ -126,7 +138,9 @@ class Request:
     @property
     def is_deferrable(self) -> bool:
         """Whether it is flex work whose client has said that it can wait for minutes."""
-        return self.flex and (self.may_defer or self.allowed_s >= _DEFERRABLE_DEADLINE_S)
+        return self.flex and (
+            self.may_defer or (not self.has_default_deadline and self.allowed_s >= _DEFERRABLE_DEADLINE_S)
+        )
 
     @property
     def allowed_s(self) -> float:

@@ -207,6 +207,8 @@ class OutputProcessor:
             # A reply that only waits for a slow reader has left the core, so its deadline is enforced here.
             if stream.sse_encoder.deadline_s < now_s:
                 stream.fail(errors.DEADLINE if stream.accepted else errors.BUSY)
+            elif stream.stall_watch.has_stalled(stream.sse_encoder.position, now_s):
+                stream.fail(errors.STALLED if stream.accepted else errors.BUSY)
             elif not (stream.accepted or stream.connection.chunked or stream.parsed.resume_token):
                 if now_s - stream.parsed.request.arrived_s > MAX_PROXIED_WAIT_S:
                     stream.fail(errors.KEPT_WAITING)

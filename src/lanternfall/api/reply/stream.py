@@ -21,6 +21,7 @@ from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.source import source_for
+from lanternfall.api.reply.stall import StallWatch
 from lanternfall.api.reply.transcript import Diverged
 from lanternfall.api.reply.writer import EventWriter
 from lanternfall.api.resume.ids import IdSigner, Outline
@@ -87,6 +88,7 @@ class ResponseStream:
         self.source = source_for(parsed)
         self.writer = EventWriter(connection, parsed, services.id_signer)
         self.sse_encoder = self.writer.sse_encoder
+        self.stall_watch = StallWatch(parsed)
         self.outcome = Outcome(services.node, services.records, parsed, self.sse_encoder)
         self._encoder = parsed.dialect.encoder(parsed.reply_options)
         self._owner = owner
@@ -120,7 +122,7 @@ class ResponseStream:
             is_first = not parsed.resume_token or parsed.resume_token.is_unopened
             frame = self._encoder.opening(self.outcome.usage(self.sse_encoder.position), is_first=is_first)
             opening = self._empty_event(frame) if frame or parsed.is_resumable else b""
-            self.writer.begin(self._plan_header() + self._owner.health_headers, opening, is_first=is_first)
+            self.writer.begin(self._reply_headers() + self._owner.health_headers, opening, is_first=is_first)
         self.on_flow()
 
     def place(self, placement: Placement, attempt_number: int | None) -> None:
@@ -150,6 +152,7 @@ class ResponseStream:
             self.fail(DEADLINE)
             return
         source.take(tokens, end)
+        self.stall_watch.note_token(time.monotonic())
         self.outcome.keeps_branch &= not tokens
         if source.end and self.parsed.is_resumable:
             self._reply = self._owner.reply_so_far(self)
@@ -226,7 +229,7 @@ class ResponseStream:
             self.connection.send(b": move-to %b\n" % move_to.encode())
 
     def pad(self) -> None:
-        self.connection.pad(self.parsed.request.id, self._plan_header())
+        self.connection.pad(self.parsed.request.id, self._reply_headers())
 
     # Its endings, other than a completion.
 
@@ -362,7 +365,7 @@ class ResponseStream:
         if self.parsed.is_resumable:
             send = partial(connection.end_events, b"status: 200\ndata: %b\n\n%b" % (body, _WHOLE_DONE))
         else:
-            headers = self._plan_header() + self._owner.health_headers
+            headers = self._reply_headers() + self._owner.health_headers
             send = partial(connection.respond, 200, body, self.parsed.request.id, headers)
         self._complete(reply.finish.reason, send)
 
@@ -438,9 +441,11 @@ class ResponseStream:
             self.outcome.stem(self.parsed.request.identity, self.source.mark, self._encoder.mark)
         )
 
-    def _plan_header(self) -> bytes:
+    def _reply_headers(self) -> bytes:
+        signed_id = self.parsed.signed_id
+        deadline = b"X-Deadline-Ms: %d\r\n" % (signed_id.deadline_ms - signed_id.arrived_ms)
         if not self.outcome.plans:
-            return b""
+            return deadline
         plan = self.outcome.plans[-1][1]
         fields = plan.transport.encode(), b"true" if plan.is_disaggregated else b"false"
-        return b"X-Lanternfall-Transport: %b\r\nX-Lanternfall-Disaggregated: %b\r\n" % fields
+        return deadline + b"X-Lanternfall-Transport: %b\r\nX-Lanternfall-Disaggregated: %b\r\n" % fields

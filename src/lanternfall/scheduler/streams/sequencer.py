@@ -128,6 +128,8 @@ class TokenSequencer:
     def renew(self, stream: Stream, now_s: float, *, has_started: bool) -> None:
         """Its attempt has shown that it is working, so it gets as long again as after a token."""
         slot = stream.slot
+        if has_started:
+            stream.request.worked_s = now_s
         if has_started and not stream.has_first_token and not stream.request.resume:
             self._note_first_token(stream, now_s)
             self.api_server.started(stream.request)
