@@ -24,8 +24,8 @@ from lanternfall_lab.studies.overload.load import ClientKind, Load, Tally, send
 from lanternfall_lab.workloads.scenario import Shard
 
 _SHORT_ROLES = {"schedulers": ["scheduler"], "pods": ["decode"], "both": ["scheduler", "decode", "store"]}
-_RACKS = 12  # Their lanes carry about 620 requests a second, so CPU runs out first.
-_SPINNERS = 3  # Pods need less CPU than schedulers do, so they are short only beside busy neighbours.
+_RACKS = 20  # Their lanes carry about 1,000 requests a second, so CPU runs out first.
+_SPINNERS = 7  # Pods need less CPU than schedulers do, so they are short only beside busy neighbours.
 _USUAL_LOAD = 0.7
 _BIN_S, _WARMUP_S, _CALM_S = 5, 15, 10
 _READY_S = 120
@@ -53,7 +53,7 @@ def _fleet(keys: dict[str, str], schedulers: int) -> Fleet:
         for name, key in keys.items()
     )
     region = Region(name="here", cloud="any", prefill_pods=0, decode_pods=_RACKS, schedulers=schedulers)
-    return Fleet(name="overload", regions=(region,), stores=1, controllers=0, tenants=tenants)
+    return Fleet(name="overload", regions=(region,), stores=1, controllers=1, tenants=tenants)
 
 
 def _pin(pid: int, core: int) -> None:

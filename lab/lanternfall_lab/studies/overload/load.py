@@ -2,11 +2,11 @@
 
 import asyncio
 import gc
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from enum import StrEnum
-from itertools import accumulate, islice
+from itertools import accumulate, chain
 from math import inf
 from random import Random
 from threading import Barrier
@@ -25,7 +25,6 @@ from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.workloads.compose import Call
 from lanternfall_lab.workloads.scenario import Shard
 
-_CALLS_AHEAD, _REFUSED_KEPT = 2000, 500
 _PATIENT = ClientTimeouts(silence_s=inf, admission_s=inf, follows_hints=False)
 
 
@@ -87,25 +86,19 @@ class _Sender:
         self._speech = Speech(load.fleet, template_frames(load.fleet), exact=False)
         self._judge = Judge(self._speech, load.fleet.default_profile, 0.0, None)
         scenario = prepare(Options(load=0.5, seconds=3600, seed=load.seed), load.fleet)
-        self._calls = filter(None, self._speech.composer.calls(scenario.arrivals(shard)))
-        self._composed = deque(islice(self._calls, _CALLS_AHEAD))
-        self._refused: deque[Call] = deque(maxlen=_REFUSED_KEPT)
+        calls = filter(None, self._speech.composer.calls(scenario.arrivals(shard)))
+        self._calls = chain([next(calls)], calls)  # The first takes long to compose.
 
     def _arrivals(self) -> Iterator[Call]:
-        """Most of a surge is calls that were refused before, since composing so many would take several cores."""
         rng, at_s, end_s = self._rng, 0.0, 0.0
         weights = list(accumulate(1 / rank for rank in range(1, len(self._tenants) + 1)))
         usual_rate = self._load.steps[0][1]
         for seconds, rate in self._load.steps:
             end_s += seconds
             while (at_s := at_s + rng.expovariate(rate / self._shard.of)) < end_s:
-                is_extra = rng.random() > usual_rate / rate
-                if is_extra and self._refused:
-                    call = self._refused.popleft()
-                else:
-                    call = self._composed.popleft() if self._composed else next(self._calls)
+                call = next(self._calls)
                 (tenant,) = rng.choices(self._tenants, cum_weights=weights)
-                if is_extra and self._load.floods:
+                if self._load.floods and rng.random() > usual_rate / rate:
                     tenant = self._tenants[0]
                 yield replace(call, arrival=replace(call.arrival, at_s=at_s, tenant=tenant))
 
@@ -130,7 +123,6 @@ class _Sender:
         tally, attempts, arrival = self._tally, client.transcript.attempts, client.call.arrival
         if attempts and attempts[-1].status in (429, 503) and not client.accepted:
             verdict = "refused"
-            self._refused.append(client.call)
         else:
             verdict = self._judge.judge(client)
         tally.verdicts[int(arrival.at_s), verdict] += 1
