@@ -16,6 +16,7 @@ import httpx2
 import numpy as np
 from msgspec.structs import replace
 
+from lanternfall.api.overload import CpuGate
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.resume.ids import read_unverified
 from lanternfall.api.server import ApiServer
@@ -158,6 +159,9 @@ class ScriptedCore(RigNode):
     def count_refusal(self) -> None:
         self.refusals += 1
 
+    def region_with_room(self) -> str:
+        return ""
+
     def submit(self, request: Request) -> None:
         self.last = request
         if self.refusal and not request.resume:
@@ -286,7 +290,7 @@ class Site:
 
 def ignore_saturation(api_server: ApiServer) -> None:
     """A test's own clients share the server's event loop, and their CPU time would be taken for its overload."""
-    api_server._check_cpu_time = lambda account: None
+    api_server.listener.gate = CpuGate(turn_s=float("inf"))
 
 
 class Rig:

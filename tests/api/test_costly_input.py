@@ -10,11 +10,10 @@ import pytest
 from lanternfall.api.dialects.openai import read_options
 from lanternfall.api.errors import ApiError
 from lanternfall.api.prompt.encoder import ByteLevelEncoder, PacedEncoder
-from lanternfall.api.server import LoopSaturation
 from lanternfall.api.tenants.cpu import CpuBudget
 from lanternfall.runtime.process import return_free_memory
 from tests.api.rig import TOKENIZER, completion, eventually
-from tests.api.test_quotas import exhaust, head, is_served, status
+from tests.api.test_quotas import exhaust, head, status
 from tests.api.test_quotas import send as send
 
 
@@ -116,51 +115,14 @@ def test_json_that_a_template_would_indent_to_many_times_its_size_is_refused(pla
         read(DEEP)
 
 
-async def test_a_saturated_scheduler_refuses_whoever_uses_its_time_and_not_whoever_has_streams(
-    rig, monkeypatch
-):
-    site = await rig.start(stepping=True)
-    await site.open(completion())
-    del site.api_server._check_cpu_time  # The rig turns it off.
-    monkeypatch.setattr(site.api_server._saturation, "is_saturated", lambda cpu_s: True)
-    cpu = site.api_server._keyring.account_named("bob").quota.cpu
-    cpu.charge(time.monotonic(), 1e6)
-    cpu._credit_s = 1.0
-    site.core.stepping = False
-    assert await is_served(site)
-    assert await tokenize(site, "bob") == 429
-
-
-CLOSE = pytest.mark.xfail(strict=True, reason="Whoever uses half as much as the heaviest is refused with it")
-
-
-@pytest.mark.parametrize(
-    ("cores", "light"), [(1.0, 0.01), (0.2, 0.01), pytest.param(0.33, 0.46, marks=CLOSE)]
-)
-async def test_a_light_tenant_is_served_beside_a_costly_one_however_little_cpu_the_scheduler_gets(
-    rig, monkeypatch, cores, light
-):
-    site = await rig.start(stepping=True)
-    await site.open(completion())
-    del site.api_server._check_cpu_time
-    monkeypatch.setattr(site.api_server._saturation, "is_saturated", lambda cpu_s: True)
-    monkeypatch.setattr(LoopSaturation, "recent_use", lambda loop: cores)
-    quotas = {name: site.api_server._keyring.account_named(name).quota for name in ("ada", "bob")}
-    uses = {quotas["bob"].cpu: 0.9 * cores, quotas["ada"].cpu: light * cores}
-    monkeypatch.setattr(CpuBudget, "recent_use", lambda cpu, now_s: uses.get(cpu, 0.0))
-    site.core.stepping = False
-    assert (await is_served(site), await tokenize(site, "bob")) == (True, 429)
-
-
 async def test_refusals_that_never_reach_the_core_are_counted(site, monkeypatch):
     api_server, totals = site.api_server, site.api_server._keyring.account_named("ada").totals
-    del api_server._check_cpu_time
 
     async def refused():
         assert (await site.open(completion())).response.status_code == 429
 
     with monkeypatch.context() as no_cpu_time:
-        no_cpu_time.setattr(api_server._saturation, "is_saturated", lambda cpu_s: True)
+        no_cpu_time.setattr(api_server.listener.gate, "admits", lambda cpu: False)
         await refused()
     for pool in (api_server.quotas.buffered_bytes, api_server.quotas.prompt_bytes):
         with monkeypatch.context() as no_memory:

@@ -23,7 +23,7 @@ _BURST_S = 1.0
 _MIN_STANDING = 32  # A shorter queue is no sign of overload, however long the process was paused with it.
 # In an overload the queue holds what is served in the first of these, and nothing for longer than the second.
 _QUEUE_S, _STALE_S = 0.08, 0.25
-_MIN_ROOM = 8
+_MIN_ROOM = 4
 _CALM_S = 0.5  # An overload is over once nothing has been refused for this long.
 # Callers who ask again at once could fill every turn with refusals, so each lengthens the turn by twice its cost.
 _TURN_S_PER_REFUSAL, _MAX_SERVING_S = 100e-6, 0.1

@@ -26,16 +26,30 @@ class LoopHost(Host):
         self.clock = clock
         self.loop = HostLoop(self)
         self.wall_error_s = 0.0
+        # The CPU time that it takes to parse a request's body, and to read from a connection.
+        self.request_s = 0.0
+        self.read_s = 0.0
+        self._busy_until_s = 0.0
+
+    def spend(self, cpu_s: float) -> None:
+        """Its clocks move on at once, and its event loop does nothing more until the world has caught up."""
+        self._busy_until_s = self._true_s + cpu_s
+
+    @property
+    def _true_s(self) -> float:
+        return max(self.clock.now_s, self._busy_until_s)
 
     def now_s(self) -> float:
         self.skew_s += _READ_S  # As with a real clock, no two readings are the same.
-        return self.clock.now_s + self.skew_s
+        return self._true_s + self.skew_s
 
     def wall_s(self) -> float:
-        return EPOCH_S + self.clock.now_s + self.wall_error_s
+        return EPOCH_S + self._true_s + self.wall_error_s
 
     def run(self, callback: Callable[..., None], args: tuple[Any, ...] = ()) -> None:
-        if self.running:
+        if self._busy_until_s > self.clock.now_s:
+            self.clock.call_at(self._busy_until_s, self.run, callback, args)
+        elif self.running:
             self.enter(callback, *args)
         else:
             super().run(callback, args)

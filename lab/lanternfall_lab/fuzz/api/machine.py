@@ -43,9 +43,15 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
     def wall_s() -> float:
         return (current_host() or outside).wall_s()
 
+    def parse(*args: Any, **options: Any) -> Any:
+        host = current_host() or outside
+        host.spend(host.request_s)
+        return usual_parse(*args, **options)
+
     def close_generator(generator: Any) -> None:
         (current_host() or outside).loop.create_task(generator.aclose())
 
+    usual_parse = Preprocessor.parse
     replacements: list[tuple[object, str, object]] = [
         (os, "urandom", random.randbytes),
         (random, "_urandom", random.randbytes),  # `secrets` draws from this.
@@ -59,6 +65,7 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         (sockets, "unacked_bytes", lambda _: 0),
         (connection, "unsent_bytes", lambda _: 0),
         (sockets, "unsent_bytes", lambda _: 0),
+        (Preprocessor, "parse", parse),
         (Orphans, "adopt", lambda *_: None),
         (server, "listen", _listen_nowhere),
         (aiohttp, "TCPConnector", lambda **_: Connector(limit=0, force_close=True)),

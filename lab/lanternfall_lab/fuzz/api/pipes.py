@@ -46,6 +46,7 @@ class Pipe(asyncio.Transport):
 
     def _receive(self, data: bytes) -> None:
         if not self._is_closing:
+            self._host.spend(self._host.read_s)
             self._protocol.data_received(data)
 
     def close(self) -> None:
@@ -86,6 +87,7 @@ class Exchange(asyncio.Protocol):
         self.lines = asyncio.Queue[bytes | None]()
         self.status = 0
         self.request_id = ""
+        self.headers: dict[str, str] = {}
         self._rest = b""
         self._parser = httptools.HttpResponseParser(self)  # type: ignore[arg-type, unused-ignore]
         self._pipe = connect(self)
@@ -107,6 +109,7 @@ class Exchange(asyncio.Protocol):
         self._parser.feed_data(data)
 
     def on_header(self, name: bytes, value: bytes) -> None:
+        self.headers[name.lower().decode()] = value.decode()
         if name.lower() == b"x-request-id":
             self.request_id = value.decode()
 

@@ -19,6 +19,7 @@ from lanternfall.records.log import Kind
 from lanternfall_lab.fuzz.api import checks
 from lanternfall_lab.fuzz.api.clients import Client, Habit, look_up
 from lanternfall_lab.fuzz.api.faults import Faults
+from lanternfall_lab.fuzz.api.floods import flood
 from lanternfall_lab.fuzz.api.world import TENANTS, World, engine_url
 from lanternfall_lab.fuzz.models import has_several_models
 from lanternfall_lab.fuzz.run import HUNG_CPU_S, SEEDS_OF_CELLS, SeedReport, cpu_limit
@@ -26,6 +27,8 @@ from lanternfall_lab.fuzz.run import HUNG_CPU_S, SEEDS_OF_CELLS, SeedReport, cpu
 # Each seed has the next of these in turn.
 ENGINES = ("simulated", "vLLM that repeats itself", "vLLM that does not", "vLLM that does not")
 _CLIENTS = 16
+SEEDS_OF_OVERLOAD = range(6_000_000, 7_000_000)  # Beside their other faults, schedulers are flooded.
+_FLOODS = 2
 _TOKEN_S = 0.25
 _MAX_TOKENS = 40
 CALM_EVERY = 11  # Seeds. Such a one has no fault, so nothing excuses an error or a doubt.
@@ -140,6 +143,10 @@ async def _story(report: SeedReport, world: World) -> None:
     async with asyncio.TaskGroup() as group:
         if not is_calm:
             group.create_task(faults.run(pace.faults_s))
+        for number in range(_FLOODS if report.seed in SEEDS_OF_OVERLOAD and not is_calm else 0):
+            group.create_task(
+                flood(world, Random(f"flood {number} {report.seed}"), pace.faults_s, faults.log)
+            )
         for client in clients:
             group.create_task(client.run(rng.uniform(0, pace.faults_s / 2)))
     await asyncio.sleep(faults.trouble.calm_from_s - time.monotonic())

@@ -25,7 +25,7 @@ from lanternfall_lab.workloads.scenario import Shard
 
 _SHORT_ROLES = {"schedulers": ["scheduler"], "pods": ["decode"], "both": ["scheduler", "decode", "store"]}
 _RACKS = 20  # Their lanes carry about 1,000 requests a second, so CPU runs out first.
-_SPINNERS = 7  # Pods need less CPU than schedulers do, so they are short only beside busy neighbours.
+_SPINNERS = 3  # Pods need less CPU than schedulers do, so they are short only beside busy neighbours.
 _USUAL_LOAD = 0.7
 _BIN_S, _WARMUP_S, _CALM_S = 5, 15, 10
 _READY_S = 120
