@@ -83,16 +83,18 @@ class StatusReporter:
     def start(self) -> None:
         """The second status comes at a random time, so that pods which start together do not report in step."""
         self.send_status()
-        self._io.call_at(
-            self._sent_s + self._io.rng.random() * STATUS_INTERVAL_S, self._send_if_overdue, self._number
-        )
+        self._plan_status(self._sent_s + self._io.rng.random() * STATUS_INTERVAL_S)
 
-    def _send_if_overdue(self, number: int) -> None:
+    def _plan_status(self, due_s: float) -> None:
+        self._io.call_at(due_s, self._send_if_overdue, self._number, due_s)
+
+    def _send_if_overdue(self, number: int, due_s: float) -> None:
+        self._pod.starvation.note_timer(due_s)
         try:
             if number == self._number:
                 self.send_status()
         finally:
-            self._io.call_at(self._sent_s + MAX_STATUS_GAP_S, self._send_if_overdue, self._number)
+            self._plan_status(self._sent_s + MAX_STATUS_GAP_S)
 
     def send_status(self) -> None:
         since_s = min(max(self._io.now_s() - self._sent_s, STATUS_INTERVAL_S / 2), 1.0)
@@ -142,6 +144,7 @@ class StatusReporter:
             host_fill=occupancy.host,
             lent_s=prefills.lent_s,
             is_hurried=prefills.is_hurried,
+            is_starved=pod.is_starved,
             is_recovering=prefills.is_recovering,
             replicates=pod.engine.replicates,
             window_tokens=pod.engine.window_tokens,

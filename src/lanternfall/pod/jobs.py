@@ -110,6 +110,9 @@ class Jobs:
         if not self._is_open_to(downstream, offer):
             self._io.send(downstream, Declined(offer.attempt, self._io.me.name, DeclineReason.CLOSED))
             return
+        if offer.urgency >= Urgency.NEW and self._pod.is_starved:
+            self._io.send(downstream, Declined(offer.attempt, self._io.me.name, DeclineReason.CPU))
+            return
         job = self._open(downstream, offer)
         if offer.reply and onward and onward[0].computes and self._admission.has_time_to_prefill(job):
             self._close(job)

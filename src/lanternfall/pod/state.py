@@ -19,6 +19,7 @@ from lanternfall.engine.interface import Engine, Sequence
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.pod.prefill import PrefillScheduler
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
+from lanternfall.pod.starvation import Starvation
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_model
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.serving import Granted, KvChunk, Offer, Reply
@@ -211,6 +212,7 @@ class PodNode(Node):
         self.empty_by_s = 0.0  # When its streams must have gone, once it is not open.
         self.migrations_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
         self.turned_away_s = 0.0  # Prefill work declined since the last report.
+        self.starvation = Starvation(io)
         self.kept = KeptContexts(self.profile)
         self.kv_publisher = self.kv_publisher_kind(io.me.name, io.me.region, config.fleet)
         self.engine = build_engine(io, config.for_model(self.model), self.profile, self.kv_publisher)
@@ -219,6 +221,13 @@ class PodNode(Node):
     @property
     def profile(self) -> Profile:
         return self.config.fleet.profile_of(self.io.me.region, self.role, self.model)
+
+    @property
+    def is_starved(self) -> bool:
+        starvation = self.starvation
+        return starvation.is_short_of_cpu and starvation.is_starved(
+            self.engine.decode_batch()[0] + len(self.prefills.queue.tasks)
+        )
 
     @property
     def decodes(self) -> bool:

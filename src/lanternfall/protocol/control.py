@@ -60,6 +60,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     is_hurried: bool = False
     is_recovering: bool = False  # Recoveries share its decode steps, and may make them much longer.
     model_name: str = DEFAULT_MODEL  # The fleet's model that it runs. Empty if it runs none of them.
+    is_starved: bool = False  # Its agent has no CPU time to spare, and declines new requests.
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):

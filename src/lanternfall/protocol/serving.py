@@ -51,6 +51,7 @@ class DeclineReason(IntEnum):
     STALE = 4  # The prefix that the plan counted on is gone.
     CLOSED = 5  # Draining, or not in that role.
     BROKEN = 6  # A transfer failed its checksum, a job expired, or an engine failed.
+    CPU = 7  # Its agent is starved of CPU time.
 
 
 class Hop(Struct, frozen=True, array_like=True, gc=False):

@@ -215,6 +215,9 @@ class PodState:
             self.occupancy, self.wait_s = max(self.occupancy, 1.0) + 0.1, self.wait_s + 0.05
         elif decline_reason in (DeclineReason.DECODE, DeclineReason.MEMORY):
             self.decode_fill = max(self.decode_fill, 1.0 if self.is_server else 0.96)
+        elif decline_reason is DeclineReason.CPU:
+            self.decode_fill = max(self.decode_fill, 1.0)
+            self.note_decline(DeclineReason.PREFILL)
 
     def add_stream(self, context_tokens: int) -> None:
         self.decode_fill += self.share_for(context_tokens)
@@ -298,12 +301,14 @@ class ClusterState:
             pod.wait_s = load.next_lane_s + load.queued_s * pod.prefill_stretch
             busy = 1.0 if pod.wait_s else min(load.decode_fill, 1.0)
             pod.occupancy = busy + pod.wait_s / _SERVER_QUEUE_SCALE_S
-            return pod
-        pod.occupancy = (
-            min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
-        )
-        pod.occupancy += _TURNED_AWAY_WEIGHT * load.turned_away
-        pod.wait_s = load.next_lane_s + queue_s
+        else:
+            pod.occupancy = (
+                min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
+            )
+            pod.occupancy += _TURNED_AWAY_WEIGHT * load.turned_away
+            pod.wait_s = load.next_lane_s + queue_s
+        if load.is_starved:
+            pod.note_decline(DeclineReason.CPU)
         return pod
 
     def refresh(self, pod: PodState) -> None:
