@@ -63,7 +63,8 @@ class CpuGate:
         now_s, queue = time.monotonic(), self._queue
         if not (now_s < self._overloaded_until_s or self._is_overrun(cpu, now_s)):
             return True
-        if (len(queue) < self._room or cpu.heaviness < queue[-1].heaviness) and cpu.is_free(now_s):
+        room = self._room
+        if (len(queue) < room or cpu.heaviness < queue[-1].heaviness) and len(cpu.waiting) < room:
             return True
         self._note_refusal(now_s)
         return False

@@ -14,7 +14,7 @@ from lanternfall.records.answers import answer_of
 from lanternfall.records.settler import Settler
 from lanternfall.records.verdicts import Due
 from lanternfall.records.writer import Writer
-from lanternfall_lab.fuzz.api.run import CALM_EVERY, ENGINES, run_api_seed
+from lanternfall_lab.fuzz.api.run import CALM_EVERY, ENGINES, SEEDS_OF_OVERLOAD, run_api_seed
 from lanternfall_lab.fuzz.run import SEEDS_OF_CELLS
 
 RARE = ("final cancelled", "final unknown in doubt", "waived", *ENGINES)
@@ -33,6 +33,12 @@ def test_a_short_campaign_keeps_every_promise_and_reaches_the_rare_paths():
 @pytest.mark.parametrize("seed", SEEDS_OF_CELLS[:4])
 def test_records_stay_true_in_regions_of_several_cells(seed):
     assert run_api_seed(seed).breaches == []
+
+
+def test_every_promise_is_kept_when_schedulers_are_flooded_too():
+    reports = [run_api_seed(seed) for seed in SEEDS_OF_OVERLOAD[:4]]
+    assert {report.seed: report.breaches for report in reports if report.breaches} == {}
+    assert all(any("overloads" in fault for fault in report.faults) for report in reports)
 
 
 def test_a_seed_repeats_exactly():
