@@ -59,7 +59,7 @@ async def offer_together(world, *loads):
     return [await each for each in await asyncio.gather(*(offer(world, *load) for load in loads))]
 
 
-@pytest.mark.parametrize(("times", "tenants"), [(2, 1), (4, 1), (10, 1), (10, 10_000)])
+@pytest.mark.parametrize(("times", "tenants"), [(2, 1), (4, 1), (10, 1), (10, 2), (10, 10_000)])
 def test_an_overloaded_scheduler_serves_nearly_all_that_it_can_and_recovers_at_once(times, tenants):
     async def story(world):
         names, start_s = [each.name for each in CROWD[:tenants]], time.monotonic()

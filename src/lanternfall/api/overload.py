@@ -81,7 +81,7 @@ class CpuGate:
             self._empty_s = self._empty_s if queue else now_s
             self._numbers += 1
             insort(queue, _Waiter(cpu.heaviness, self._numbers, now_s, proceed))
-            cpu.expect(now_s, _EXPECTED_CPU_S)
+            cpu.note_use(now_s, _EXPECTED_CPU_S)
             if len(queue) > (self._room if is_overloaded else MAX_QUEUED):
                 self._note_refusal(now_s)
                 queue.pop().proceed(False)

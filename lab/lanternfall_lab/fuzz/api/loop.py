@@ -29,11 +29,13 @@ class LoopHost(Host):
         # The CPU time that it takes to parse a request's body, and to read from a connection.
         self.request_s = 0.0
         self.read_s = 0.0
+        self.cpu_s = 0.0  # All that it has spent.
         self._busy_until_s = 0.0
 
     def spend(self, cpu_s: float) -> None:
         """Its clocks move on at once, and its event loop does nothing more until the world has caught up."""
         self._busy_until_s = self._true_s + cpu_s
+        self.cpu_s += cpu_s
 
     @property
     def _true_s(self) -> float:

@@ -60,7 +60,7 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         (time, "clock_gettime", monotonic_s),
         (time, "time", wall_s),
         (time, "time_ns", lambda: int(1e9 * wall_s())),
-        (time, "thread_time", lambda: 0.0),
+        (time, "thread_time", lambda: (current_host() or outside).cpu_s),
         (connection, "read_at_s", monotonic_s),
         (sockets, "unacked_bytes", lambda _: 0),
         (connection, "unsent_bytes", lambda _: 0),

@@ -303,9 +303,13 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
             log.exception("a request could not be handled")
             self._keep_alive = False
             self.refuse(BUG)
+        cpu_s = time.thread_time() - cpu_s
+        if routed.is_new_work:  # The gate shares this out, and lets one tenant have all that the others leave.
+            cpu.note_use(started_s, cpu_s)
+            return
         # No caller can make a probe long. If a garbage collection does, the next scrape must not be refused.
         is_probe = routed.quota is self._listener.quotas.probes
-        cpu.charge(started_s, _CALL_S, cpu_s=0.0 if is_probe else time.thread_time() - cpu_s)
+        cpu.charge(started_s, _CALL_S, cpu_s=0.0 if is_probe else cpu_s)
 
     def _take_turn(self) -> None:
         self._resume_reading()

@@ -66,10 +66,10 @@ class CpuBudget:
         self._refill(now_s)
         return self._recent_s / _RECENT_S
 
-    def expect(self, now_s: float, cpu_s: float) -> None:
-        """Counts work that has been queued towards its recent use, without charging for it."""
+    def note_use(self, now_s: float, cpu_s: float) -> None:
+        """Counts work towards its recent use, without charging for it."""
         self._refill(now_s)
-        self._note_use(cpu_s)
+        self._add_use(cpu_s)
 
     def charge(self, started_s: float, unmeasured_s: float = 0.0, *, cpu_s: float = 0.0) -> None:
         """For work from then until now, and for what it costs the kernel or a later turn of the loop.
@@ -82,13 +82,13 @@ class CpuBudget:
         self._credit_s = max(
             self._credit_s - used_s, min(-self._share * _MAX_DEBT_S, -used_s, self._credit_s)
         )
-        self._note_use(used_s)
+        self._add_use(used_s)
 
     def charge_delivery(self, started_s: float) -> None:
         """Running streams cannot wait, so their CPU time delays new work instead, by a bounded debt."""
         self._refill(started_s)
         used_s = min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
-        self._note_use(used_s)
+        self._add_use(used_s)
         if self._delivery_credit_s > -_MAX_DELIVERY_DEBT_S:
             self._delivery_credit_s -= used_s
 
@@ -104,7 +104,7 @@ class CpuBudget:
             self._peers.join(self._weight)
             self._sleep()
 
-    def _note_use(self, used_s: float) -> None:
+    def _add_use(self, used_s: float) -> None:
         if used_s > 0:
             self._recent_s += used_s
             self.heaviness = log(self._recent_s / self._weight) + self._updated_s / _RECENT_S
