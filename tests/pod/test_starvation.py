@@ -17,17 +17,21 @@ def busy_rig(streams=8):
 def test_a_pod_that_keeps_running_late_says_so_and_declines_only_new_requests():
     rig, running = busy_rig()
     (scheduler,) = rig.schedulers()
-    starve(rig, [POD], 4, stopped_s=0.08, running_s=0.002)
+    starve(rig, [POD], 4, stopped_s=0.15, running_s=0.002)
     rig.run_for(2)
     assert scheduler.pool.cluster_state.pods[POD].load.is_starved
     scheduler.dispatcher.fail_over(next(iter(scheduler.sequencer.by_request.values())), None)
     rig.run_for(0.5)
     assert not scheduler.counters.declines
     during = rig.ask(100)
+    rig.run_for(0.6)
+    scheduler.pool.cluster_state.starved.clear()
+    unaware = rig.ask(100)
     rig.run_for(2.5)
     after = rig.ask(100)
     rig.finish()
-    assert during.outcome == "busy" and scheduler.counters.declines[DeclineReason.CPU]
+    assert during.outcome == unaware.outcome == "busy"
+    assert scheduler.counters.declines == {DeclineReason.CPU: 1}
     assert {client.outcome for client in (*running, after)} == {"length"}
 
 
@@ -42,7 +46,7 @@ def test_pauses_with_time_to_spare_between_them_are_no_starvation():
 
 def test_a_late_pod_with_hardly_any_work_still_takes_more():
     rig, _ = busy_rig(streams=1)
-    starve(rig, [POD], 4, stopped_s=0.08, running_s=0.002)
+    starve(rig, [POD], 4, stopped_s=0.15, running_s=0.002)
     rig.run_for(2)
     client = rig.ask(100)
     rig.finish()

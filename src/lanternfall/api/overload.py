@@ -27,7 +27,6 @@ _MIN_ROOM = 4
 _CALM_S = 0.5  # An overload is over once nothing has been refused for this long.
 # Callers who ask again at once could fill every turn with refusals, so each lengthens the turn by twice its cost.
 _TURN_S_PER_REFUSAL, _MAX_SERVING_S = 100e-6, 0.1
-_EXPECTED_CPU_S = 0.001  # Counted against a tenant for each request that it queues.
 
 
 class _Waiter(NamedTuple):
@@ -53,6 +52,9 @@ class CpuGate:
         self._served_s = -inf
         self._served = 0.0  # In about the last second.
         self._refused_in_turn = 0
+        self._usual_s = (
+            0.001  # What serving one takes. A tenant is that much heavier for each that it queues.
+        )
 
     @property
     def queued(self) -> int:
@@ -81,7 +83,7 @@ class CpuGate:
             self._empty_s = self._empty_s if queue else now_s
             self._numbers += 1
             insort(queue, _Waiter(cpu.heaviness, self._numbers, now_s, proceed))
-            cpu.note_use(now_s, _EXPECTED_CPU_S)
+            cpu.note_use(now_s, self._usual_s)
             if len(queue) > (self._room if is_overloaded else MAX_QUEUED):
                 self._note_refusal(now_s)
                 queue.pop().proceed(False)
@@ -105,8 +107,10 @@ class CpuGate:
         self._refused_in_turn += 1
 
     def _serve(self, proceed: Callable[[bool], None]) -> None:
+        started_s = time.monotonic()
         proceed(True)
         now_s = time.monotonic()
+        self._usual_s += (min(now_s - started_s, TURN_S) - self._usual_s) / 4
         self._served = self._served * exp(self._served_s - now_s) + 1
         self._served_s = now_s
 

@@ -212,7 +212,7 @@ class PodNode(Node):
         self.empty_by_s = 0.0  # When its streams must have gone, once it is not open.
         self.migrations_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
         self.turned_away_s = 0.0  # Prefill work declined since the last report.
-        self.starvation = Starvation(io)
+        self.starvation = Starvation(io, self.objectives)
         self.kept = KeptContexts(self.profile)
         self.kv_publisher = self.kv_publisher_kind(io.me.name, io.me.region, config.fleet)
         self.engine = build_engine(io, config.for_model(self.model), self.profile, self.kv_publisher)
@@ -236,6 +236,7 @@ class PodNode(Node):
     def reconfigure(self, fleet: Fleet) -> None:
         super().reconfigure(fleet)
         self.objectives = fleet.objectives
+        self.starvation.set_objectives(self.objectives)
         self.prefills.set_objectives(fleet.objectives)
 
     def region_of(self, name: str) -> str:

@@ -274,6 +274,8 @@ class Dispatcher:
             self._note_rival(stream.running, declined)
         if pod and pending.urgency is not Urgency.BEST_EFFORT:
             pod.note_decline(declined.decline_reason)
+        if pod and declined.decline_reason is DeclineReason.CPU:
+            pool.cluster_state.starved[pod.name] = self._io.now_s()
 
     def _note_rival(self, running: Running, declined: Declined) -> None:
         """Keeps the quickest quote. A pod with no queue takes any recovery, unless it is told of a quicker pod."""

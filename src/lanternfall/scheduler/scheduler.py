@@ -358,6 +358,7 @@ class Scheduler(Node):
         self._drop_unused_pools()
         for pool in self.pools.values():
             pool.review()
+            pool.cluster_state.forget_starved(self.io.now_s() - 1.0)
             self.watch.stop_waiting_out_stalls(pool.cluster_state)
         for budget in (self.losses.hedge_budget, self.watch.timeout_budget):
             budget.refill(self.counters.offered - self._budgeted_requests, self.open_streams)

@@ -25,7 +25,16 @@ from lanternfall_lab.workloads.scenario import Shard
 
 _SHORT_ROLES = {"schedulers": ["scheduler"], "pods": ["decode"], "both": ["scheduler", "decode", "store"]}
 _RACKS = 20  # Their lanes carry about 1,000 requests a second, so CPU runs out first.
-_SPINNERS = 3  # Pods need less CPU than schedulers do, so they are short only beside busy neighbours.
+# Pods need less CPU than schedulers do, so to be short they must give way to a process that takes most of the core.
+_THIEF = """
+import os, time
+parent = os.getppid()
+while os.getppid() == parent:
+    until_s = time.monotonic() + 0.003
+    while time.monotonic() < until_s:
+        pass
+    time.sleep(0.0015)
+"""
 _USUAL_LOAD = 0.7
 _BIN_S, _WARMUP_S, _CALM_S = 5, 15, 10
 _READY_S = 120
@@ -63,14 +72,16 @@ def _pin(pid: int, core: int) -> None:
 
 
 @contextmanager
-def _spinner(core: int) -> Iterator[None]:
-    spin = "import os\nparent = os.getppid()\nwhile os.getppid() == parent: pass"
-    with subprocess.Popen([sys.executable, "-c", spin]) as process:
+def _slowed(pids: set[int], core: int) -> Iterator[None]:
+    """Leaves those processes a third of the core."""
+    for pid in pids:
+        os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
+    with subprocess.Popen([sys.executable, "-c", _THIEF]) as thief:
         try:
-            _pin(process.pid, core)
+            _pin(thief.pid, core)
             yield
         finally:
-            process.kill()
+            thief.kill()
 
 
 def _cpu_s(pids: set[int]) -> float:
@@ -91,8 +102,8 @@ def _run(options: argparse.Namespace, steps: list[tuple[float, float]]) -> tuple
             for node in cluster.nodes(role):
                 _pin(node.pid, short_core)
         pids = [{node.pid for node in cluster.nodes(role)} for role in ("scheduler", "decode")]
-        for _ in range(_SPINNERS * len(pids[1]) if options.short == "pods" else 0):
-            stack.enter_context(_spinner(short_core))
+        if options.short == "pods":
+            stack.enter_context(_slowed(pids[1], short_core))
         os.sched_setaffinity(0, load_cores)
         schedulers = [(node.url, node.region) for node in cluster.nodes("scheduler")]
         load = Load(fleet, schedulers, keys, steps, options.client, options.seed, options.flood)

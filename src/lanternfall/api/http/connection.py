@@ -34,6 +34,7 @@ from lanternfall.api.http.sockets import (
     limit_buffers,
     unsent_bytes,
 )
+from lanternfall.api.overload import TURN_S
 from lanternfall.api.tenants.quotas import PoolUsage
 from lanternfall.runtime.inlet import read_at_s, unread_s
 
@@ -304,7 +305,8 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
             self._keep_alive = False
             self.refuse(BUG)
         cpu_s = time.thread_time() - cpu_s
-        if routed.is_new_work:  # The gate shares this out, and lets one tenant have all that the others leave.
+        # The gate lets one tenant have what others leave, but cannot share out work longer than a turn.
+        if routed.is_new_work and cpu_s < TURN_S:
             cpu.note_use(started_s, cpu_s)
             return
         # No caller can make a probe long. If a garbage collection does, the next scrape must not be refused.

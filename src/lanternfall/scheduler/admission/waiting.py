@@ -239,7 +239,10 @@ class WaitingRoom:
             fair_share.floods(request.tenant)
             or fair_share.quota_status(request.tenant) is QuotaStatus.DOMINANT
         )
-        self._pool.shedder.note_no_room(request, was_best_effort=is_dominant or request.flex)
+        cluster_state = self._pool.cluster_state
+        # Shedding frees lanes, which is no help to pods that lack CPU time, and it is slow to stop.
+        if 4 * len(cluster_state.starved) <= len(cluster_state.local.pods):
+            self._pool.shedder.note_no_room(request, was_best_effort=is_dominant or request.flex)
         self.refuse(stream, Verdict.NO_ROOM)
 
     def _may_wait_late(self, stream: Stream) -> bool:

@@ -57,6 +57,8 @@ def _pods_to_avoid(stream: Stream) -> set[str]:
     avoid = stream.avoid
     if cluster_state.waking and not stream.accepted:
         avoid = avoid | cluster_state.waking
+    if cluster_state.starved and not stream.accepted:
+        avoid = avoid.union(cluster_state.starved)
     if stream.request.adapter:
         avoid = avoid | cluster_state.lacking(stream.request.adapter)
     return avoid

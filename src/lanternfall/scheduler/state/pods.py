@@ -215,9 +215,6 @@ class PodState:
             self.occupancy, self.wait_s = max(self.occupancy, 1.0) + 0.1, self.wait_s + 0.05
         elif decline_reason in (DeclineReason.DECODE, DeclineReason.MEMORY):
             self.decode_fill = max(self.decode_fill, 1.0 if self.is_server else 0.96)
-        elif decline_reason is DeclineReason.CPU:
-            self.decode_fill = max(self.decode_fill, 1.0)
-            self.note_decline(DeclineReason.PREFILL)
 
     def add_stream(self, context_tokens: int) -> None:
         self.decode_fill += self.share_for(context_tokens)
@@ -262,6 +259,7 @@ class ClusterState:
         self.pods: dict[str, PodState] = {}
         self.by_number: dict[int, PodState] = {}
         self.waking: set[str] = set()  # As in `Load`.
+        self.starved: dict[str, float] = {}  # When each last said that it had no CPU time to spare.
         self.current_roles: Callable[[list[Load], float], dict[str, CurrentRole]] = current_roles
         self.delay_factor = self.unit_factor = 1.0
         self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
@@ -308,8 +306,14 @@ class ClusterState:
             pod.occupancy += _TURNED_AWAY_WEIGHT * load.turned_away
             pod.wait_s = load.next_lane_s + queue_s
         if load.is_starved:
-            pod.note_decline(DeclineReason.CPU)
+            self.starved[pod.name] = now_s
+        elif self.starved:
+            self.starved.pop(pod.name, None)
         return pod
+
+    def forget_starved(self, before_s: float) -> None:
+        """A pod of another cell is heard from again only once it is planned with."""
+        self.starved = {name: at_s for name, at_s in self.starved.items() if at_s > before_s}
 
     def refresh(self, pod: PodState) -> None:
         """Reads the load that the last digest had for a pod."""
