@@ -33,7 +33,12 @@ class _Waiter(NamedTuple):
     heaviness: float  # Its tenant's, when it came.
     number: int
     queued_s: float
+    cpu: CpuBudget
     proceed: Callable[[bool], None]
+
+    def leave(self, is_admitted: bool) -> None:
+        self.cpu.at_gate -= 1
+        self.proceed(is_admitted)
 
 
 class CpuGate:
@@ -66,7 +71,7 @@ class CpuGate:
         if not (now_s < self._overloaded_until_s or self._is_overrun(cpu, now_s)):
             return True
         room = self._room
-        if (len(queue) < room or cpu.heaviness < queue[-1].heaviness) and len(cpu.waiting) < room:
+        if (len(queue) < room or self._is_lighter(cpu, now_s)) and len(cpu.waiting) < room:
             return True
         self._note_refusal(now_s)
         return False
@@ -82,11 +87,11 @@ class CpuGate:
         elif queue or now_s > (self._serves_until_s or 0.0):
             self._empty_s = self._empty_s if queue else now_s
             self._numbers += 1
-            insort(queue, _Waiter(cpu.heaviness, self._numbers, now_s, proceed))
-            cpu.note_use(now_s, self._usual_s)
+            insort(queue, _Waiter(self._heaviness(cpu, now_s), self._numbers, now_s, cpu, proceed))
+            cpu.at_gate += 1
             if len(queue) > (self._room if is_overloaded else MAX_QUEUED):
                 self._note_refusal(now_s)
-                queue.pop().proceed(False)
+                queue.pop().leave(False)
             return True
         else:
             self._serve(proceed)
@@ -95,6 +100,14 @@ class CpuGate:
     @property
     def _room(self) -> int:
         return max(int(self._served * _QUEUE_S), _MIN_ROOM)
+
+    def _heaviness(self, cpu: CpuBudget, now_s: float) -> float:
+        return cpu.heaviness(now_s, (cpu.at_gate + 1) * max(self._usual_s, 1e-6))
+
+    def _is_lighter(self, cpu: CpuBudget, now_s: float) -> bool:
+        """Whether a request of that tenant would go ahead of another's that is last in the queue."""
+        last = self._queue[-1]
+        return cpu is not last.cpu and self._heaviness(cpu, now_s) < last.heaviness
 
     def _is_overrun(self, cpu: CpuBudget, now_s: float) -> bool:
         """Whether this queue, or the one for the tenant's own share, holds more than a burst."""
@@ -127,17 +140,17 @@ class CpuGate:
             return
         left_s = self._turn_s + self._refused_in_turn * _TURN_S_PER_REFUSAL - (now_s - self._served_s)
         self._begin_turn(until_s := now_s + min(left_s, _MAX_SERVING_S))
-        self._serve(queue.pop(0).proceed)
+        self._serve(queue.pop(0).leave)
         if now_s < self._overloaded_until_s:
             self._refuse_stale(now_s - _STALE_S)
         while queue and self._served_s < until_s:
-            self._serve(queue.pop(0).proceed)
+            self._serve(queue.pop(0).leave)
 
     def _refuse_stale(self, before_s: float) -> None:
         stale = [waiter for waiter in self._queue if waiter.queued_s < before_s]
         self._queue[:] = [waiter for waiter in self._queue if waiter.queued_s >= before_s]
         for waiter in stale:
-            waiter.proceed(False)
+            waiter.leave(False)
 
 
 def _is_standing(length: int, for_s: float) -> bool:

@@ -34,7 +34,7 @@ class Starvation:
 
     def note_timer(self, due_s: float) -> None:
         now_s = self._io.now_s()
-        if now_s - due_s > self._allowed_s and self._due_s == inf:
+        if now_s - due_s > _TICK_S and self._due_s == inf:
             self._late_s = self._on_time_s = now_s
             self._plan_tick(now_s)
 

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections import deque
 from collections.abc import Callable
-from math import exp, inf, log
+from math import exp, log
 
 _BURST_S = 0.05  # Of CPU time, which a caller that has been quiet may use at once.
 _MAX_DELIVERY_DEBT_S, _MAX_DELIVERY_CHARGE_S = 0.25, 0.005
@@ -38,6 +38,7 @@ class CpuBudget:
     def __init__(self, share: float, weight: float = 1.0, peers: CpuPeers | None = None) -> None:
         """Budgets with the same `peers` divide `share` by weight, among those that have work waiting."""
         self.waiting: dict[Callable[[], None], None] = {}  # In order of arrival.
+        self.at_gate = 0  # How many of its requests are queued at the `CpuGate`.
         self.waiting_since_s = 0.0  # When `waiting` was last empty.
         self._urgent: deque[Callable[[], None]] = deque()  # These go first, if they are still waiting.
         self._share, self._weight = share, weight
@@ -46,8 +47,6 @@ class CpuBudget:
         self._credit_s = self._delivery_credit_s = _BURST_S
         self._updated_s = time.monotonic()
         self._recent_s = 0.0  # What has been charged, fading with age.
-        # The logarithm of that for its weight, plus the time. All fade alike, so two can be compared at any time.
-        self.heaviness = -inf
 
     @property
     def share(self) -> float:
@@ -66,10 +65,18 @@ class CpuBudget:
         self._refill(now_s)
         return self._recent_s / _RECENT_S
 
+    def heaviness(self, now_s: float, more_s: float) -> float:
+        """Ranks it by its recent use and that much more, for its weight.
+
+        All use fades alike, so with the time added to its logarithm, ranks from different times can be compared.
+        """
+        self._refill(now_s)
+        return log((self._recent_s + more_s) / self._weight) + now_s / _RECENT_S
+
     def note_use(self, now_s: float, cpu_s: float) -> None:
         """Counts work towards its recent use, without charging for it."""
         self._refill(now_s)
-        self._add_use(cpu_s)
+        self._recent_s += cpu_s
 
     def charge(self, started_s: float, unmeasured_s: float = 0.0, *, cpu_s: float = 0.0) -> None:
         """For work from then until now, and for what it costs the kernel or a later turn of the loop.
@@ -82,13 +89,13 @@ class CpuBudget:
         self._credit_s = max(
             self._credit_s - used_s, min(-self._share * _MAX_DEBT_S, -used_s, self._credit_s)
         )
-        self._add_use(used_s)
+        self._recent_s += used_s
 
     def charge_delivery(self, started_s: float) -> None:
         """Running streams cannot wait, so their CPU time delays new work instead, by a bounded debt."""
         self._refill(started_s)
         used_s = min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
-        self._add_use(used_s)
+        self._recent_s += used_s
         if self._delivery_credit_s > -_MAX_DELIVERY_DEBT_S:
             self._delivery_credit_s -= used_s
 
@@ -103,11 +110,6 @@ class CpuBudget:
             self._waiting_weight = self._weight
             self._peers.join(self._weight)
             self._sleep()
-
-    def _add_use(self, used_s: float) -> None:
-        if used_s > 0:
-            self._recent_s += used_s
-            self.heaviness = log(self._recent_s / self._weight) + self._updated_s / _RECENT_S
 
     @property
     def _min_credit_s(self) -> float:
