@@ -84,7 +84,7 @@ class _Sender:
         self._tally = Tally()
         self._tenants = list(load.keys)
         self._speech = Speech(load.fleet, template_frames(load.fleet), exact=False)
-        self._judge = Judge(self._speech, load.fleet.default_profile, 0.0, None)
+        self._judge = Judge(self._speech, 0.0, None)
         scenario = prepare(Options(load=0.5, seconds=3600, seed=load.seed), load.fleet)
         calls = filter(None, self._speech.composer.calls(scenario.arrivals(shard)))
         self._calls = chain([next(calls)], calls)  # The first takes long to compose.
