@@ -114,6 +114,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [archiving-the-store](archiving-the-store.md): Parquet files beside each node, a live log that only two archives may trim, and a restore that replays nothing.
 - [migrating-the-request-log](migrating-the-request-log.md): copying old answers into verdicts, and the frozen state directories that check it.
 - [forking-nodes-from-the-supervisor](forking-nodes-from-the-supervisor.md): starting thirty processes on two cores.
+- [a-pool-for-each-model](a-pool-for-each-model.md): several models on one fleet, what they share, and prompts too long for a link's quota.
+- [changing-models-while-serving](changing-models-while-serving.md): names that keep their meaning, aliases without state, and a call that was billed twice.
 
 ## Operating
 

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from functools import cache
-from hashlib import blake2s
+from hashlib import blake2s, sha256
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
@@ -193,7 +193,7 @@ def _opening_of(options: RequestOptions) -> object:
 
 def _draw(weights: Mapping[str, float], conversation: bytes) -> str:
     """Chooses by weighted rendezvous hashing, so raising a weight moves conversations only to that model."""
-    key = blake2s(conversation).digest()
+    key = sha256(conversation).digest()
 
     def distance(name: str) -> float:
         draw = int.from_bytes(blake2s(name.encode(), key=key, digest_size=6).digest())
