@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from statistics import median
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall_lab.studies.peers.processes import kill
@@ -36,8 +37,12 @@ def computed_tokens(engines: dict[str, int]) -> float:
     return looked_up - counted_in(pages, "vllm:prefix_cache_hits_total") - probes
 
 
-def test_each_turn_goes_to_the_engine_that_has_its_conversation(engines, start_cluster):
-    cluster = start_cluster(wrapping(list(engines), CPU_ENGINE))
+@pytest.mark.parametrize("cells", [1, 2])
+def test_each_turn_goes_to_the_engine_that_has_its_conversation(engines, start_cluster, cells):
+    """With two cells, successive turns arrive in different ones."""
+    fleet = wrapping(list(engines), CPU_ENGINE)
+    region = replace(fleet.regions[0], schedulers=2 * cells)
+    cluster = start_cluster(replace(fleet, regions=(region,), cell_pods=1))
     await_engines(cluster)
     urls, computed_before = [node.url for node in cluster.nodes("scheduler")], computed_tokens(engines)
 
@@ -53,7 +58,7 @@ def test_each_turn_goes_to_the_engine_that_has_its_conversation(engines, start_c
         return pods, reusable, reported, asked
 
     with ThreadPoolExecutor(3) as threads:
-        pods, reusable, reported, asked = zip(*threads.map(converse, range(1, 13)), strict=True)
+        pods, reusable, reported, asked = zip(*threads.map(converse, range(12 * cells - 11, 12 * cells + 1)), strict=True)
     hits = sum(asked) - (computed_tokens(engines) - computed_before)
     print(f"\nreusable {sum(reusable)}, hit {hits:.0f}, reported {sum(reported)}", Counter(map(tuple, pods)))
     assert len(set.union(*pods)) == 2

@@ -5,6 +5,8 @@ from math import inf
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
+from lanternfall.protocol.identity import Identity, ServedModel
 
 from lanternfall.protocol.cells import CellDigest
 from lanternfall.protocol.control import Ping, Status, Summary
@@ -212,3 +214,19 @@ def test_every_scheduler_has_pods_for_every_model_though_most_cells_lack_most_mo
         for node in rig.schedulers():
             views = {model: state.regions[region] for model, state in node.fleet_state.of_model.items()}
             assert {model: view.size for model, view in views.items() if view.decoders} == running
+
+
+def test_an_adapter_that_one_pod_has_is_in_reach_of_every_cell_and_region():
+    rig = cells(4, regions=2)
+    identity = Identity(1, (1, 1, 1))
+
+    def with_served_model(sender, to, message):
+        if type(message) is not Status:
+            return message
+        model = ServedModel("lanternfall", identity, True, None, {"rare": identity} if sender == "r0-pod-7" else {})
+        return replace(message, load=replace(message.load, model=model))
+
+    rig.tamper = with_served_model
+    rig.run_for(2)
+    for node in rig.schedulers():
+        assert "r0-pod-7" in [pod.name for pod in node.fleet_state.regions["r0"].pods]

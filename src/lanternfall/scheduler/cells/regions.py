@@ -141,7 +141,7 @@ class SummaryPublisher:
             pod: at_s for pod, at_s in self._lost_s.items() if now_s < at_s + _LOSS_TOLD_FOR_S and not pod.up
         }
         self._number += 1
-        shown = own + self._top_up(own, borrowed)
+        shown = list(dict.fromkeys(own + self._top_up(own, borrowed)))
         loads = [pod.load_for_others or pod.load for pod in shown]
         links = list(self._fleet_state.local.links.values())
         for follower in self.followers.current():

@@ -8,14 +8,14 @@ Prefills may go anywhere in the region, since only the decode pod speaks to the 
 of the lightest pods outside the group are drawn. They even out the cells' loads, and take a full group's streams.
 """
 
-from itertools import chain
+from itertools import chain, islice
 from random import Random
 
 from lanternfall.scheduler.cells.siblings import Sibling, Siblings, by_model
 from lanternfall.scheduler.state.fleet_state import FleetState
 from lanternfall.scheduler.state.pods import Knowledge, PodState, RestOfRegion
 
-_MIN_GROUP_SHARE = 1 / 6  # Of `cell_pods`.
+_MIN_GROUP_PODS = 24  # Or a third of a cell, if that is less.
 _DRAWN_SHARE = 0.25  # Of the group.
 _MIN_DRAWN = 6
 _DRAWN_DECODERS = 3
@@ -40,11 +40,12 @@ def groups_of(cells: dict[int, list[PodState]], min_pods: int) -> list[list[int]
 class WorkingSet:
     def __init__(self, fleet_state: FleetState, siblings: Siblings, cell: int, rng: Random) -> None:
         self.borrowed: list[PodState] = []  # The pods of its groups that belong to other cells.
+        self.for_adapters: list[PodState] = []  # Those of them that have an adapter which this cell lacks.
         self._fleet_state = fleet_state
         self._siblings = siblings
         self._cell = cell
         self._rng = rng
-        self._min_pods = max(round(fleet_state.fleet.cell_pods * _MIN_GROUP_SHARE), 1)
+        self._min_pods = min(_MIN_GROUP_PODS, fleet_state.fleet.cell_pods // 3)
 
     def rank(self, own: list[PodState]) -> None:
         """Redraws the local region's short lists. `own` are the pods that report here."""
@@ -52,6 +53,7 @@ class WorkingSet:
         for pod in self.borrowed:
             pod.is_far = pod.knowledge is Knowledge.DIGEST
         self.borrowed = []
+        self.for_adapters = []
         rests: dict[str, RestOfRegion] = {}
         if self._siblings.cells:
             own_by_model = by_model(pod for pod in own if pod.usable)
@@ -60,6 +62,8 @@ class WorkingSet:
                 for number in self._group_among(cells):
                     self.borrowed += cells.pop(number)
                 rests[model] = self._rest_of_region(model, [self._siblings.cells[number] for number in cells])
+                self.for_adapters += self._with_missing_adapters(model, own_by_model.get(model, []))
+        self.borrowed += self.for_adapters
         # A pod that is being adopted, or given back, is in two cells for a moment.
         self.borrowed = [pod for pod in dict.fromkeys(self.borrowed) if pod.knowledge is Knowledge.DIGEST]
         for pod in self.borrowed:
@@ -75,6 +79,16 @@ class WorkingSet:
     def _group_among(self, cells: dict[int, list[PodState]]) -> list[int]:
         groups = groups_of(cells, self._min_pods)
         return next((group for group in groups if self._cell in group), groups[self._cell % len(groups)])
+
+    def _with_missing_adapters(self, model: str, own: list[PodState]) -> list[PodState]:
+        state = self._fleet_state.of_model[model]
+        found: list[PodState] = []
+        served = state.models.named.get(model)
+        for adapter in served.adapters if served else ():
+            if not any(pod.load.decodes and adapter in pod.adapters for pod in own):
+                pods = (pod for pod in state.decoders_with(adapter) if pod.knowledge is Knowledge.DIGEST and pod.usable)
+                found += islice(pods, _MIN_DRAWN)
+        return list(dict.fromkeys(found))
 
     def _rest_of_region(self, model: str, siblings: list[Sibling]) -> RestOfRegion:
         rooms = {cell: cell.rooms[model] for cell in siblings if model in cell.rooms}
