@@ -58,7 +58,9 @@ def test_each_turn_goes_to_the_engine_that_has_its_conversation(engines, start_c
         return pods, reusable, reported, asked
 
     with ThreadPoolExecutor(3) as threads:
-        pods, reusable, reported, asked = zip(*threads.map(converse, range(12 * cells - 11, 12 * cells + 1)), strict=True)
+        pods, reusable, reported, asked = zip(
+            *threads.map(converse, range(12 * cells - 11, 12 * cells + 1)), strict=True
+        )
     hits = sum(asked) - (computed_tokens(engines) - computed_before)
     print(f"\nreusable {sum(reusable)}, hit {hits:.0f}, reported {sum(reported)}", Counter(map(tuple, pods)))
     assert len(set.union(*pods)) == 2

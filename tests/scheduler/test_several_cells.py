@@ -6,10 +6,10 @@ from math import inf
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from lanternfall.protocol.identity import Identity, ServedModel
 
 from lanternfall.protocol.cells import CellDigest
 from lanternfall.protocol.control import Ping, Status, Summary
+from lanternfall.protocol.identity import Identity, ServedModel
 from lanternfall.scheduler.state.pods import Knowledge
 from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt
 from tests.scheduler.rig import Rig, pod_of, stall_s, text
@@ -223,7 +223,9 @@ def test_an_adapter_that_one_pod_has_is_in_reach_of_every_cell_and_region():
     def with_served_model(sender, to, message):
         if type(message) is not Status:
             return message
-        model = ServedModel("lanternfall", identity, True, None, {"rare": identity} if sender == "r0-pod-7" else {})
+        model = ServedModel(
+            "lanternfall", identity, True, None, {"rare": identity} if sender == "r0-pod-7" else {}
+        )
         return replace(message, load=replace(message.load, model=model))
 
     rig.tamper = with_served_model

@@ -86,7 +86,11 @@ class WorkingSet:
         served = state.models.named.get(model)
         for adapter in served.adapters if served else ():
             if not any(pod.load.decodes and adapter in pod.adapters for pod in own):
-                pods = (pod for pod in state.decoders_with(adapter) if pod.knowledge is Knowledge.DIGEST and pod.usable)
+                pods = (
+                    pod
+                    for pod in state.decoders_with(adapter)
+                    if pod.knowledge is Knowledge.DIGEST and pod.usable
+                )
                 found += islice(pods, _MIN_DRAWN)
         return list(dict.fromkeys(found))
 

@@ -262,5 +262,7 @@ class StateSync:
         self._has_bad_news = False
         own = self.own_pods()
         self._summaries.publish(
-            own + [pod for pod in self._working_set.for_adapters if pod.up], self._working_set.borrowed, self._extent(own) if self.siblings.cells else None
+            own + [pod for pod in self._working_set.for_adapters if pod.up],
+            self._working_set.borrowed,
+            self._extent(own) if self.siblings.cells else None,
         )
