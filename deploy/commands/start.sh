@@ -23,8 +23,10 @@ if [[ ${KV_EVENTS:-} ]]; then # They hold prompts' tokens, so they go over socke
     flags+=(--kv-events-config '{"enable_kv_cache_events": true, '"$ends"'}')
 fi
 
+read -ra engine <<<"${ENGINE_COMMAND//$'\n'/ }" # Split first, so that a model's name stays one word.
+
 serve() {
-    CUDA_VISIBLE_DEVICES=$slot $ENGINE_COMMAND "${flags[@]}" >"$home/engine.log" 2>&1 &
+    CUDA_VISIBLE_DEVICES=$slot "${engine[@]//\{model\}/"${LANTERNFALL_MODEL:-}"}" "${flags[@]}" >"$home/engine.log" 2>&1 &
     ${LANTERNFALL:-lanternfall} node "$LANTERNFALL_ROLE" --rented --name "$LANTERNFALL_POD" \
         --region "$LANTERNFALL_REGION" --engine "$url" --state "$home" &
     echo $! >"$home/pod.pid"

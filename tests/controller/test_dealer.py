@@ -6,11 +6,12 @@ from dataclasses import replace as changed
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.config.loader import load_fleet
+from lanternfall.config.loader import load_fleet, with_models
 from lanternfall.config.models import Model
 from lanternfall.controller.provider import EmulatedProvider
 from lanternfall.protocol.sizing import ListingPage
 from lanternfall.runtime.cores import controller_for
+from lanternfall_lab.studies.sizing.cost import PaperFleet
 from tests.controller.rig import Rig
 
 SERVERS = load_fleet("servers", 0.0125)  # Six regions of 18.
@@ -90,7 +91,7 @@ def test_a_flood_on_one_model_leaves_the_others_their_pods():
 
 
 def test_a_model_that_nobody_wants_gives_up_its_last_pod_and_gets_one_when_it_is_asked_for():
-    rig = dealt({"busy": 1.0, "idle": 0.0}, demand_pods=17)
+    rig = dealt({"busy": 1.0, "idle": 0.0}, demand_pods=18)
     assert not serving(rig)["idle"]
     rig.mix = {"busy": 0.9999, "idle": 0.0001}
     rig.run(160)
@@ -129,6 +130,14 @@ def test_with_more_models_wanted_than_pods_none_is_taken_from_another():
     changes = rig.launches.total()
     rig.run(600)
     assert (len(serving(rig, "decode")), rig.launches.total()) == (6, changes)
+
+
+def test_pods_are_rented_for_models_that_are_wanted_however_little_work_they_bring():
+    shares = {f"model-{n}": 1 / 9 for n in range(9)}
+    rig = dealt(shares, "dpp", demand_pods=0.05, fleet=load_fleet("laptop"), seconds=400)
+    launches = rig.launches.total()
+    rig.run(900)
+    assert (len(serving(rig, "decode")), rig.launches.total()) == (9, launches)
 
 
 def test_pods_that_are_rented_and_retired_leave_every_model_served():
@@ -183,7 +192,18 @@ def test_a_provider_that_only_starts_and_stops_pods_has_them_replaced(max_pods):
 def test_a_model_that_shrinks_gathers_in_one_cell():
     fleet = load_fleet("servers", 0.3)
     fleet = replace(fleet, regions=fleet.regions[:1], links=())
-    rig = dealt({"large": 0.96, "small": 0.04}, demand_pods=340, fleet=fleet, seconds=200)
+    rig = dealt({"large": 0.96, "small": 0.04}, demand_pods=390, fleet=fleet, seconds=200)
     cells = {model: Counter(p.io.me.cell for p in rig.pods.values() if p.model == model) for model in rig.mix}
     assert len(cells["large"]) == 3
     assert max(cells["small"].values()) > 0.7 * cells["small"].total()
+
+
+def test_a_large_fleet_is_managed_from_afar_without_hearing_from_any_pod():
+    fleet = with_models(load_fleet("servers", 0.3), 3)  # Its whole listing would not fit a link's burst.
+    paper = PaperFleet(fleet, "fixed")
+    paper.run(15)
+    paper.cloud.preempt([f"us-west-pod-{n}" for n in range(100)], notice_s=0)
+    paper.run(4)
+    assert len(paper.cloud.listing().instances) >= 2592 - 5  # A few are lost each slot anyway.
+    assert not [name for name in paper.cost.senders if "-pod-" in name]
+    assert paper.host.node._leader.state.slot <= 2  # Those few bring no decision forward.

@@ -68,8 +68,8 @@ def test_a_new_controller_has_room_for_a_surge():
     assert surge(rig, 1.45) > 0.99
 
 
-def test_half_of_that_room_is_given_up_after_a_long_calm_and_kept_again_after_a_surge():
-    rig = Rig(sizing=Sizing())
+def test_half_of_that_room_can_be_given_up_after_a_long_calm_and_kept_again_after_a_surge():
+    rig = Rig(sizing=Sizing(surge_trial_s=600))
     rig.run(500)
     launches, at_first = rig.launches.total(), rig.total()
     rig.run(800)
@@ -83,7 +83,6 @@ def test_half_of_that_room_is_given_up_after_a_long_calm_and_kept_again_after_a_
     assert surge(rig, 1.45) > 0.98
 
 
-@pytest.mark.xfail(strict=True, reason="after a long calm, room is kept for only half of `surge_share`")
 def test_the_first_large_surge_after_a_long_calm_is_served():
     rig = Rig(sizing=Sizing())
     rig.run(3300)
@@ -276,7 +275,8 @@ def test_hardware_is_bought_by_the_price_of_its_work_and_not_of_a_pod(lanes, usd
 
 @pytest.mark.usefixtures("either_sizing")
 def test_a_region_that_keeps_losing_pods_is_left_for_safer_ones():
-    rig = Rig(boot_s=60)
+    """The whole room for a surge would cover these losses, so half of it is given up."""
+    rig = Rig(boot_s=60, sizing=Sizing(surge_share=Rig.surge_share, surge_trial_s=600))
     for _ in range(12):
         rig.run(150)
         rig.cloud.apply(Reclaim(region="us-west", fraction=0.6, notice_s=30))

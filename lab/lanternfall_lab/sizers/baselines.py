@@ -1,6 +1,6 @@
-"""Re-implementations of two published ways to size a fleet, each region by itself.
+"""Re-implementations of published ways to size a fleet.
 
-Both get all that `dpp` gets from the controller: spot pods, falling back to on-demand and returning;
+They get all that `dpp` gets from the controller: spot pods, falling back to on-demand and returning;
 immediate replacement on a preemption notice; our choice of roles; and a planner that forwards between
 regions. `steering` also lets them send traffic to cheap regions, whose pools then grow. Their defaults are
 tuned: see journal/sizing-rule.md.
@@ -8,9 +8,11 @@ tuned: see journal/sizing-rule.md.
 
 import math
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.forecast import DemandForecast, pod_speed
@@ -55,6 +57,67 @@ class Threshold:
             replicas = rented + region.preempted_pods
             pods[name] = max(wanted, min(replicas, max(n for _, n in kept.recent[name])))
         return _plan(self.fleet, observation, pods, self.steering), msgspec.json.encode(kept)
+
+
+@dataclass(frozen=True)
+class Pools:
+    """A pool for each model, each with its own horizontal pod autoscaler. No pod ever changes model.
+
+    A pool is sized on its load in all regions together, which spares it the rounding of one autoscaler a region.
+    Refused requests count too, so a full pool sees at once how far it must grow.
+    It has a home for each `home_pods` of its size, chosen to shorten its requests' journeys, and its replicas are
+    divided among those, half evenly and half by the requests that are nearest to each.
+    """
+
+    fleet: Fleet
+    target: float = 0.68
+    cool_down_s: float = 60.0
+    spare_pods: float = 3.0  # Added to every pool, since a small one cannot run as full as a large one.
+    min_pods: float = 2.0
+    home_pods: float = 5.0
+    steering: float = 0.42
+
+    def decide(self, observation: Observation, memory: bytes) -> tuple[SizingPlan, bytes]:
+        kept, pools = recall(memory, _Recommendations), {}
+        room = {region.name: region.quota_pods for region in self.fleet.regions}
+        for model, seen in reversed(observation.pools.items()):
+            rented = sum(pool.pods for pool in seen.values())
+            needed = sum(pool.demand_pods for pool in seen.values()) / self.target + self.spare_pods
+            wanted = math.ceil(max(needed, self.min_pods))
+            old = kept.recent.get(model, [(0.0, rented)])
+            recent = [(age_s + observation.elapsed_s, n) for age_s, n in old if age_s < self.cool_down_s]
+            kept.recent[model] = [*recent, (0.0, wanted)]
+            pods = {region: pool.pods for region, pool in seen.items()}
+            pools[model] = self._spread(observation, pods, max(n for _, n in kept.recent[model]), room)
+            room = {region: left - pools[model][region] for region, left in room.items()}
+        totals = {region: sum(pool[region] for pool in pools.values()) for region in room}
+        plan = replace(_plan(self.fleet, observation, totals, self.steering), pools=pools)
+        return plan, msgspec.json.encode(kept)
+
+    def _spread(
+        self, observation: Observation, pods: dict[str, int], replicas: int, room: dict[str, int]
+    ) -> dict[str, int]:
+        """Adds or removes replicas where the pool is furthest from its ideal. It never moves one."""
+        rates = {name: region.traffic.offered_per_s + 1e-9 for name, region in observation.regions.items()}
+        homes: list[str] = []
+
+        def journeys(home: str) -> tuple[bool, float]:
+            nearest_s = {name: min(self.fleet.rtt_s(name, each) for each in [*homes, home]) for name in rates}
+            return not pods[home], sum(rate * nearest_s[name] ** 2 for name, rate in rates.items())
+
+        while len(homes) < min(max(replicas // self.home_pods, 2), len(pods)):
+            homes.append(min([name for name in pods if name not in homes], key=journeys))
+        ideal = dict.fromkeys(pods, 0.0) | dict.fromkeys(homes, replicas / len(homes) / 2)
+        for name, rate in rates.items():
+            ideal[min(homes, key=partial(self.fleet.rtt_s, name))] += (
+                replicas / 2 * rate / sum(rates.values())
+            )
+        pods = {name: min(count, room[name]) for name, count in pods.items()}
+        while sum(pods.values()) > replicas:
+            pods[max(pods, key=lambda name: pods[name] - ideal[name])] -= 1
+        while sum(pods.values()) < min(replicas, sum(room.values())):
+            pods[min(pods, key=lambda name: (pods[name] >= room[name], pods[name] - ideal[name]))] += 1
+        return pods
 
 
 class _Floors(Struct, rename={"demand_forecast": "outlook"}):

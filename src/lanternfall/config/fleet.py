@@ -117,8 +117,10 @@ class Sizing(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     slot_s: Annotated[float, Meta(ge=1, le=86_400)] = 15.0
     preemptions_per_pod_hour: NotNegative = 0.44  # What to expect of spot pods, until it has been measured.
     surge_share: NotNegative = 0.5  # The largest sudden rise in demand that headroom is ever kept for.
-    # All of that headroom is kept for this long after the start, and half of it from then on.
-    surge_trial_s: NotNegative = 600.0
+    # After this long without a surge, half of that headroom is given up.
+    # Gain: at 600, about 10% less rent (fluid model). Why off: a first large surge or reclaim is then not held.
+    # Turn on: if a few bad minutes on some days are acceptable. See journal/keeping-the-whole-reserve.md.
+    surge_trial_s: NotNegative = 1e9
     miss_share: Annotated[float, Meta(ge=1e-9, le=0.02)] = (
         0.005  # Of requests: more than this builds up debt.
     )

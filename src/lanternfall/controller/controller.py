@@ -142,12 +142,14 @@ class Leader:
         observation = self._observer.observation(now_s, elapsed_s, listing, fleet.model_named)
         self._decided_s = now_s
         self._lost_pods = 0
+        dealer = self._dealer(now_s)
+        observation = replace(observation, fewest_decode_pods=dealer.fewest_pods())
         plan, memory = self._sizer.decide(observation, state.sizer_memory)
         self._may_deal = plan.pools is None and _chooses_models(fleet)
         regions = [region for region in fleet.regions if region.name not in listing.unseen]
         sizes = {region.name: self._observer.bound(region, plan.sizes[region.name]) for region in regions}
         growth = {name: size.pods - observation.regions[name].rented.pods for name, size in sizes.items()}
-        pools = plan.pools or self._dealer(now_s).shares(growth)
+        pools = plan.pools or dealer.shares(growth)
         reconciler = self._reconciler(state)
         for region in regions:
             name = region.name

@@ -19,7 +19,7 @@ from lanternfall.controller.sharing import Objective, Table, Weights, share_out
 from lanternfall.controller.telemetry import Telemetry
 from lanternfall.protocol.sizing import PodRole
 
-_SOON_S, _LATER_S = 25.0, 90.0  # How far a rise in demand is projected, for the present and for later.
+_SOON_S, _LATER_S = 55.0, 90.0  # How far a rise in demand is projected, for the present and for later.
 _WANTED_S = 300.0  # A model keeps a pod for this long after it was last asked for, whoever else needs it.
 _CHANGING_SHARE, _MIN_CHANGING = 0.1, 2  # Of all pods, how many may be out of service for a quick change.
 _FOLLOWING_SLACK = 1.2  # In pods. A prefill pod changes model only to mend a larger imbalance than this.
@@ -95,8 +95,15 @@ class Dealer:
 
     def replacements(self) -> list[Change]:
         """Returns the same for a provider that can only end a pod and start another, which is never quick."""
-        weights = replace(self._weights, change=self._weights.first_change, first_change=0.0)
+        weights = replace(self._weights, change=self._weights.first_change / 2, first_change=0.0)
         return self._name(share_out(Objective(self._later, weights)))
+
+    def fewest_pods(self) -> int:
+        """Returns the decode pods that several models need between them, since each must have whole ones."""
+        later = self._later
+        demand = self._demand(0.0).sum(axis=1) / later.pod_capacity.mean()
+        pods = np.maximum(np.ceil(demand + np.sqrt(demand / later.lanes)), later.fewest)
+        return int(pods[later.fewest > 0].sum()) if self._listed > 1 else 0
 
     def shares(self, growth: Mapping[str, int]) -> dict[str, dict[str, int]]:
         """Returns the decode pods that each model should have in each region, once those have grown by so many."""
@@ -104,7 +111,10 @@ class Dealer:
         pods = later.movable + later.fixed
         steps = np.array([growth.get(region, 0) for region in self._regions]) / later.pod_capacity
         free = replace(self._weights, change=0.0, first_change=0.0, resize=0.0, gap=0.0)
-        objective = Objective(replace(later, movable=pods.copy(), fixed=np.zeros_like(pods)), free)
+        objective = Objective(
+            replace(later, movable=pods.copy(), fixed=np.zeros_like(pods), growth_pods=sum(growth.values())),
+            free,
+        )
         for column in np.argsort(-steps):
             left = round(abs(steps[column]))
             while left:

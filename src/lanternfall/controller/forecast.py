@@ -213,7 +213,8 @@ class FleetCapacity(Struct):
             return
         error = min(utilisation, 1.0) - self.usable
         is_missing = observation.miss_share > _SATURATED_ALLOWANCES * fleet.sizing.miss_share
-        self.missing_for_s = self.missing_for_s + observation.elapsed_s if is_missing else 0.0
+        is_unexplained = is_missing and not observation.has_a_full_model
+        self.missing_for_s = self.missing_for_s + observation.elapsed_s if is_unexplained else 0.0
         is_contradicted = self.missing_for_s > fleet.boot_s / 3 if error < 0 else not is_missing
         if is_contradicted and utilisation > _MIN_TELLING_UTILISATION:
             self.usable_offset += _USABLE_GAIN * error * min(observation.elapsed_s / fleet.sizing.slot_s, 1.0)
@@ -301,8 +302,8 @@ class RiskHistory(Struct):
     def surge_share(self, sizing: Sizing, watched_s: float) -> float:
         """The sudden rise in demand to keep room for.
 
-        No pod can boot in time for one, and a short calm does not show that none will come. So a new controller
-        assumes the worst, and then slowly gives up half of that room, unless the surges that it sees need more.
+        No pod can boot in time for one, and a short calm does not show that none will come. So all of the room is
+        kept, unless `surge_trial_s` lets half of it go, and the surges that have been seen do not need it.
         """
         assumed = min(max(1.5 - watched_s / max(2 * sizing.surge_trial_s, 1e-9), 0.5), 1.0)
         return min(max(assumed * sizing.surge_share, self.largest_surge), sizing.surge_share)

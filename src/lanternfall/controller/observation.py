@@ -55,9 +55,10 @@ class Observer:
         for index, region in enumerate(self._fleet.regions):
             pods = self._inventory.staying(region.name)
             counts = Counter([pod.model for pod in pods])
+            serving = Counter([pod.model for pod in pods if pod.takes_work])
             for model, pool in pools.items():
-                load_pods = self._telemetry.popularity.of(model).recent_load_pods[index]
-                pool[region.name] = PoolObservation(counts[model], float(load_pods))
+                demand_pods = self._telemetry.popularity.of(model).recent_demand_pods[index]
+                pool[region.name] = PoolObservation(counts[model], serving[model], float(demand_pods))
             quote = self._quote(region, listing.quotes.get(region.name))
             is_seen = region.name not in listing.unseen
             regions[region.name] = RegionObservation(

@@ -17,6 +17,7 @@ from lanternfall.protocol.sizing import LaunchOrder, PodRole, Prices
 Memory = TypeVar("Memory", bound=Struct)
 
 NO_PRICES = Prices(0, {})
+_FULL = 0.9
 
 
 class Traffic(Struct, frozen=True):
@@ -75,15 +76,16 @@ class PoolObservation(Struct, frozen=True):
     """One model's pods in one region."""
 
     pods: int  # Ordered, booting or serving.
-    load_pods: float
+    serving_pods: int
+    demand_pods: float  # Their load, and their part of what the model's refused requests would have added.
 
 
 class Observation(Struct, frozen=True):
     elapsed_s: float  # Since the last observation: a slot, or less if pods were lost meanwhile.
     regions: dict[str, RegionObservation]
-    pools: dict[str, dict[str, PoolObservation]] = field(
-        default_factory=dict
-    )  # By model, and then by region.
+    # By model, and then by region.
+    pools: dict[str, dict[str, PoolObservation]] = field(default_factory=dict)
+    fewest_decode_pods: int = 0  # For every model that is wanted to have enough of its own.
 
     @property
     def offered_per_s(self) -> float:
@@ -94,6 +96,14 @@ class Observation(Struct, frozen=True):
         """Decode's share of all load."""
         load_pods = sum(region.traffic.load_pods for region in self.regions.values())
         return sum(r.traffic.decode_load_pods for r in self.regions.values()) / max(load_pods, 1e-9)
+
+    @property
+    def has_a_full_model(self) -> bool:
+        """Whether one of several models has filled its own pods, so that it misses however idle the fleet is."""
+        return len(self.pools) > 1 and any(
+            sum(pool.demand_pods - _FULL * pool.serving_pods for pool in pools.values()) > 0
+            for pools in self.pools.values()
+        )
 
     @property
     def miss_share(self) -> float:

@@ -16,9 +16,9 @@ ModelSample = Sequence[Traffic]  # One model's traffic over one tick, by region.
 
 _QUICK_S, _STEADY_S, _SLOW_S = 8.0, 40.0, 120.0  # The memories of three running means.
 _CHANCE_SIGMAS = 2.0
-_USUAL_SWING = 0.1  # Bursts move a rate by this share, however large the rate is.
+_USUAL_SWING = 0.07  # Bursts move a rate by this share, however large the rate is.
 _QUEUE_CLEARS_S = 15.0
-_ALLOWED_MISSES = 0.02  # For one model. The fleet as a whole is allowed fewer, which the sizer sees to.
+_ALLOWED_MISSES = 0.015  # The share by which one model may do worse than the fleet.
 _MAX_MISSES = 0.1  # No more counts towards the debt, so that one outage is not paid for at length.
 _MAX_DEBT = 3.0
 _FORGET_S = 3600.0
@@ -42,7 +42,7 @@ class ModelForecast:
     def __init__(self, regions: int) -> None:
         self.asked_s = -math.inf
         self.debt = 0.0  # In seconds of its traffic, missed beyond the allowance.
-        self._quick = _Mean(_QUICK_S, 2)  # Requests offered and missed.
+        self._quick = _Mean(_QUICK_S, 3)  # Requests offered, accepted and missed.
         self._steady = _Mean(_STEADY_S, 3)  # Requests offered and accepted, and work.
         self._arrivals = _Mean(_SLOW_S, regions)
         self._load = _Mean(_QUICK_S, regions)
@@ -51,18 +51,26 @@ class ModelForecast:
         offered = sum(each.offered_per_s for each in sample)
         accepted = offered - sum(each.refused_per_s for each in sample)
         work_pods = sum(each.load_pods + each.waiting_pod_s / _QUEUE_CLEARS_S for each in sample)
-        self._quick.add([offered, sum(each.missed_per_s for each in sample)], length_s)
+        self._quick.add([offered, accepted, sum(each.missed_per_s for each in sample)], length_s)
         self._steady.add([offered, accepted, work_pods], length_s)
         self._arrivals.add([each.offered_per_s for each in sample], length_s)
         self._load.add([each.load_pods for each in sample], length_s)
-        offered, missed = self._quick.value
-        share = min(missed / offered, _MAX_MISSES) if offered * _SLOW_S > 1 else 0.0
+
+    @property
+    def offered_and_missed(self) -> Vector:
+        return self._quick.value[::2]
+
+    def charge(self, length_s: float, fleets_miss_share: float) -> None:
+        """Updates the debt. Misses that every model has are the sizer's to cure, so only the excess counts."""
+        offered, missed = self.offered_and_missed
+        share = min(missed / offered - fleets_miss_share, _MAX_MISSES) if offered * _SLOW_S > 1 else 0.0
         self.debt = min(max(self.debt + length_s * (share - _ALLOWED_MISSES), 0.0), _MAX_DEBT)
 
     @property
-    def recent_load_pods(self) -> Vector:
-        """By the region in which it ran."""
-        return self._load.value
+    def recent_demand_pods(self) -> Vector:
+        """Its load, by the region in which that ran, scaled up for the requests that were refused."""
+        offered, accepted, _ = self._quick.value.tolist()
+        return self._load.value * float(max(offered / max(accepted, 1 / _QUICK_S), 1.0))
 
     @property
     def accepted_and_work(self) -> Vector:
@@ -76,11 +84,11 @@ class ModelForecast:
         return shares
 
     def rate_per_s(self, ahead_s: float) -> float:
-        """Projects a rise that is beyond chance. A fall is not projected, and is believed only as it lasts."""
+        """Believes at once only the part of a change that is beyond chance. A rise is also projected."""
         quick, steady = self._quick.value[0], self._steady.value[0]
         chance = math.hypot(_CHANCE_SIGMAS * math.sqrt(steady / (2 * _QUICK_S)), _USUAL_SWING * steady)
         slope = max(quick - steady - chance, 0.0) / (_STEADY_S - _QUICK_S)
-        return float(steady + slope * (_STEADY_S + ahead_s))
+        return float(min(steady, quick + chance) + slope * (_STEADY_S + ahead_s))
 
 
 class Popularity:
@@ -102,6 +110,9 @@ class Popularity:
                 self.of(model).observe(length_s, samples.get(model, [Traffic()] * self._regions))
             else:
                 del self._models[model]
+        offered, missed = sum((each.offered_and_missed for each in self._models.values()), np.zeros(2))
+        for forecast in self._models.values():
+            forecast.charge(length_s, missed / max(offered, 1e-9))
 
     def demand_pods(self, models: Sequence[str], ahead_s: float) -> Vector:
         """Returns the work that each model will be offered, by the region where it will arrive.
@@ -114,6 +125,7 @@ class Popularity:
         usual_pod_s = work_pods.sum() / max(accepted.sum(), few_per_s)
         pod_s = (work_pods + few_per_s * usual_pod_s) / (accepted + few_per_s)
         # Long replies go on being work after requests have stopped coming.
-        pods = np.maximum(pod_s * [each.rate_per_s(ahead_s) for each in forecasts], work_pods)
+        running_pods = np.minimum(work_pods, [each.recent_demand_pods.sum() for each in forecasts])
+        pods = np.maximum(pod_s * [each.rate_per_s(ahead_s) for each in forecasts], running_pods)
         demand: Vector = pods[:, None] * [each.origins() for each in forecasts]
         return demand

@@ -25,16 +25,19 @@ class Weights:
 
     pool_lanes: float = 0.7  # What each pool wastes, mostly because its last decode lane is part empty.
     pool_cache_lanes: float = 0.5  # Each pool also computes the model's popular prefixes again.
-    swing: float = 0.45  # A model's load swings by this times its square root.
-    debt: float = 0.4  # The swings of headroom that each second of latency debt adds.
+    swing: float = 0.35  # A model's load swings by this times its square root.
+    drift: float = (
+        0.015  # It also drifts by this share before pods can follow, which matters in a large fleet.
+    )
+    debt: float = 0.5  # The swings of headroom that each second of latency debt adds.
     forwarding: float = 0.6  # The extra work of the last request, if a region forwards all of its own.
-    travel_per_s: float = 1.0  # For each second of round trip to the model's nearest region.
-    one_region: float = 0.15  # Of a model's demand, if losing one region would leave it with no pod.
+    travel: float = 25.0  # Times a round trip's square, which is about the share that it makes late.
+    one_region: float = 0.5  # Of a model's demand, if losing one region would leave it with no pod.
     change: float = (
         0.08  # The time and the KV cache that a pod loses, spread over the time that it will stay.
     )
-    first_change: float = 0.4  # The same, for loading a model that no pod of the region has.
-    resize: float = 0.25  # For each pod that a model gains or loses, so that noise in its demand moves none.
+    first_change: float = 0.8  # The same, for loading a model that no pod of the region has.
+    resize: float = 0.2  # For each pod that a model gains or loses, so that noise in its demand moves none.
     gap: float = 0.05  # The share of time for which pods have left one model and not yet joined the next.
     standby: float = 3.0  # In a fleet with room: the cost of having no pod. Each divides it by three.
 
@@ -53,11 +56,13 @@ class Table:
     pod_capacity: Vector  # By region: the work that one pod can carry.
     rtt_s: Vector  # From each region to each.
     lanes: int
+    growth_pods: float = 0.0  # Capacity that is about to be rented, or retired if negative.
 
 
 # Headroom is counted in swings. The fleet's is held within these bounds, and its swings are stretched to fill more.
 _MIN_HEADROOM, _MAX_HEADROOM, _MAX_STRETCH = 1.0, 3.0, 4.0
-_DEEP_SHORTAGE = 1.0, 1.2  # Demand over capacity, at which a shortage begins and at which it is deep.
+_SPARED_HEADROOM = 3.0  # What the smaller models keep in a deep shortage.
+_DEEP_SHORTAGE = 1.05, 1.25  # Demand over capacity, at which a shortage begins and at which it is deep.
 
 
 class Objective:
@@ -66,20 +71,25 @@ class Objective:
         self._weights = weights
         pods = table.movable + table.fixed
         demand = table.demand_pods.sum(axis=1)
-        capacity = self._capacity(pods).sum()
-        swing = weights.swing * np.sqrt(demand * table.lanes + 1) / table.lanes
+        capacity = self._capacity(pods).sum() + table.growth_pods
+        swing = np.hypot(
+            weights.swing * np.sqrt(demand * table.lanes + 1) / table.lanes, weights.drift * demand
+        )
         headroom = (capacity - demand.sum()) / swing.sum()
         # A small shortage is shared. The largest models bear a deep one, so that a flood on one spares the others.
         depth = np.interp(demand.sum() / max(capacity, 1e-9), _DEEP_SHORTAGE, (0, 1))
-        ample = demand + _MAX_HEADROOM * swing
+        ample = demand + _SPARED_HEADROOM * swing
         served = demand + depth * (_capped(ample, capacity) - ample)
         self._local = table.demand_pods * (served / demand.clip(min=1e-9)).clip(0, 1)[:, None]
         # Only differences between models may move pods. So what all of them lack or owe is taken off.
         lacking = max(_MIN_HEADROOM - (capacity - served.sum()) / swing.sum(), 0.0)
         debt = table.debt - np.average(table.debt, weights=swing)
         self._needed = served + (weights.debt * debt - lacking) * swing
-        self._swing = swing * min(max(headroom / _MAX_HEADROOM, 1.0), _MAX_STRETCH)
-        self._miss_weight = 1 + math.exp(min(max(headroom, _MIN_HEADROOM), _MAX_HEADROOM))
+        stretch = min(max(headroom / _MAX_HEADROOM, 1.0), _MAX_STRETCH)
+        self._swing = swing * stretch
+        # At the fleet's headroom one more pod is then worth 1, or less if the fleet has more than it needs.
+        miss_weight = (1 + math.exp(min(max(headroom, _MIN_HEADROOM), _MAX_HEADROOM))) / math.sqrt(stretch)
+        self._miss_weights = miss_weight * (table.fewest > 0)
         self._standby = weights.standby * min(max((headroom - _MIN_HEADROOM) / _MAX_HEADROOM, 0.0), 1.0)
 
     def __call__(self, model: int, movable: Vector) -> Vector:
@@ -88,15 +98,12 @@ class Objective:
         start = table.movable[model] + table.fixed[model]
         pods = movable + table.fixed[model]
         has_pool, local = pods > 0, self._local[model]
-        forwarded = (local - self._capacity(pods)).clip(min=0)
-        nearest_s = np.where(has_pool[:, None, :], table.rtt_s, table.rtt_s.max()).min(axis=2)
         meanwhile = np.minimum(pods, start)
         cost: Vector = (
             self._shortage(model, pods)
             + self._standby / 3 ** pods.sum(axis=1).clip(0, 10)
             + weights.pool_cache_lanes / table.lanes * (has_pool.sum(axis=1) - 1).clip(min=0)
-            + weights.forwarding * forwarded**2 @ (0.5 / local.clip(min=1e-9))
-            + weights.travel_per_s * nearest_s @ local
+            + self._forwarding(local, self._capacity(pods))
             + weights.one_region * local.sum() * (has_pool.sum(axis=1) < 2)
             + weights.change * (pods - meanwhile).sum(axis=1)
             + weights.first_change * (has_pool & (start == 0)).sum(axis=1)
@@ -105,6 +112,17 @@ class Objective:
         )
         is_allowed = (movable >= table.kept[model]) & ((pods <= start) | (table.may_grow[model] > 0))
         return np.where(is_allowed.all(axis=1), cost, _IMPOSSIBLE)
+
+    def _forwarding(self, local: Vector, capacity: Vector) -> Vector:
+        """Returns the cost of sending each region's excess to wherever the model has pods to spare.
+
+        It goes as the square of the excess, since the requests that can best afford the journey leave first.
+        """
+        spare = (capacity - local).clip(min=0) + 1e-3 * capacity + 1e-9
+        journeys_s2 = spare / spare.sum(axis=1, keepdims=True) @ self.table.rtt_s.T**2
+        price = self._weights.forwarding / 2 + self._weights.travel * journeys_s2
+        cost: Vector = ((local - capacity).clip(min=0) ** 2 * price) @ (1 / local.clip(min=1e-9))
+        return cost
 
     def _capacity(self, pods: Vector) -> Vector:
         capacity: Vector = pods * self.table.pod_capacity - self._weights.pool_lanes / self.table.lanes
@@ -115,7 +133,7 @@ class Objective:
         count, fewest = pods.sum(axis=1), self.table.fewest[model]
         swing = self._swing[model]
         missed = swing * np.logaddexp(0, (self._needed[model] - self._capacity(pods).sum(axis=1)) / swing)
-        cost: Vector = self._miss_weight * missed + _MUST * (
+        cost: Vector = self._miss_weights[model] * missed + _MUST * (
             count if fewest < 0 else (fewest - count).clip(min=0)
         )
         return cost

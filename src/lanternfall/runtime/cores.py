@@ -54,6 +54,7 @@ class Cores:
 _OF_THE_FLEET = ("v", "surge_share", "surge_trial_s")  # Settings of `dpp` that override the fleet file's.
 _MAY_BE_ZERO = (
     "steering",
+    "spare_pods",
     "tolerance",
     "cool_down_s",
     "floor_share",

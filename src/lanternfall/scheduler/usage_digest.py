@@ -13,7 +13,7 @@ from lanternfall.protocol.sizing import FRESH_S, CellUsage, ModelUsage, Roster, 
 
 _MAX_WAITING_S = 600.0  # Of work for each lane: no request waits longer.
 _LUMP_S = 30.0  # A lane may report an iteration's time all at once.
-_EMPTIEST = 8
+_EMPTIEST = 3
 
 
 class _Report(NamedTuple):

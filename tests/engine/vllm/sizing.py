@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Sizing
+from lanternfall.config.models import DEFAULT_MODEL, Model
 from lanternfall_lab.studies.peers.stands import REGION, one_region
 from tests.cluster.bare import API_KEY, BareCluster, free_port_pair
 from tests.cluster.live import eventually
@@ -79,13 +80,21 @@ _seeds = count()
 
 @contextmanager
 def sized_site(
-    folder: Path, profile: Profile, boot_s: float, env: Mapping[str, str], **sizing: float
+    folder: Path,
+    profile: Profile,
+    boot_s: float,
+    env: Mapping[str, str],
+    models: tuple[Model, ...] = (),
+    max_pods: int = 2,
+    **sizing: float,
 ) -> Iterator[Site]:
     """One region of one or two engines, sized by `dpp`. `env` has the `ENGINE_COMMAND`."""
     fleet = one_region(0, 1, profile)
     fleet = replace(
         fleet,
-        regions=(replace(fleet.regions[0], max_pods=2),),
+        regions=(replace(fleet.regions[0], max_pods=max_pods),),
+        models=models,
+        model=DEFAULT_MODEL if models else fleet.model,
         rents_engines=True,
         controllers=1,
         boot_s=boot_s,

@@ -8,6 +8,7 @@ from lanternfall.pod import decode, replay
 from lanternfall.pod.jobs import Jobs
 from lanternfall.scheduler.admission.flex import FlexQueue
 from lanternfall_lab.fuzz import run
+from lanternfall_lab.fuzz.models import FIRST_MODELS_SEED, has_several_models
 from lanternfall_lab.fuzz.run import FIRST_WIDE_SEED, SEEDS_OF_CELLS, run_seed
 
 RARE_PATHS = (
@@ -44,6 +45,14 @@ def test_regions_of_several_cells_keep_every_promise_and_survive_forgeries():
     reports = [run_seed(seed) for seed in SEEDS_OF_CELLS[:15]]
     assert failures(reports + [run_seed(seed, hostile=True) for seed in SEEDS_OF_CELLS[15:18]]) == {}
     assert all(report.seen["CellDigest"] for report in reports)
+
+
+def test_pods_whose_models_the_controller_changes_during_faults_keep_every_promise():
+    reports = [
+        run_seed(FIRST_MODELS_SEED + n) for n in range(8, 36) if has_several_models(FIRST_MODELS_SEED + n)
+    ]
+    assert failures(reports) == {}
+    assert sum(report.seen["ChangeModel"] for report in reports)
 
 
 @pytest.mark.parametrize("seed", [180024, 901453, 902139, 904044, 904691])

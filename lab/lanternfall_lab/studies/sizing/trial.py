@@ -2,6 +2,7 @@
 
 import logging
 import math
+from functools import partial
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -23,6 +24,9 @@ from lanternfall_lab.workloads.chat import Rates
 from lanternfall_lab.workloads.demand import DEMAND_SHAPES, Shape, rates_of
 from lanternfall_lab.workloads.peak import chat_mix
 from lanternfall_lab.workloads.scenario import Setting
+from lanternfall_lab.workloads.senders import ModelShares
+from lanternfall_lab.workloads.target_traffic import REQUESTS_PER_S
+from lanternfall_lab.workloads.weather import skewed_rates
 
 _log = logging.getLogger(__name__)
 
@@ -104,9 +108,14 @@ def simulated_trial(variant: str, options: Options) -> Trial:
 def fluid_trial(variant: str, options: Options) -> Trial:
     scenario = prepare(options)
     setting = setting_of(options, scenario.fleet)
-    rates = _arriving(DEMAND_SHAPES[options.workload or "day"], setting)
     fleet = replace(scenario.fleet, controllers=1)
+    if options.workload == "target":
+        rates = skewed_rates(setting, REQUESTS_PER_S)
+    else:
+        rates = _arriving(DEMAND_SHAPES[options.workload or "day"], setting)
     model = FluidFleet(fleet, rates, _controller(variant, options, 0.0), options.seed, serving_of(fleet))
+    if len(fleet.model_named) > 1:
+        model.shares = partial(_shares_by_name, ModelShares(setting), list(fleet.model_named))
     clock, first = model.cluster.clock, int(setting.warmup_s)
     for event in scenario.events:
         if isinstance(event, MarketEvent):
@@ -122,9 +131,16 @@ def fluid_trial(variant: str, options: Options) -> Trial:
     worst = min(sum(s.good for s in minute) / sum(s.offered for s in minute) for minute in minutes)
     good = sum(second.good for second in seconds)
     share = good / sum(second.offered for second in seconds)
-    held = share >= HELD_OVERALL and worst >= HELD_IN_EACH_PART
+    parts = [[second.by_model[name] for second in seconds] for name in fleet.model_named]
+    worst_model = min(sum(s.good for s in part) / sum(s.offered for s in part) for part in parts)
+    held = share >= HELD_OVERALL and min(worst, worst_model) >= HELD_IN_EACH_PART
     usd = sum(model.cloud.bill_usd().values()) - usd_before
     return Trial(variant, options, True, held, share, worst, usd, good, samples)
+
+
+def _shares_by_name(shares: ModelShares, names: list[str], at_s: float) -> dict[str, float]:
+    dozen = shares.at(at_s)
+    return {name: float(dozen[number :: len(names)].sum()) for number, name in enumerate(names)}
 
 
 def _rented(fleet: Fleet, cloud: Cloud) -> list[int]:

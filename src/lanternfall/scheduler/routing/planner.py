@@ -107,7 +107,10 @@ class JointPlanner(Planner):
         pods = [*overlap.best_from(cluster_state.local), *self._some(cluster_state.local.light_pods)]
         if pods and pods[0].knowledge is Knowledge.HEARSAY:  # Its neighbours can fetch the prefix from it.
             pods += self._some(pods[0].region.light_pods)
-        if remote := self._cheaper_region(routing, overlap):
+        if not cluster_state.local.pods:  # It must travel, and may have time for only one offer.
+            for region in cluster_state.regions.values():
+                pods += [*overlap.by_region.get(region, ())[:1], *self._some(region.light_pods)]
+        elif remote := self._cheaper_region(routing, overlap):
             pods += [*overlap.by_region.get(remote, ())[:1], *self._some(remote.light_pods)]
         options = self._options(routing, overlap, pods, across=self.pricing.links_are_cheap)
         if routing.can_wait and (holder := _holder_to_wait_for(overlap, options)):
