@@ -3,6 +3,7 @@
 import math
 import random
 from dataclasses import dataclass, replace
+from functools import cached_property
 from http import HTTPStatus
 
 import msgspec
@@ -36,7 +37,7 @@ class ApiError(Exception):
         error = _RESUME_TIMED_OUT if self.code == DEADLINE.code else self
         return replace(error, message=f"{error.message} {_OUTCOME_NOT_KNOWN}", request_status="unknown")
 
-    @property
+    @cached_property
     def body(self) -> bytes:
         error = {"message": self.message, "type": self._type, "param": self.param, "code": self.code}
         if self.request_status:
@@ -55,7 +56,7 @@ class ApiError(Exception):
                 return b"Retry-After: %d\r\nRetry-After-Ms: %d\r\n" % (math.ceil(wait_ms / 1000), wait_ms)
             case HTTPStatus.TOO_MANY_REQUESTS | HTTPStatus.SERVICE_UNAVAILABLE:
                 # SDKs add no jitter to a delay that the server names, so refused clients would return as one.
-                wait_ms = random.randint(*_RETRY_AFTER_MS)
+                wait_ms = int(random.uniform(*_RETRY_AFTER_MS))
                 hint = b"X-Move-To: %b\r\n" % self.move_to.encode() if self.move_to else b""
                 return b"Retry-After: %d\r\nRetry-After-Ms: %d\r\n%b" % (round(wait_ms / 1000), wait_ms, hint)
             case HTTPStatus.GATEWAY_TIMEOUT:

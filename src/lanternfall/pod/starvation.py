@@ -9,7 +9,7 @@ from math import inf
 from lanternfall.config.objectives import Objectives
 from lanternfall.protocol.node import NodeIO
 
-_LATE_SHARE = 0.2  # Of the least TTFT objective. A first token waits for the loops of pods several times.
+_LATE_SHARE = 0.14  # Of the least TTFT objective. A first token waits for the loops of pods several times.
 _TICK_S = 0.02
 # A pause makes one tick late, and catching up after it, or a burst, only a few more.
 _MIN_LATE_TICKS, _MIN_LATE_FOR_S = 4, 0.6

@@ -25,6 +25,8 @@ MAX_HANDSHAKES = 512  # A caller can make OpenSSL hold 310 KB for each.
 _BACKLOG = 4096
 # A turn accepts more the longer the last one took. With no bound, a flood of connections would take the whole loop.
 _MIN_ACCEPTS_PER_TURN, _ACCEPTS_PER_S = 32, 2000
+# Each takes about 0.3 ms. With no bound, a long turn would make the next longer, until every client timed out.
+_MAX_ACCEPTS_PER_TURN = 128
 
 Purpose = Literal[
     "api", "operator", "dashboard", "peers", "store-client", "store-route", "store-pacer", "store-replicas"
@@ -132,7 +134,7 @@ class Acceptor:
         limit = min(limit, MAX_HANDSHAKES) if ssl else limit
         self._limit = limit
         # A connection takes a few turns to show its key, and those accepted meanwhile must not displace it.
-        self._max_per_turn = max(limit // 4, _MIN_ACCEPTS_PER_TURN)
+        self._max_per_turn = min(max(limit // 4, _MIN_ACCEPTS_PER_TURN), _MAX_ACCEPTS_PER_TURN)
         self._accepted_s = monotonic()
         self._handshakes: dict[TlsInlet, None] = {}  # Oldest first.
         # Never cancelled: uvloop would close a connection that has been made, and not tell its protocol.

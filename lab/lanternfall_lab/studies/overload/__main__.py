@@ -17,6 +17,8 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+import psutil
+
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.config.tenants import Tenant
 from lanternfall_lab.emulation.live_cluster import Cluster
@@ -33,7 +35,7 @@ while os.getppid() == parent:
     until_s = time.monotonic() + 0.003
     while time.monotonic() < until_s:
         pass
-    time.sleep(0.0015)
+    time.sleep(0.001)
 """
 _USUAL_LOAD = 0.7
 _BIN_S, _WARMUP_S, _CALM_S = 5, 15, 10
@@ -66,14 +68,16 @@ def _fleet(keys: dict[str, str], schedulers: int) -> Fleet:
 
 
 def _pin(pid: int, core: int) -> None:
-    for thread in Path(f"/proc/{pid}/task").iterdir():
-        with suppress(ProcessLookupError):
-            os.sched_setaffinity(int(thread.name), {core})
+    parent = psutil.Process(pid)
+    for process in (parent, *parent.children(recursive=True)):
+        with suppress(ProcessLookupError, psutil.NoSuchProcess):
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, {core})
 
 
 @contextmanager
 def _slowed(pids: set[int], core: int) -> Iterator[None]:
-    """Leaves those processes a third of the core."""
+    """Leaves those processes a quarter of the core."""
     for pid in pids:
         os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
     with subprocess.Popen([sys.executable, "-c", _THIEF]) as thief:
@@ -85,8 +89,7 @@ def _slowed(pids: set[int], core: int) -> Iterator[None]:
 
 
 def _cpu_s(pids: set[int]) -> float:
-    stats = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
-    return sum(int(each[11]) + int(each[12]) for each in stats) / os.sysconf("SC_CLK_TCK")
+    return sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids)
 
 
 def _run(options: argparse.Namespace, steps: list[tuple[float, float]]) -> tuple[Tally, list[list[float]]]:
@@ -96,8 +99,8 @@ def _run(options: argparse.Namespace, steps: list[tuple[float, float]]) -> tuple
     fleet = _fleet(keys, options.schedulers)
     with ExitStack() as stack:
         cluster = stack.enter_context(Cluster.start(fleet, options.state))
-        for node in cluster.nodes():
-            _pin(node.pid, other_core)
+        assert cluster.process
+        _pin(cluster.process.pid, other_core)
         for role in _SHORT_ROLES[options.short]:
             for node in cluster.nodes(role):
                 _pin(node.pid, short_core)
