@@ -24,6 +24,7 @@ _MIN_STANDING = 32  # A shorter queue is no sign of overload, however long the p
 # In an overload the queue holds what is served in the first of these, and nothing for longer than the second.
 _QUEUE_S, _STALE_S = 0.08, 0.25
 _MIN_ROOM = 4
+_SLACK = 1.5  # A request whose body has been read is turned out only once the queue is this much too long.
 _CALM_S = 0.5  # An overload is over once nothing has been refused for this long.
 # Callers who ask again at once could fill every turn with refusals, so each lengthens the turn by twice its cost.
 _TURN_S_PER_REFUSAL, _MAX_SERVING_S = 100e-6, 0.1
@@ -51,6 +52,9 @@ class CpuGate:
         self._turn_s = turn_s
         self._queue: list[_Waiter] = []
         self._numbers = 0
+        # Places that are kept for bodies still being read. Otherwise short prompts would take them all.
+        self._promised = 0
+        self._promised_to: CpuBudget | None = None  # The last one.
         self._empty_s = -inf  # When the queue was last empty.
         self._overloaded_until_s = -inf
         self._serves_until_s: float | None = None  # In this turn. None if no next turn is planned.
@@ -71,7 +75,11 @@ class CpuGate:
         if not (now_s < self._overloaded_until_s or self._is_overrun(cpu, now_s)):
             return True
         room = self._room
-        if (len(queue) < room or self._is_lighter(cpu, now_s)) and len(cpu.waiting) < room:
+        has_place = len(queue) + self._promised < room or self._is_lighter(cpu, now_s)
+        if has_place and len(cpu.waiting) < room:
+            self._promised += 1
+            self._promised_to = cpu
+            self._note_turn(now_s)
             return True
         self._note_refusal(now_s)
         return False
@@ -80,8 +88,8 @@ class CpuGate:
         """Calls `proceed` once, with whether the request is to be served. Returns whether that may be later."""
         now_s, queue = time.monotonic(), self._queue
         is_overloaded = now_s < self._overloaded_until_s
-        if self._serves_until_s is None:
-            self._begin_turn(now_s + self._turn_s)
+        self._note_turn(now_s)
+        self._promised = max(self._promised - 1, 0)
         if is_overloaded and len(cpu.waiting) > self._room:  # It has waited long for its tenant's share.
             proceed(False)
         elif queue or now_s > (self._serves_until_s or 0.0):
@@ -89,7 +97,7 @@ class CpuGate:
             self._numbers += 1
             insort(queue, _Waiter(self._heaviness(cpu, now_s), self._numbers, now_s, cpu, proceed))
             cpu.at_gate += 1
-            if len(queue) > (self._room if is_overloaded else MAX_QUEUED):
+            if len(queue) > (_SLACK * self._room if is_overloaded else MAX_QUEUED):
                 self._note_refusal(now_s)
                 queue.pop().leave(False)
             return True
@@ -106,6 +114,8 @@ class CpuGate:
 
     def _is_lighter(self, cpu: CpuBudget, now_s: float) -> bool:
         """Whether a request of that tenant would go ahead of another's that is last in the queue."""
+        if not self._queue:
+            return cpu is not self._promised_to
         last = self._queue[-1]
         return cpu is not last.cpu and self._heaviness(cpu, now_s) < last.heaviness
 
@@ -127,6 +137,10 @@ class CpuGate:
         self._served = self._served * exp(self._served_s - now_s) + 1
         self._served_s = now_s
 
+    def _note_turn(self, now_s: float) -> None:
+        if self._serves_until_s is None:
+            self._begin_turn(now_s + self._turn_s)
+
     def _begin_turn(self, until_s: float) -> None:
         self._serves_until_s = until_s
         self._refused_in_turn = 0
@@ -137,6 +151,7 @@ class CpuGate:
         now_s, queue = time.monotonic(), self._queue
         self._serves_until_s = None
         if not queue:
+            self._promised = 0  # The loop has time to spare, so no place is kept for a slow upload.
             return
         left_s = self._turn_s + self._refused_in_turn * _TURN_S_PER_REFUSAL - (now_s - self._served_s)
         self._begin_turn(until_s := now_s + min(left_s, _MAX_SERVING_S))

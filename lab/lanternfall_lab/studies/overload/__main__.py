@@ -142,9 +142,11 @@ def main() -> None:
         steps += [(options.seconds, times * options.capacity), (_CALM_S, usual_rate)]
     tally, samples = _run(options, steps)
     print("Requests a second, by when they were due:")
-    print("   s offered  good  late refused failed | cores: schedulers pods | other tenants good")
+    print(
+        "   s offered  good  late refused failed | cores: schedulers pods | good: long prompts, other tenants"
+    )
     for number in range(len(samples) - 1):
-        counts, others = _in_bin(tally.verdicts, number), _in_bin(tally.others, number)
+        counts, *parts = (_in_bin(each, number) for each in (tally.verdicts, tally.long, tally.others))
         failed = counts["error"] + counts["wrong"] + counts["lost"]
         late = counts.total() - counts["good"] - counts["refused"] - failed
         rates = [each / _BIN_S for each in (counts.total(), counts["good"], late, counts["refused"], failed)]
@@ -152,8 +154,8 @@ def main() -> None:
             (after - before) / _BIN_S for before, after in zip(*samples[number : number + 2], strict=True)
         ]
         row = "{:4} {:7.0f} {:5.0f} {:5.0f} {:7.0f} {:6.1f} | {:17.2f} {:4.2f} |"
-        share = f"{others['good'] / others.total():.1%}" if others.total() else ""
-        print(row.format(number * _BIN_S, *rates, *cores), share)
+        shares = [f"{part['good'] / part.total():18.1%}" for part in parts if part.total()]
+        print(row.format(number * _BIN_S, *rates, *cores), *shares)
     print(
         f"{tally.failed} accepted streams failed. {tally.resumes} resumes.",
         f"{tally.tries / tally.verdicts.total():.2f} tries a request.",

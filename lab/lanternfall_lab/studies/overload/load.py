@@ -25,6 +25,7 @@ from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.workloads.compose import Call
 from lanternfall_lab.workloads.scenario import Shard
 
+_LONG_TOKENS = 8000
 _PATIENT = ClientTimeouts(silence_s=inf, admission_s=inf, follows_hints=False)
 
 
@@ -62,6 +63,7 @@ class Load:
 class Tally:
     verdicts: Counter[tuple[int, str]] = field(default_factory=Counter)  # By the second in which it was due.
     others: Counter[tuple[int, str]] = field(default_factory=Counter)  # The same, without the first tenant.
+    long: Counter[tuple[int, str]] = field(default_factory=Counter)  # The same, for long prompts.
     tries: int = 0
     resumes: int = 0
     failed: int = 0  # Streams that were accepted, and did not complete exactly.
@@ -70,6 +72,7 @@ class Tally:
     def add(self, other: "Tally") -> None:
         self.verdicts += other.verdicts
         self.others += other.others
+        self.long += other.long
         self.tries += other.tries
         self.resumes += other.resumes
         self.failed += other.failed
@@ -127,6 +130,7 @@ class _Sender:
             verdict = self._judge.judge(client)
         tally.verdicts[int(arrival.at_s), verdict] += 1
         tally.others[int(arrival.at_s), verdict] += arrival.tenant != self._tenants[0]
+        tally.long[int(arrival.at_s), verdict] += client.call.prompt_tokens > _LONG_TOKENS
         tally.tries += len(attempts)
         tally.failed += client.accepted and verdict in ("error", "wrong", "lost")
 

@@ -143,10 +143,10 @@ class SchedulerHealth:
         now_s = self._io.now_s()
         share = max(self._stalled_share(now_s, _WINDOW_S), self._stalled_share(now_s, _LONG_WINDOW_S))
         share += max(now_s - self._ticked_s - _HEALTH_TICK_S, 0.0) / _WINDOW_S  # It may have only just woken.
-        has_room = (
-            share < _MAX_STALLED_SHARE / _OUTLIER_FACTOR and not self._was_full(now_s) and self._has_pods()
-        )
-        self._io.send(sender, TellHealth(1.0 if self.is_degraded else share, has_room))
+        if self.is_degraded or self._was_full(now_s):  # No stream should be moved here.
+            share = 1.0
+        has_room = share < _MAX_STALLED_SHARE / _OUTLIER_FACTOR and self._has_pods()
+        self._io.send(sender, TellHealth(share, has_room))
 
     def on_tell(self, sender: str, tell: TellHealth) -> None:
         now_s = self._io.now_s()
