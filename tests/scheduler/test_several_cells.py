@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from lanternfall.protocol.cells import CellDigest
 from lanternfall.protocol.control import Ping, Status, Summary
 from lanternfall.protocol.identity import Identity, ServedModel
+from lanternfall.protocol.links import LinkReport
 from lanternfall.scheduler.state.pods import Knowledge
 from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt
 from tests.scheduler.rig import Rig, pod_of, stall_s, text
@@ -232,3 +233,13 @@ def test_an_adapter_that_one_pod_has_is_in_reach_of_every_cell_and_region():
     rig.run_for(2)
     for node in rig.schedulers():
         assert "r0-pod-7" in [pod.name for pod in node.fleet_state.regions["r0"].pods]
+
+
+def test_a_gate_reports_only_to_schedulers_and_every_pod_hears_of_it_though_a_cell_has_lost_its_own():
+    rig = cells(regions=2)
+    for number in 0, 3, 1:
+        rig.faults.strike(f"r0-scheduler-{number}", Kill(for_s=inf))
+    rig.run_for(3)
+    reports = [each for each in messages(rig, 1.4) if type(each[2]) is LinkReport and "r0-pod" in each[1]]
+    assert len({to for _, to, _ in reports}) == 3 * CELL_PODS
+    assert all("scheduler" in sender and report.gate.startswith("r0-gate") for sender, _, report in reports)

@@ -11,6 +11,7 @@ from lanternfall.config.fleet import Fleet, Link
 from lanternfall.link.backlog import Backlog, Transfer
 from lanternfall.link.estimator import CapacityEstimator, Probing
 from lanternfall.link.pacer import SPAN_S, CreditPacer
+from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.protocol.lease import Lease
 from lanternfall.protocol.links import (
     URGENT_S,
@@ -170,6 +171,9 @@ class Gate(Node):
         self.links: dict[str, OutboundLink] = {}  # By remote region. Empty on a standby.
         self._transfers: dict[tuple[str, int], tuple[OutboundLink, Transfer]] = {}
         self._listeners: list[str] = []
+        # In a region of several cells, each cell's schedulers take turns to pass reports on to its pods.
+        self._relays: list[list[str]] = []
+        self._reports = 0
         self._is_agreed = True  # All the region's nodes divide its links alike, so the leased part is free.
         self._remote_gates: dict[str, list[str]] = {}
         self._reported: dict[str, float] = {}
@@ -190,7 +194,9 @@ class Gate(Node):
     def on_members(self, members: Mapping[str, Member]) -> None:
         super().on_members(members)
         here = self.io.me.region
-        roles = ("scheduler", *POD_ROLES)
+        has_cells = self.config.fleet.cells_in(here) > 1
+        self._relays = list(schedulers_by_cell(members.values(), here).values()) if has_cells else []
+        roles = ("scheduler",) if self._relays else ("scheduler", *POD_ROLES)
         self._listeners = sorted(m.name for m in members.values() if m.region == here and m.role in roles)
         counts = self.io.me.sender_counts
         self._is_agreed = all(m.sender_counts == counts for m in members.values() if m.region == here)
@@ -238,7 +244,12 @@ class Gate(Node):
         )
         if has_changed or now_s >= self._reported_at_s + _REPORT_S - _TICK_S / 2:
             self._reported, self._reported_at_s = capacities, now_s
-            self.io.broadcast(self._listeners, LinkReport(states))
+            self._reports += 1
+            relays = [names[self._reports % len(names)] for names in self._relays]
+            senders = [sender for sender, _ in self._transfers] if relays else []
+            told = [name for name in dict.fromkeys([*self._listeners, *senders]) if name not in relays]
+            self.io.broadcast(told, LinkReport(states))
+            self.io.broadcast(relays, LinkReport(states, pass_on=True))
 
     def _on_link_ask(self, sender: str, ask: LinkAsk) -> None:
         link, now_s = self.links.get(ask.to_region), self.io.now_s()

@@ -88,8 +88,9 @@ class RemoteKvSender:
             transfer.asked_s = None
             self._ask(transfer)
 
-    def on_report(self, gate: str, _: LinkReport) -> None:
-        self._gate, self._gate_heard_s = gate, self._io.now_s()
+    def on_report(self, sender: str, report: LinkReport) -> None:
+        self._gate = report.gate or sender
+        self._gate_heard_s = self._io.now_s()
 
     def on_grant(self, gate: str, grant: LinkGrant) -> None:
         transfer = self._transfers.get(grant.transfer)

@@ -89,6 +89,8 @@ class LinkReport(Message, tag="LinkReport"):
     """From the gate that owns a region's outbound links, to its schedulers and pods, a few times a second."""
 
     links: list[LinkState]
+    pass_on: bool = False  # The scheduler is to tell its pods which gate owns the links.
+    gate: str = ""  # Only in a report that is passed on.
 
 
 class Reading(Struct, frozen=True):

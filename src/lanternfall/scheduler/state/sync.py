@@ -163,7 +163,9 @@ class StateSync:
         pods = [pod for pod in pods if pod.current_role in (CurrentRole.BOTH, CurrentRole.PREFILL)] or pods
         self._io.send(sender, CacheTargets([pod.name for pod in pods]))
 
-    def on_link_report(self, _: str, report: LinkReport) -> None:
+    def on_link_report(self, gate: str, report: LinkReport) -> None:
+        if report.pass_on:
+            self._io.broadcast([pod.name for pod in self.own_pods()], LinkReport([], gate=gate))
         self._fleet_state.set_links(self._io.me.region, report.links, self._io.now_s())
 
     # Messages from other schedulers.
