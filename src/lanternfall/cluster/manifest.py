@@ -19,13 +19,13 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.cluster.local.layout import Layout
-from lanternfall.cluster.pod_lists import pod_incarnation, with_pods
+from lanternfall.cluster.pod_lists import last_pod_incarnation, with_pods
 from lanternfall.config.catalog import Catalog
 from lanternfall.config.errors import InputError
-from lanternfall.config.fleet import MIN_CELL_SCHEDULERS, Fleet
+from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import model_digest, models_agree, startup_digest
 from lanternfall.protocol.node import POD_ROLES, Role, Store, StoreEntry, starting_nodes
-from lanternfall.runtime.members import MemberRecord, read_member, read_members
+from lanternfall.runtime.members import MemberRecord, read_members, record_in
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_atomically, write_if_room
 from lanternfall.runtime.store import PROBE_S, StoreAway, StoreConnection, Table
@@ -175,10 +175,13 @@ def read_copy(path: Path, secret: bytes) -> bytes | None:
     return None
 
 
-def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> BootstrapConfig:
+def fetch(
+    stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path, *, is_pod: bool = False
+) -> BootstrapConfig:
     """Reads it from the store, allowing time for an election, or else from the copy that was last saved.
 
-    The copy also wins if it is newer, since the store may have been restored from a backup.
+    The copy also wins if it is newer, since the store may have been restored from a backup. Thousands of pods
+    may start at once, so a pod reads in a way that needs no commit.
     """
 
     obstacle = "no store there answers to this secret"
@@ -187,6 +190,10 @@ def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> 
         nonlocal obstacle
         if table.connection.is_up:
             obstacle = "the store answers, but has no majority, and this node has no copy of its fleet"
+        if is_pod:
+            with suppress(StoreAway):  # The usual read then finds out why.
+                if content := (await table.get_from_nearest(BOOTSTRAP_KEY)).value:
+                    return content
         content = (await table.get(BOOTSTRAP_KEY)).value
         obstacle = "no fleet is published in it"
         return content
@@ -359,10 +366,10 @@ def next_incarnation(access: StoreAccess, name: str, pods_region: str = "") -> i
 
     async def read(table: Table) -> int:
         members = Table(table.connection, MEMBERS_TABLE)
-        asked = [f"{pods_region}-scheduler-{n}" for n in range(MIN_CELL_SCHEDULERS)] if pods_region else []
-        own, *others = [await read_member(members, each) for each in (name, *asked)]
-        schedulers = [record.member for record in others if record and record.state == "joined"]
-        return max(own.member.incarnation if own else 0, await pod_incarnation(name, schedulers, access)) + 1
+        if pods_region:
+            return await last_pod_incarnation(members, name, pods_region, access) + 1
+        record = record_in(await members.get(name))
+        return record.member.incarnation + 1 if record else 1
 
     least = asyncio.run(retry_in_store(access.connection(), read, _AWAIT_STORE_S)) or 0
     now_us = time.time_ns() // 1000

@@ -7,8 +7,10 @@ from contextlib import aclosing, suppress
 import msgspec
 
 from lanternfall.cluster.admin import AdminClient, Operator, Unreachable
+from lanternfall.config.fleet import MIN_CELL_SCHEDULERS
 from lanternfall.protocol.node import Member
-from lanternfall.runtime.members import MemberRecord
+from lanternfall.runtime.members import MemberRecord, read_named
+from lanternfall.runtime.store import Table
 
 _STAGGER_S = 0.3  # Then the cell's next scheduler is asked too, so a frozen one holds nothing up for long.
 
@@ -26,10 +28,15 @@ async def with_pods(records: Sequence[MemberRecord], operator: Operator) -> list
     return list((by_name | {pod.name: MemberRecord(pod, "joined") for pod in pods}).values())
 
 
-async def pod_incarnation(name: str, schedulers: Sequence[Member], operator: Operator) -> int:
-    """Returns the incarnation under which a scheduler of the pod's region lists it, or 0."""
+async def last_pod_incarnation(members: Table, name: str, region: str, operator: Operator) -> int:
+    """Returns the highest incarnation under which the store or a scheduler of its region lists a pod, or 0."""
+    records = await read_named(
+        members, [name, *(f"{region}-scheduler-{n}" for n in range(MIN_CELL_SCHEDULERS))]
+    )
+    schedulers = [each.member for each in records if each.member.name != name and each.state == "joined"]
     async with aclosing(AdminClient(operator)) as client:
-        return max((pod.incarnation for pod in await _first_answer(client, schedulers, name)), default=0)
+        found = [*(each.member for each in records), *await _first_answer(client, schedulers, name)]
+    return max((member.incarnation for member in found if member.name == name), default=0)
 
 
 async def _first_answer(client: AdminClient, schedulers: Sequence[Member], name: str | None) -> list[Member]:

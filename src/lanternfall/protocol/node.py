@@ -152,12 +152,16 @@ class Node:
         return self._names[role, region].copy()
 
 
+def scheduler_names(fleet: Fleet, region: str) -> list[str]:
+    return [f"{region}-scheduler-{n}" for n in range(fleet.region_named[region].schedulers)]
+
+
 def starting_nodes(fleet: Fleet) -> list[tuple[str, Role, str]]:
     """The name, role and region of each core that a fleet starts with."""
     nodes: list[tuple[str, Role, str]] = []
     for region in fleet.regions:
         place = region.name
-        nodes += [(f"{place}-scheduler-{n}", "scheduler", place) for n in range(region.schedulers)]
+        nodes += [(name, "scheduler", place) for name in scheduler_names(fleet, place)]
         if len(fleet.regions) > 1:
             nodes += [(f"{place}-gate-{n}", "link", place) for n in range(region.gates)]
         for n in range(region.pods):

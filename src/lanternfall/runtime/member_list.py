@@ -60,6 +60,8 @@ class MemberList:
         self._is_watched = is_watched
         self.members = {member.name: member for member in known if self._belongs(member)} | {me.name: me}
         self.changes = 0
+        self._checked_changes = -1
+        self._outsiders: tuple[int, frozenset[str]] = (-1, frozenset())  # As of that many changes.
         self.my_successor = ""  # The address of a newer node that has taken this one's name.
         self._lists: dict[str, dict[str, Member]] = {}  # By source, and then by name.
         self._sources: dict[str, tuple[str, ...]] = {}  # By name.
@@ -82,8 +84,11 @@ class MemberList:
         member = self.members.get(name)
         return member is not None and name not in self._sources and not self._is_watched(member)
 
-    def outsiders(self) -> set[str]:
-        return set(filter(self.is_outsider, self.members.keys() - self._sources.keys()))
+    def outsiders(self) -> frozenset[str]:
+        if self._outsiders[0] != self.changes:
+            unlisted = self.members.keys() - self._sources.keys()
+            self._outsiders = self.changes, frozenset(filter(self.is_outsider, unlisted))
+        return self._outsiders[1]
 
     def forget(self, name: str) -> None:
         self._set(name, None)
@@ -148,6 +153,9 @@ class MemberList:
 
     def _suspect_the_unlisted(self, now_s: float) -> None:
         """Those are known only from this node's disk, or from a handshake."""
+        if self._checked_changes == self.changes:
+            return
+        self._checked_changes = self.changes
         for name in self.members.keys() - self._sources.keys() - self._suspects.keys() - {self._me.name}:
             if self._is_watched(self.members[name]):
                 self._suspects[name] = None, now_s + 2 * SUSPECT_S

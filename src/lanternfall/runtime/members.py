@@ -19,7 +19,7 @@ from nats.errors import Error as NatsError
 
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.members import MemberState
-from lanternfall.protocol.node import POD_ROLES, Member
+from lanternfall.protocol.node import POD_ROLES, Member, StoreEntry
 from lanternfall.runtime.member_list import MemberList, Start
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import TIMEOUT_S, StoreAway, Table
@@ -58,11 +58,16 @@ async def read_members(table: Table) -> list[MemberRecord] | None:
     return list(records.values()) if is_there else None
 
 
-async def read_member(table: Table, name: str) -> MemberRecord | None:
-    """Returns the last record under that name, if there is one that can be read."""
+def record_in(entry: StoreEntry | None) -> MemberRecord | None:
+    """Returns `None` for a record that is missing or cannot be read."""
     with suppress(msgspec.DecodeError, UnicodeDecodeError):
-        return _decode_record((await table.get(name)).value)
+        return _decode_record(entry.value) if entry else None
     return None
+
+
+async def read_named(table: Table, names: Iterable[str]) -> list[MemberRecord]:
+    """Returns the records that the nearest replica has under those names."""
+    return [record for name in names if (record := record_in(await table.get_newer(name, 0)))]
 
 
 def _question(table: Table, sequence: int, **options: int) -> tuple[str, dict[str, Any]]:
@@ -122,6 +127,15 @@ class Membership:
     @property
     def has_room_for_pods(self) -> bool:
         return sum(member.role in POD_ROLES for member, _ in self._listed.values()) < _MAX_LISTED_PODS
+
+    async def look_up(self, names: Iterable[str]) -> bool:
+        """Adds those that are running to the member list, and returns whether any of them has a record at all."""
+        records = await read_named(self._table, names)
+        for record in records:
+            if record.state == "joined":
+                self._member_list.joined(record.member, monotonic())
+        self._on_change()
+        return bool(records)
 
     async def follow_until_replaced(self) -> None:
         with suppress(InputError):

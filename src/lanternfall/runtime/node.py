@@ -174,9 +174,10 @@ class NodeRuntime:
 
     def _membership_jobs(self, stays_connected: bool) -> list[Coroutine[None, None, None]]:
         if isinstance(self.registry, Registration):
-            pods = sum(region.pods for region in self.config.fleet.regions)
             connected = nullcontext if stays_connected else self.connection.kept
-            return [StoreVisits(self.registry, self.membership, connected, pods).run()]
+            return [
+                StoreVisits(self.io.me, self.config.fleet, self.registry, self.membership, connected).run()
+            ]
         jobs = [self.membership.follow_until_replaced(), self.membership.beat()]
         if self.site.role == "scheduler":
             jobs += [self._introduce_without_store(), self.membership.vouch()]

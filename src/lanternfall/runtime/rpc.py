@@ -55,6 +55,10 @@ class IdleLimits:
     between_pods_s: float = 10.0
     sweep_s: float = 2.5
 
+    def between(self, one: Member, other: Member) -> float:
+        are_pods = one.role in POD_ROLES and other.role in POD_ROLES
+        return self.between_pods_s if are_pods and one.region == other.region else self.usual_s
+
 
 class SocketIO:
     """The `NodeIO` of a real process: messages over TCP, and timers on the event loop.
@@ -231,10 +235,7 @@ class SocketIO:
             for name, outbox in list(outboxes.items()):
                 outbox.idle_s += limits.sweep_s
                 peer = outbox.peer
-                are_pods = self.me.role in POD_ROLES and peer.role in POD_ROLES
-                limit_s = (
-                    limits.between_pods_s if are_pods and peer.region == self.me.region else limits.usual_s
-                )
+                limit_s = limits.between(self.me, peer)
                 is_idle = outbox.idle_s > limit_s and now_s - self._heard_at_s(peer) > limit_s
                 if is_idle and outbox.has_room(MAX_QUEUED_BYTES):
                     outboxes.pop(name).close()

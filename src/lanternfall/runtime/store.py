@@ -80,6 +80,11 @@ class _Client(Client):
         except (RuntimeError, OSError):
             self._status, self._pending, self._pending_data_size = Client.DISCONNECTED, [], 0
             await super()._close(status, do_cbs)
+        finally:  # If it is cancelled part-way, it would leave the socket open.
+            if self._transport is not None:
+                self._transport.close()  # type: ignore[no-untyped-call]
+            for subscription in self._subs.values():
+                subscription._stop_processing()
 
 
 class _Commit(NamedTuple):
@@ -473,6 +478,13 @@ class Table:
         """Costs the store less, but the leader may have just been deposed, or be unable to read it."""
         query = msgspec.json.encode({"last_by_subj": self._subject(key)})
         return self._entry_in(await self.connection.ask(f"$JS.API.STREAM.MSG.GET.{self.name}", query))
+
+    async def get_from_nearest(self, key: str) -> StoreEntry:
+        """Is as fresh as `get_from_leader`, but the leader sends the value only if the nearest replica lags."""
+        nearest = await self.get_newer(key, 0) or StoreEntry(b"", 0)
+        query = msgspec.json.encode({"seq": nearest.revision + 1, "next_by_subj": self._subject(key)})
+        newer = self._entry_in(await self.connection.ask(f"$JS.API.STREAM.MSG.GET.{self.name}", query))
+        return newer if newer.revision else nearest
 
     def _entry_in(self, reply: dict[str, Any]) -> StoreEntry:
         if message := reply.get("message"):

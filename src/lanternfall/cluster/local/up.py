@@ -558,7 +558,7 @@ def node(
     with ThreadPoolExecutor(1) as thread:  # So that a store which is away is waited for only once.
         access = StoreAccess(stores, secret, tls)
         incarnation = thread.submit(next_incarnation, access, name, region if role in POD_ROLES else "")
-        bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation")
+        bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation", is_pod=role in POD_ROLES)
     layout = replace(bootstrap.layout, hosts=(*bootstrap.layout.hosts, host))
     if bootstrap.catalog:
         layout = replace(layout, fleet=bootstrap.catalog.over(layout.fleet))

@@ -67,6 +67,9 @@ class Registration:
             io.send(self._registrar.name, self._copy.cursor)
         self.seek()
         if self.in_touch:
+            io.member_list.listed(
+                (), io.now_s(), STORE
+            )  # What a visit read there is no longer kept up to date.
             io.member_list.settle(io.now_s())
         else:
             io.member_list.back_in_touch(io.now_s())
@@ -157,8 +160,6 @@ class Registration:
                 is_elsewhere = change.state == "joined" and not io.scope.is_in_cell(change.member)
                 self._namesake = change.member if is_elsewhere else None
         if not page.has_more:
-            if page.has_store:  # What this pod once read in the store itself is no longer kept up to date.
-                io.member_list.listed((), io.now_s(), STORE)
             io.notify_members()
 
     def _on_address(self, _: str, answer: TellAddress) -> None:
