@@ -5,7 +5,6 @@ and can reach only the nodes that it lists. The store's table is stood in for: i
 than pods, are alive.
 """
 
-from collections.abc import Callable
 from random import Random
 
 from lanternfall.config.fleet import Fleet
@@ -65,10 +64,7 @@ class _HandshakingNetwork(Network):
 
 
 class RegistryCluster:
-    def __init__(
-        self, fleet: Fleet, seed: int = 0, on_host: Callable[[Host], None] = lambda host: None
-    ) -> None:
-        """`on_host` is shown each host before it starts."""
+    def __init__(self, fleet: Fleet, seed: int = 0) -> None:
         self.fleet = fleet
         self.clock = Clock()
         self.network = _HandshakingNetwork(fleet, self.clock)
@@ -76,7 +72,6 @@ class RegistryCluster:
         self.has_store = True
         self.visits = 0  # Of pods to the store.
         self._rng = Random(seed)
-        self._on_host = on_host
         self._config = ClusterConfig(fleet, b"", STAND_IN_ALPHABET)
         self._store = VirtualStore(fleet, self.clock, self.network)
         self._table: dict[str, Member] = {}
@@ -98,7 +93,6 @@ class RegistryCluster:
         self.hosts[name] = self.network.hosts[name] = host
         if role not in POD_ROLES:
             self._table = self._table | {name: me}
-        self._on_host(host)
         host.call_at(host.now_s(), host.registry.start)
         self._poll_later(host)
         return host

@@ -45,7 +45,7 @@ _COMMANDS: dict[str, list[Callable[..., None] | str]] = {
         stored.migrate,
     ],
     "Measure and check": ["sim", "bench", "merge", "check", "campaign", operate.reference],
-    "Compare and study": ["compare", "peers", "frontier", "herding", "transports"],
+    "Compare and study": ["compare", "peers", "frontier", "herding", "transports", "census"],
 }
 
 
