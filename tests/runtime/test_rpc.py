@@ -165,7 +165,7 @@ async def test_a_kind_of_message_from_a_later_release_is_skipped():
     bob = await start(member("bob"))
     ann = await start(member("ann"), bob.io.me)
     ann.io.send("bob", ("KindOfTheFuture", 1, 2))
-    ann.io.send("bob", ("Drain", 1, 0, None, "a field of the future"))
+    ann.io.send("bob", (*msgspec.to_builtins(Drain(1, 0)), "a field of the future"))
     await until(lambda: bob.heard)
     assert (bob.heard, bob.io.troubles, ann.down) == ([("ann", Drain(1, 0))], {"unknown_kind": 1}, [])
 
