@@ -35,12 +35,22 @@ _AGGREGATION_S = 0.2
 
 
 def fleet_of(servers: int, regions: int, cells: int) -> Fleet:
-    """It has a name of its own, so that built-in workloads fit their rates to its servers."""
+    """It has a name of its own, so that built-in workloads fit their rates to its servers.
+
+    It has no controller, so that every design has the same servers for each model.
+    """
     fleet = load_fleet("servers-tiered", servers / 1440)
     schedulers = max(servers // _SERVERS_PER_SCHEDULER, _MIN_SCHEDULERS)
     kept = {each.name: replace(each, schedulers=schedulers) for each in fleet.regions[:regions]}
     links = tuple(link for link in fleet.links if link.source in kept and link.target in kept)
-    return replace(fleet, name="study", regions=tuple(kept.values()), links=links, cell_pods=servers // cells)
+    return replace(
+        fleet,
+        name="study",
+        controllers=0,
+        regions=tuple(kept.values()),
+        links=links,
+        cell_pods=servers // cells,
+    )
 
 
 def _count_messages(simulation: Simulation) -> Counter[str]:
