@@ -67,7 +67,7 @@ def restore(
         seed.discard(target)
         shutil.rmtree(folder, ignore_errors=True)
         try:
-            return _Merge(sources, folder).write_to(target)
+            return _Merge(sources, folder, warn).write_to(target)
         except _Disagreement as disagreement:
             shutil.rmtree(folder, ignore_errors=True)
             if not first_wins:
@@ -89,8 +89,10 @@ def _require_empty(target: Path) -> None:
 
 
 class _Merge:
-    def __init__(self, sources: Sequence[Source], folder: Path) -> None:
-        self._sources, self._folder = sources, folder
+    def __init__(self, sources: Sequence[Source], folder: Path, warn: Callable[[str], None]) -> None:
+        self._sources = sources
+        self._folder = folder
+        self._warn = warn
         self._keys: dict[str, Message] = {}  # By subject.
 
     def write_to(self, target: Path) -> list[Restored]:
@@ -118,6 +120,10 @@ class _Merge:
     def _config(self, stream: str) -> Config:
         found = [(source, config) for source in self._sources if (config := source.config(stream))]
         if not found:
+            for source in self._sources:
+                if config := source.unchecked_config(stream):
+                    self._warn(f"the only configuration of `{stream}`, in {source.label}, fails its checksum")
+                    return config
             raise InputError(f"no source has a readable copy of the configuration of `{stream}`")
         first, config = found[0]
         for source, other in found:

@@ -29,6 +29,9 @@ class Source(Protocol):
     def config(self, stream: str) -> Config | None:
         """Returns `None` if no copy of it is readable."""
 
+    def unchecked_config(self, stream: str) -> Config | None:
+        """Returns one that may fail its checksum. NATS writes the two apart, so a crash can come between them."""
+
     def runs(self, stream: str) -> list[Iterator[Message]]:
         """Returns the stream's messages, as iterators that each give rising numbers. They may overlap."""
 
@@ -56,6 +59,9 @@ class ArchiveSource:
                 return parquet.read_summary(self.place.get(self.files[stream][span])).config
             except parquet.Unreadable:
                 continue  # Reading its messages will report it.
+        return None
+
+    def unchecked_config(self, stream: str) -> Config | None:
         return None
 
     def runs(self, stream: str) -> list[Iterator[Message]]:
@@ -97,9 +103,15 @@ class DiskSource:
         return set(self._folders)
 
     def config(self, stream: str) -> Config | None:
-        if content := stream in self._folders and disk.read_config(self._folders[stream]):
-            return {key: value for key, value in msgspec.json.decode(content).items() if key != "Created"}
-        return None
+        is_sound = stream in self._folders and disk.read_config(self._folders[stream])
+        return self.unchecked_config(stream) if is_sound else None
+
+    def unchecked_config(self, stream: str) -> Config | None:
+        try:
+            config = msgspec.json.decode((self._folders[stream] / "meta.inf").read_bytes(), type=Config)
+        except (KeyError, OSError, ValueError):
+            return None
+        return {key: value for key, value in config.items() if key != "Created"}
 
     def runs(self, stream: str) -> list[Iterator[Message]]:
         return [self._messages(self._folders[stream])] if stream in self._folders else []
