@@ -34,7 +34,7 @@ def missed(steps: list[Result]) -> int:
 
 def test_the_cost_of_requests_lowers_the_prediction():
     free = replace(FLEET, profiles={"default": replace(PROFILE, request_ms=0.0)})
-    stairs = STAIRS._replace(rates_per_s=[7.0, 12.0, 12.0])
+    stairs = STAIRS._replace(rates_per_s=[7.0, 15.0, 15.0])
     assert missed(predict(stairs, FLEET)) > 2 * missed(predict(stairs, free)) + 10
 
 

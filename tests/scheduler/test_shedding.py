@@ -139,3 +139,22 @@ def test_a_tenant_within_its_share_loses_nothing_to_it():
 def test_a_tenant_can_be_exempt():
     counts = Lanes().run(2, 60, lambda n: "usual" if n % 2 else "exempt")
     assert counts["shed", "usual"] > 0 == counts["shed", "exempt"]
+
+
+@pytest.mark.parametrize(
+    ("memory_fill", "shed", "is_shed"), [(0.95, 1, True), (0.6, 1, False), (0.95, 0, False)]
+)
+def test_a_pool_whose_memory_is_full_sheds_new_conversations_and_none_under_way(
+    monkeypatch, memory_fill, shed, is_shed
+):
+    monkeypatch.setattr(shedding, "cached_tokens_of", lambda _, request: 29_000 * (request.id == "under way"))
+    shedder = Lanes(shed=shed)._shedder
+    shedder._cluster_state.local.split.memory_fill = memory_fill
+    kinds = [("under way", "usual")] * 80 + [("new", "usual")] * 3 + [("new", "small")]
+    requests = [Request(kind, tenant, PROMPTS[30_000], b"", b"", 1, 0.0, 600.0) for kind, tenant in kinds]
+    shedder.note_no_room(requests[0])  # One is too few to raise any pressure.
+    seconds = []
+    for _ in range(20):
+        seconds.append({(each.id, each.tenant) for each in requests if shedder.sheds(each)})
+        shedder.review()
+    assert seconds[-1] == ({("new", "usual")} if is_shed else set())

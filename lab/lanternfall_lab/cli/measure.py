@@ -155,7 +155,8 @@ def campaign(
         typer.Option(
             min=0,
             help="The first. Alone, its faults are listed too. Lower ones than the default draw less, and "
-            "those from 5000000 draw regions of several cells. With --api, those from 6000000 add overload.",
+            "those from 5000000 draw regions of several cells, and from 9000000 long conversations. "
+            "With --api, those from 6000000 add overload.",
         ),
     ] = 100_000_000,
     policy: o.Policy = "lanternfall",

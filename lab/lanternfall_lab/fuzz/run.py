@@ -13,6 +13,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.pod.agent import USAGE_INTERVAL_S
 from lanternfall.protocol.lease import CLOCK_RATE_MARGIN
 from lanternfall.protocol.serving import Offer
+from lanternfall_lab.fuzz.agents import SEEDS_OF_AGENTS, draw_agents_fleet, draw_agents_traffic
 from lanternfall_lab.fuzz.clocks import DriftingHost
 from lanternfall_lab.fuzz.fault_schedule import (
     MAX_LATE_S,
@@ -63,6 +64,7 @@ SEEDS_OF_CELLS = range(5_000_000, 6_000_000)  # Their regions have several cells
 _NARROW = _Scope(draw_fleet, draw_traffic, FaultSchedule, Host, 6.0)
 _WIDE = _Scope(draw_wide_fleet, draw_wide_traffic, WideFaultSchedule, DriftingHost, 20.0)
 _CELLS = _Scope(draw_fleet_of_cells, draw_wide_traffic, CellFaultSchedule, DriftingHost, 20.0)
+_AGENTS = _Scope(draw_agents_fleet, draw_agents_traffic, WideFaultSchedule, DriftingHost, 40.0)
 _MODELS = _Scope(draw_models_fleet, draw_models_traffic, ModelsFaultSchedule, DriftingHost, 20.0)
 
 
@@ -75,6 +77,8 @@ class SeedReport:
 
 
 def _scope_of(seed: int) -> _Scope:
+    if seed in SEEDS_OF_AGENTS:
+        return _AGENTS
     if has_several_models(seed):
         return _MODELS
     return _CELLS if seed in SEEDS_OF_CELLS else _WIDE if seed >= FIRST_WIDE_SEED else _NARROW

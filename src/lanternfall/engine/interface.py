@@ -144,6 +144,9 @@ class Engine(ABC, Generic[S]):
         Blocks that another sequence has used without this advice are still demoted. An engine need not act on it.
         """
 
+    def allow_offload(self, sequence: S) -> None:
+        """Undoes `skip_offload` for a reply that has ended, by a one-token request. An engine may ignore it."""
+
     @abstractmethod
     def reserve(self, sequence: S, end_block: int, max_fraction: float, *, receives: bool) -> bool:
         """Makes room for that many blocks, and starts loading any that are in host memory.

@@ -98,6 +98,9 @@ _OWN_PREFILL_SLACK_SHARE = 0.6
 # A waiting prompt holds memory on its decode server too. Long queues of them would make the decode pool grow at
 # the expense of prefill, and so make themselves longer. Cheap prompts overtake the queue, and have no such limit.
 _MAX_QUEUED_MEMORY, _CHEAP_PREFILL_S = 0.1, 0.6
+# A cold prompt meets that limit behind any other, or behind this much work on warm turns. A warm turn meets it much
+# later, since one that is declined takes its whole context to another server.
+_COLD_QUEUE_S, _WARM_QUEUE_S = 1.5, 8.0
 _BEST_EFFORT_WAIT_S = 0.05
 # Best-effort work this long leaves a lane free, or short prompts would wait out its chunks.
 _LONG_PREFILL_S = 1.0
@@ -273,13 +276,13 @@ class Admission:
 
     def _would_wait_on_a_server(self, job: Job) -> bool:
         is_new_prefill = job.offer.urgency >= Urgency.NEW and not (job.offer.reply or job.only_supplies)
-        is_costly = job.task is not None and job.task.work_s >= _CHEAP_PREFILL_S
-        return (
-            is_new_prefill
-            and is_costly
-            and self.prefills.profile.lanes == 1
-            and bool(self.prefills.queue.tasks)
-        )
+        if not (is_new_prefill and job.task and self.prefills.profile.lanes == 1):
+            return False
+        if job.task.early_s:
+            return self.prefills.queued_s() > _WARM_QUEUE_S
+        is_behind_cold = any(not (task.early_s or task.exports) for task in self.prefills.queue.tasks)
+        would_wait = is_behind_cold or self.prefills.queued_s() > _COLD_QUEUE_S
+        return would_wait and job.task.work_s >= _CHEAP_PREFILL_S
 
     def has_time_to_prefill(self, job: Job) -> bool:
         """Whether a decode pod should compute a request's few new tokens itself, though the plan says otherwise.

@@ -143,6 +143,7 @@ class StatusReporter:
             fabric_fill=self._fabric_fill,
             host_fill=occupancy.host,
             lent_s=prefills.lent_s,
+            streams_memory=prefills.streams_memory,
             is_hurried=prefills.is_hurried,
             is_starved=pod.is_starved,
             is_recovering=prefills.is_recovering,

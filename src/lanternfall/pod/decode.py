@@ -32,6 +32,7 @@ from lanternfall.protocol.serving import (
     KeepWanted,
     Migrate,
     PassthroughDeltas,
+    Stay,
     TokenFrame,
     passthrough_messages,
 )
@@ -53,6 +54,8 @@ _MIGRATION_FABRIC_SHARE, _MIGRATION_BACKLOG_S = 0.8, 0.15
 _EXPORT_STRETCH = 2.0  # An export computes half a block on average, and may take a quarter of each step.
 # A shorter context is so cheap to transfer that schedulers are not told that it is still here.
 _WORTH_RETURNING_TOKENS = 6000
+# During a longer reply a conversation's home has begun to forget it, so the server that decoded it takes over.
+_LONG_REPLY_TOKENS = 4000
 
 
 class DecodeStreams:
@@ -104,8 +107,8 @@ class DecodeStreams:
             )
             self.by_attempt[offer.attempt] = stream
             self._by_name |= dict.fromkeys(offer.reply.names, stream)
-            if offer.context_tokens >= _WORTH_RETURNING_TOKENS:  # Its next turn may not wait for the reply.
-                self._engine.publish_end(job.sequence, job.subscribers)
+            stream.stay = offer.route[0].stay
+            self._announce(stream)  # Its next turn may not wait for the reply.
             if self.replicas:
                 self.replicas.start(stream, offer.reply.replica_holder)
         return decline_reason
@@ -322,9 +325,18 @@ class DecodeStreams:
             self._io.send(kv_owner, keep)
         if is_kv_owner:
             self._engine.publish(sequence, stream.subscribers)
-        elif stream.context_tokens >= _WORTH_RETURNING_TOKENS:
-            self._engine.publish_end(sequence, stream.subscribers)
+        else:
+            if stream.stay is Stay.AWAY and end != GOES_ON and len(reply) > _LONG_REPLY_TOKENS * TOKEN_BYTES:
+                stream.stay = Stay.HOME
+                self._engine.allow_offload(sequence)
+            self._announce(stream)
         self._forget(stream, reply, end)
+
+    def _announce(self, stream: DecodeStream) -> None:
+        if stream.stay is Stay.HOME:
+            self._engine.publish(stream.sequence, stream.subscribers)
+        elif stream.stay is Stay.PASSING and stream.context_tokens >= _WORTH_RETURNING_TOKENS:
+            self._engine.publish_end(stream.sequence, stream.subscribers)
 
     def _forget(self, stream: DecodeStream, reply: bytes, end: int) -> None:
         del self.by_attempt[stream.attempt]

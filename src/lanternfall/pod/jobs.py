@@ -30,8 +30,10 @@ from lanternfall.protocol.serving import (
     KvChunk,
     Offer,
     RemoteBlocks,
+    Stay,
     TokenFrame,
     Urgency,
+    is_warm,
 )
 from lanternfall.protocol.tokens import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
 
@@ -152,8 +154,10 @@ class Jobs:
     def _open(self, downstream: str, offer: Offer) -> Job:
         now_s, hop = self._io.now_s(), offer.route[0]
         is_source = offer.route[-1].pod == hop.pod and not hop.takes_over
-        sequence = self._engine.open(offer, prefix_is_used=hop.computes or is_source)
-        if offer.reply.kv_owner != hop.pod if offer.reply else hop.gives_up:
+        is_home = hop.stay is Stay.HOME  # It loads what it has, so that only the new blocks need be sent.
+        sequence = self._engine.open(offer, prefix_is_used=hop.computes or is_source or is_home)
+        is_duplicate = offer.reply.kv_owner != hop.pod if offer.reply else hop.gives_up
+        if is_duplicate and not is_home:
             # A duplicate would only push owned blocks out of host memory.
             self._engine.skip_offload(sequence)
         reused_tokens = sequence.cached_blocks * BLOCK_TOKENS
@@ -202,8 +206,15 @@ class Jobs:
         work_s = self._prefills.profile.work_s(end_tokens - cached_tokens, cached_tokens)
         due_s = job.due_s - job.offer.route[0].transfer_s
         task = Prefill(job.sequence, cached_tokens, end_tokens, work_s, due_s, partial(self._finish, job))
+        task.early_s = self._early_s(job, cached_tokens)
         task.urgent, task.needed_s = job.offer.urgency is Urgency.RECOVERY, job.needed_s
         return task
+
+    def _early_s(self, job: Job, cached_tokens: int) -> float:
+        """Gives the part of a warm turn's TTFT SLO that allows for computing what is in fact cached."""
+        if job.offer.urgency is not Urgency.NEW or not is_warm(job.offer.context_tokens, cached_tokens):
+            return 0.0
+        return self._pod.objectives.ttft_prefill_factor * self._prefills.profile.work_s(cached_tokens, 0)
 
     def _export_task_for(self, job: Job, end_tokens: int) -> Prefill | None:
         """The one-token request that a stock engine needs before it can export what it holds.

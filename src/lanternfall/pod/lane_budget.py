@@ -6,7 +6,7 @@ chunks mixed into decode steps, at a rate that keeps the streams within their TP
 
 Where a region has too few servers to disaggregate, all prefill is mixed, and that rate would miss the TTFT SLO
 while the streams were seconds ahead of theirs. There the streams lend their slack to prefill, so chunks are longer
-and follow each other at once.
+and follow each other at once. So do streams that are bound by memory, since their steps run ahead of the SLO.
 
 A long reply with a near deadline may need quicker steps than the TPOT SLO gives. It is then promised them, and
 for as long as it is here, all of the above works to that shorter target. Where there are other tenants, such a
@@ -23,6 +23,7 @@ from lanternfall.config.objectives import Objectives, pays_to_split
 from lanternfall.engine.interface import Engine, Sequence
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.slowdown import SlowdownMeter, Stopwatch
+from lanternfall.protocol.control import MEMORY_BINDS_FROM
 from lanternfall.protocol.node import NodeIO
 
 _MIN_SPARE_S = 0.002  # A mixed prefill gets at least this much of each step, so that it ends.
@@ -90,6 +91,7 @@ class LaneBudget:
             Sequence, tuple[float, str]
         ] = {}  # Each with its tenant, if there are others.
         self._streams, self._load_s = 0, 0.0
+        self.streams_memory = 0.0  # As in `Load`.
         self._lead_s = 0.0  # How far recent steps are ahead of the target step time.
         self._steps, self._steps_at_s = engine.steps(), io.now_s()
         self._meter = SlowdownMeter(io, self._observe)
@@ -103,7 +105,9 @@ class LaneBudget:
         elapsed_s = now_s - self._steps_at_s
         lead_s = self._lead_s + (steps - self._steps) * self.step_target_s - elapsed_s
         self._lead_s = min(max(lead_s, -_MAX_LAG_S), _MAX_LEAD_S) if self._streams else 0.0
-        self.decode_lane_s += elapsed_s * min(self._load_s / self._room_s, self.profile.lanes)
+        # A server whose memory is full can take no more streams, however quick its steps are.
+        lanes = max(self._load_s / self._room_s, 0.0 if self.running else self.streams_memory)
+        self.decode_lane_s += elapsed_s * min(lanes, self.profile.lanes)
         if self._streams and (step_s := self._modelled_step_s()):
             is_mixing = bool(self.running) and self.running[0].mixed
             self._meter.note_decode(elapsed_s, (steps - self._steps) * step_s, is_whole=not is_mixing)
@@ -112,7 +116,8 @@ class LaneBudget:
         self.lent_s = self._lendable_s() if lends else 0.0
 
     def _may_lend(self) -> bool:
-        return self._mixes_every_prefill() and not self._promised_steps_s
+        is_bound_by_memory = self.streams_memory > MEMORY_BINDS_FROM * self._load_s / self._room_s
+        return (is_bound_by_memory or self._mixes_every_prefill()) and not self._promised_steps_s
 
     def _mixes_every_prefill(self) -> bool:
         return self.profile.lanes == 1 and not (

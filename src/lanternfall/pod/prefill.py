@@ -12,14 +12,24 @@ from functools import partial
 from lanternfall.engine.interface import PrefillChunk
 from lanternfall.pod.lane_budget import KEPT_SLACK_S, MIXED_STEPS, SMALL_BATCH_S, LaneBudget, PrefillBatch
 from lanternfall.pod.prefill_queue import Prefill
+from lanternfall.protocol.serving import MEMORY_LIMIT, Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 
 _MIN_CHUNK_REQUESTS = 3  # A chunk has at least as much work as the fixed cost of this many requests.
 _LENT_SLACK_SHARE, _SHORT_TASK_S = 0.3, 0.2
 _MIN_BATCH_S = 0.05
+_WARM_BATCH_S = 0.3
+_OVERTAKING_MARGIN_S = 0.1
+_WORK_WEIGHT = 5.0  # Shortest first gives the least mean wait, and a finite weight starves nobody.
 _OVERRUN = 1.3  # A batch may be this much longer than usual to finish a prompt, and save it an iteration.
 _MAX_SQUEEZE = 1.15
 _BORROWED_SHARE = 0.5  # Of the decode lanes. Steps then take up to half as long again, for a moment.
+
+
+def _wanted_s(task: Prefill) -> float:
+    return (
+        -math.inf if task.exports and task.early_s else task.due_s - task.early_s + _WORK_WEIGHT * task.work_s
+    )
 
 
 class PrefillScheduler(LaneBudget):
@@ -28,7 +38,17 @@ class PrefillScheduler(LaneBudget):
         self.settle()
         self._streams, context_tokens = self.engine.decode_batch()
         self._load_s = self.profile.decode_load_s(self._streams, context_tokens)
+        self.streams_memory = self._memory_share_of(context_tokens)
         self._dispatch()
+
+    def _memory_share_of(self, context_tokens: int) -> float:
+        """What the engine holds includes streams that await their prefills, and prompts for other pods."""
+        profile = self.profile
+        if profile.lanes > 1 or not context_tokens:
+            return 0.0
+        unshared = context_tokens * profile.kv_bytes_per_token / profile.memory_bytes
+        held = self.engine.occupancy().held * self._load_s / (self._load_s + self.promised_s or 1.0)
+        return min(min(unshared, held) / MEMORY_LIMIT[Urgency.NEW], 1.0)
 
     # The queue.
 
@@ -134,6 +154,8 @@ class PrefillScheduler(LaneBudget):
     def _fill_the_only_lane(self, usual_s: float) -> dict[Prefill, float]:
         """Takes tasks in order, and a chunk of the first that does not fit. None may end after it is due."""
         fixed_s = self.profile.prefill_a_ms / 1000
+        if shares := self._warm_turns_first(usual_s):
+            return shares
         shares = self._short_ones_first(usual_s)
         work_s, passed_s = sum(shares.values()), 0.0
         max_s = min([usual_s * _OVERRUN, *map(self._safe_work_s, shares)])
@@ -152,6 +174,31 @@ class PrefillScheduler(LaneBudget):
                 left_s = min(max_s, usual_s) - work_s
                 if not shares or left_s > fixed_s / 2:
                     shares[task] = left_s
+                break
+        return shares
+
+    def _warm_turns_first(self, usual_s: float) -> dict[Prefill, float]:
+        """A batch for the task that is wanted soonest, if that is a warm turn and those due before it can wait.
+
+        A warm turn's SLO allows for computing its whole context, so by due times it would go last. Its batch takes
+        on only a little other work, since every task in a batch waits for all of it.
+        """
+        ready = sorted([task for task in self.queue.tasks if task.ready], key=_wanted_s)
+        if not (ready and ready[0].early_s):
+            return {}
+        fixed_s, stretch = self._terms(1)
+        shares: dict[Prefill, float] = {}
+        work_s = 0.0
+        for task in ready:
+            share_s = task.work_s if task.work_s <= usual_s * _OVERRUN else usual_s
+            if shares and work_s + share_s > max(_WARM_BATCH_S, work_s + fixed_s):
+                continue
+            ends_s = self._steps_at_s + fixed_s + stretch * (work_s + share_s)
+            trial = shares | {task: share_s}
+            if self.queue.can_follow(trial, ends_s + _OVERTAKING_MARGIN_S, fixed_s, stretch):
+                shares = trial
+                work_s += share_s
+            elif not shares:
                 break
         return shares
 

@@ -30,6 +30,7 @@ class Prefill:
     urgent: bool = False  # It goes ahead of every task that is not urgent.
     needed_s: float | None = None  # A recovery that ends after this may miss its deadline.
     exports: bool = False  # It is only a one-token request, too small to be held back for the sake of decode.
+    early_s: float = 0.0  # A warm turn is wanted this long before it is due.
     rank_s: float = 0.0
     ready: bool = False  # Until its prefix is here, it only holds its place.
     running: bool = False
@@ -75,6 +76,16 @@ class PrefillQueue:
             end_s += stretch * task.work_s
             slack_s = min(slack_s, task.due_s - end_s)
         return slack_s
+
+    def can_follow(self, shares: dict[Prefill, float], ends_s: float, fixed_s: float, stretch: float) -> bool:
+        """Whether one lane would finish every task on time, after a batch of those shares that ends then."""
+        end_s = ends_s + fixed_s
+        for task in self.tasks:
+            left_s = task.work_s - shares.get(task, 0.0)
+            end_s += stretch * left_s
+            if (end_s if left_s else ends_s) > task.due_s:
+                return False
+        return True
 
     def play(
         self,

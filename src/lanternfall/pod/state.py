@@ -22,7 +22,7 @@ from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.starvation import Starvation
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_model
 from lanternfall.protocol.reply import Delta
-from lanternfall.protocol.serving import Granted, KvChunk, Offer, Reply
+from lanternfall.protocol.serving import Granted, KvChunk, Offer, Reply, Stay
 from lanternfall.protocol.sizing import PodRole
 from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES
 
@@ -138,6 +138,7 @@ class DecodeStream:
     # The request's cache hit, for a client that resumes from an event id which has an earlier figure.
     hit_tokens: int | None = None
     measured_hit_tokens: int | None = None  # As in `Job`.
+    stay: Stay = Stay.PASSING
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
     asked_to_migrate_s: float = float("-inf")

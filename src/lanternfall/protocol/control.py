@@ -18,6 +18,8 @@ MAX_SLACK_S = 100.0
 STATUS_INTERVAL_S = 0.2
 # A pod reports at least this often. The extra time lets it share a write with its frames.
 MAX_STATUS_GAP_S = 0.21
+# Streams are *bound by memory* when they take this many times more of a server's memory than of its time.
+MEMORY_BINDS_FROM = 1.2
 
 
 class Load(Struct, frozen=True, array_like=True, gc=False):
@@ -58,6 +60,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     is_waking: bool = False
     # One of its replies needs quicker steps than it would keep beside other tenants' work.
     is_hurried: bool = False
+    streams_memory: Quantity = 0.0  # The share of a server's usable memory that running streams hold.
     is_recovering: bool = False  # Recoveries share its decode steps, and may make them much longer.
     model_name: str = DEFAULT_MODEL  # The fleet's model that it runs. Empty if it runs none of them.
     is_starved: bool = False  # Its agent has no CPU time to spare, and declines new requests.

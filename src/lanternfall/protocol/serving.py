@@ -24,6 +24,7 @@ from lanternfall.protocol.sampling import Sampling
 from lanternfall.protocol.tokens import BLOCK_TOKENS, GOES_ON, TOKEN_BYTES
 
 EXPIRY_GRACE_S = 2.0  # What a pod holds for an offer outlasts the scheduler's timeout by this much.
+LONG_CONTEXT_TOKENS = 6000  # Half a second to compute again.
 
 
 class Urgency(IntEnum):
@@ -43,6 +44,11 @@ def room_tokens_in(memory_blocks: int, urgency: Urgency) -> int:
     return int(memory_blocks * MEMORY_LIMIT[urgency]) * BLOCK_TOKENS
 
 
+def is_warm(context_tokens: int, cached_tokens: int) -> bool:
+    """Whether a request is a *warm turn*: a long context, most of which is cached."""
+    return cached_tokens >= max(LONG_CONTEXT_TOKENS, context_tokens / 2)
+
+
 class DeclineReason(IntEnum):
     MEMORY = 0
     DECODE = 1
@@ -54,6 +60,14 @@ class DeclineReason(IntEnum):
     CPU = 7  # Its agent is starved of CPU time.
 
 
+class Stay(IntEnum):
+    """What a decode server that is not the KV owner does with a context once the reply has ended."""
+
+    PASSING = 0  # It announces the context's end, in case the next turn comes before that is evicted.
+    HOME = 1  # It announces all of it, and lets it be demoted to host memory.
+    AWAY = 2  # It announces nothing, so that the next turn goes back to the conversation's home.
+
+
 class Hop(Struct, frozen=True, array_like=True, gc=False):
     pod: str
     computes: bool  # Whether the prefill runs here.
@@ -62,6 +76,7 @@ class Hop(Struct, frozen=True, array_like=True, gc=False):
     transfer_s: Quantity = 0.0  # How long after its prefill the last of its KV cache should land.
     gives_up: bool = False  # Another pod is to be the KV owner, so this one's copy becomes a duplicate.
     takes_over: Id = 0  # An attempt that is decoding there, and that this one replaces.
+    stay: Stay = Stay.PASSING  # For the decode pod.
 
 
 class Reply(Struct, frozen=True, array_like=True, gc=False):

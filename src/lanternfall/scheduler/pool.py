@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.models import ModelSpec
 from lanternfall.protocol.node import Node
+from lanternfall.protocol.serving import DrainStreams
 from lanternfall.protocol.tokens import (
     memory_blocks,
 )
@@ -67,6 +68,7 @@ class Pool:
         self.availability = Availability(node.io, state)
         self.unserved = UnservedQueue(node.io, self.availability)
         self.reachability = shared.reachability
+        self._io = node.io
         self.replica_holders = self.replica_holders_kind(state, node.io)
         tenants = shared.admission.tenants
         self.fairness = Fairness(tenants, node.io.rng)
@@ -90,4 +92,6 @@ class Pool:
         """Called each second."""
         self.fairness.review()
         self.shedder.review()
+        if server := self.planner.server_to_vacate():
+            self._io.send(server.name, DrainStreams())
         self.flex.review()

@@ -1,6 +1,5 @@
-"""Ours with one of its ideas for servers left out, to measure what each is worth, and two that lost."""
+"""Ours with one of its ideas for servers left out, to measure what each is worth, and three that lost."""
 
-from collections.abc import Callable
 from functools import partial
 from math import inf
 from random import Random
@@ -15,45 +14,115 @@ from lanternfall.pod.admission import Admission
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.prefill import PrefillScheduler
+from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.pod.state import Job
 from lanternfall.protocol.control import Load
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.serving import Keep, KeepWanted, Offer, Urgency
+from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS, Keep, KeepWanted, Offer, Stay, Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.admission.waiting import WaitingRoom
 from lanternfall.scheduler.pool import Pool
-from lanternfall.scheduler.routing.plan import LONG_CONTEXT_TOKENS, RoutingRequest
+from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.routing.scoring import Option, OverlapScores, PrefillOption, Pricing
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.state.decode_pool import CurrentRole
-from lanternfall.scheduler.state.pods import ClusterState, PodState
+from lanternfall.scheduler.state.decode_pool import CurrentRole, Split
+from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 from lanternfall.scheduler.streams.stream import Stream
 from lanternfall_lab.policies.baselines.stock_pods import FirstCome
 
 _FIXED_DECODE_SHARE = 0.27  # The best for `peak`.
+_RESERVED_TOKENS = 80_000
 _LONG_AGO_S = 1e6
 _MAX_IN_PLACE_S = 0.1
 
 
-def _all_do_both(loads: list[Load], idle: float) -> dict[str, CurrentRole]:
-    return {load.pod: CurrentRole.BOTH for load in loads}
+class _AllDoBoth(Split):
+    def roles(self, loads: list[Load], servers: int, idle: float, now_s: float) -> dict[str, CurrentRole]:
+        return {load.pod: CurrentRole.BOTH for load in loads}
 
 
-def _fixed_roles(loads: list[Load], idle: float) -> dict[str, CurrentRole]:
-    names, size = sorted([load.pod for load in loads]), max(round(len(loads) * _FIXED_DECODE_SHARE), 1)
-    return {
-        name: CurrentRole.DECODE if place < size else CurrentRole.PREFILL for place, name in enumerate(names)
-    }
+class _FixedSplit(Split):
+    def roles(self, loads: list[Load], servers: int, idle: float, now_s: float) -> dict[str, CurrentRole]:
+        names, size = sorted([load.pod for load in loads]), max(round(len(loads) * _FIXED_DECODE_SHARE), 1)
+        return {
+            name: CurrentRole.DECODE if place < size else CurrentRole.PREFILL
+            for place, name in enumerate(names)
+        }
 
 
-def _with_roles(current_roles: Callable[[list[Load], float], dict[str, CurrentRole]]) -> Cores:
+class _QuickSplit(Split):
+    _idle = 1.0
+
+    def roles(self, loads: list[Load], servers: int, idle: float, now_s: float) -> dict[str, CurrentRole]:
+        self._idle = idle
+        return super().roles(loads, servers, idle, now_s)
+
+    def _follow_slowly(self, decoding: list[Load], servers: int, least: int) -> int:
+        return self._follow_at_once(decoding, self._idle, least)
+
+
+def _with_split(kind: type[Split]) -> Cores:
     def planner(cluster_state: ClusterState, rng: Random) -> JointPlanner:
-        cluster_state.current_roles = current_roles
+        for region in cluster_state.regions.values():
+            region.split = kind()
         return JointPlanner(cluster_state, rng)
 
     return Cores(scheduler=partial(Scheduler, planner=planner))
+
+
+class _HomelessPlanner(JointPlanner):
+    def _stay(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> Stay:
+        return Stay.PASSING
+
+
+class _StraysStayPlanner(JointPlanner):
+    def server_to_vacate(self) -> PodState | None:
+        return None
+
+
+class _ReservingPlanner(JointPlanner):
+    """For two seconds, a turn leaves its home only for a server that would still have room for one of its own."""
+
+    def _decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
+        is_early = routing.can_wait and routing.now_s < routing.request.arrived_s + 2
+        if not (is_early and region.split.is_bound_by_memory):
+            return super()._decoder(routing, region)
+        tokens = routing.context_tokens + _RESERVED_TOKENS
+        roomy = [pod for pod in self.draw_from_pool(region) if pod.has_room(tokens)]
+        return min(roomy, key=lambda pod: pod.decode_usd_per_s, default=None)
+
+
+class _ByDueTimes(PrefillScheduler):
+    def _warm_turns_first(self, usual_s: float) -> dict[Prefill, float]:
+        return {}
+
+
+class _ByDueTimesPod(Pod):
+    prefill_scheduler_kind = _ByDueTimes
+
+
+class _KeepsItsSlack(PrefillScheduler):
+    def _may_lend(self) -> bool:
+        return self._mixes_every_prefill() and super()._may_lend()
+
+
+class _KeepsItsSlackPod(Pod):
+    prefill_scheduler_kind = _KeepsItsSlack
+
+
+class _FewTriesRoom(WaitingRoom):
+    def _can_still_be_on_time(self, stream: Stream) -> bool:
+        return False
+
+
+class _FewTriesPool(Pool):
+    waiting_room_kind = _FewTriesRoom
+
+
+class _FewTriesScheduler(Scheduler):
+    pool_kind = _FewTriesPool
 
 
 class _NoFetchPricing(Pricing):
@@ -176,8 +245,15 @@ class _InPlacePod(Pod):
 _PREFILL_KEEPS = partial(Scheduler, planner=_PrefillKeepsPlanner)
 
 SERVER_ABLATIONS = {
-    "no-decode-pool": _with_roles(_all_do_both),
-    "fixed-split": _with_roles(_fixed_roles),
+    "no-decode-pool": _with_split(_AllDoBoth),
+    "fixed-split": _with_split(_FixedSplit),
+    "quick-split": _with_split(_QuickSplit),
+    "no-homes": Cores(scheduler=partial(Scheduler, planner=_HomelessPlanner)),
+    "no-vacating": Cores(scheduler=partial(Scheduler, planner=_StraysStayPlanner)),
+    "no-warm-first": Cores(pod=_ByDueTimesPod),
+    "no-lending": Cores(pod=_KeepsItsSlackPod),
+    "few-tries": Cores(scheduler=_FewTriesScheduler),
+    "reserved-homes": Cores(scheduler=partial(Scheduler, planner=_ReservingPlanner)),
     "no-fetch": Cores(scheduler=partial(Scheduler, planner=_NoFetchPlanner)),
     "whole-prompts": Cores(pod=_WholePromptsPod),
     "first-come": Cores(pod=_FirstComePod),

@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Fleet
 from lanternfall.pod.admission import DECODE_LIMIT
 from lanternfall.protocol.control import Load
-from lanternfall.protocol.serving import Hop, Urgency
+from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS, Hop, Stay, Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS
-from lanternfall.scheduler.routing.plan import LONG_CONTEXT_TOKENS, Plan, Planner, RoutingRequest
+from lanternfall.scheduler.routing.homes import HOME_SHARE
+from lanternfall.scheduler.routing.plan import Plan, Planner, RoutingRequest
 from lanternfall.scheduler.routing.scoring import OverlapScores
 from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 from lanternfall_lab.policies.baselines.exact_index import ExactIndex
@@ -142,10 +143,11 @@ class Router(Planner):
             return candidates if routing.urgency <= Urgency.MIGRATE else list(filter(is_soon, candidates))
 
         decode, prefills = None, []
+        stay = Stay.PASSING
         if pool is not region.decoders:
             if not (decoders := self._candidates(region.decoders, routing, held)):
                 return None
-            decode = rule.choose_decode(decoders, tokens)
+            decode, stay = self._decoder(routing, held, decoders)
             if tokens - held.blocks.get(decode.pod, 0) * BLOCK_TOKENS < rule.local_tokens:
                 prefills = can_prefill([decode])
         if not (prefills := prefills or can_prefill(self._candidates(pool, routing, held))):
@@ -157,8 +159,9 @@ class Router(Planner):
         prefill = rule.choose(prefills, tokens)
         pod, decode_pod, cached = prefill.pod, (decode or prefill).pod, cached_at(prefill.pod)
         own_blocks, is_split = held.blocks.get(pod, 0), decode_pod is not pod
-        route = [Hop(decode_pod.name, False)] if is_split else []
+        route = [Hop(decode_pod.name, False, stay=stay)] if is_split else []
         decode_keeps = is_split and 2 * own_blocks * BLOCK_TOKENS <= tokens and self._draws(rule.decode_keeps)
+        decode_keeps &= stay is Stay.PASSING
         route.append(Hop(pod.name, True, own_blocks, is_split and bool(rule.by_layer), gives_up=decode_keeps))
         if holder and cached > own_blocks * BLOCK_TOKENS:
             route.append(Hop(holder.name, False, cached // BLOCK_TOKENS))
@@ -167,6 +170,20 @@ class Router(Planner):
         reason = f"the {type(rule).__name__} rule"
         prefill_s = pod.profile.prefill_s(tokens - cached, cached)
         return Plan(tuple(route), 0, kv_owner.name, takes_s(prefill), 0.0, reason, prefill_s=prefill_s)
+
+    def _decoder(
+        self, routing: RoutingRequest, held: OverlapScores, decoders: list[Candidate]
+    ) -> tuple[Candidate, Stay]:
+        tokens = routing.context_tokens
+        if not self._rule.homes or tokens <= LONG_CONTEXT_TOKENS:
+            return self._rule.choose_decode(decoders, tokens), Stay.PASSING
+        holders = held.by_region.get(decoders[0].pod.region, ())
+        homes = [
+            p for p in holders if p.load.decodes and held.blocks[p] * BLOCK_TOKENS >= HOME_SHARE * tokens
+        ]
+        if home := next((each for each in decoders if each.pod in homes and each.pod.has_room(tokens)), None):
+            return home, Stay.HOME
+        return self._rule.choose_decode(decoders, tokens), Stay.AWAY if homes else Stay.HOME
 
     def _draws(self, odds: float) -> bool:
         return odds > 0 and self.rng.random() < odds

@@ -76,6 +76,9 @@ class Rule:
     # host memory. Turn on: where there are both, as `rule_of` does for `mooncake`.
     # See journal/keeping-conversations.md.
     decode_keeps: float = 0.0  # The share of new conversations that rest in a decode pod's host memory.
+    # 1 gives long conversations homes, as our planner does. Gain: on agents, far fewer contexts are computed again.
+    # Why off: no published router does it. Turn on: to compare on agents. See journal/homes-for-agents.md.
+    homes: float = 0
     host_weight: float = 1.0  # What a hit in host memory counts for, where one in GPU memory counts for 1.
     # Gain: a conversation returns to the decode pod that has its KV cache; not measured alone. Why off: no reason
     # is recorded. Turn on: on servers with no host memory, as `rule_of` does for `dynamo` and `mooncake`. No

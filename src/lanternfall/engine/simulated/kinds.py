@@ -54,11 +54,17 @@ class ServerEngine(SimulatedEngine):
     def skip_offload(self, sequence: SimulatedSequence) -> None:
         sequence.offloads = False
 
+    def allow_offload(self, sequence: SimulatedSequence) -> None:
+        sequence.allocation.offloads = True
+        self._owed_s += self.profile.request_s + self.profile.work_s(1, sequence.context_tokens)
+
     def reserve(
         self, sequence: SimulatedSequence, end_block: int, max_fraction: float, *, receives: bool
     ) -> bool:
         memory, sequence.promised_blocks = self.memory, end_block
         max_fraction -= self._noted_fraction()
+        if receives and sequence.host_blocks and sequence.reply:  # One request loads, and the next receives.
+            self._owed_s += self.profile.request_s + self.profile.work_s(1, sequence.context_tokens)
         if receives or sequence.host_blocks:
             return self._submit(sequence, sequence.cached_blocks, end_block, max_fraction)
         if not self._submit(sequence, sequence.cached_blocks, 0, max_fraction):
@@ -165,9 +171,9 @@ class ServerEngine(SimulatedEngine):
 
     def _leave(self, sequence: SimulatedSequence) -> None:
         """Frees a sequence's memory between its requests: one has finished, and the next is not yet submitted."""
-        shared_blocks = next(
-            (each.end for each in sequence.allocation.last_node.path() if each.children > 1), 0
-        )
+        path = sequence.allocation.last_node.path()
+        # A stream will hold its prefix for long, so it counts only on what running requests hold already.
+        shared_blocks = next((n.end for n in path if (n.pins if sequence.reply else n.children) > 1), 0)
         self.waiting[sequence] = max(sequence.promised_blocks - shared_blocks, 0)
         self.memory.release(sequence.allocation, self.io.now_s())
         sequence.rows = b""

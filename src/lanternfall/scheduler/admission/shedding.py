@@ -7,6 +7,7 @@ from random import Random
 
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.protocol.request import Request
+from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS
 from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
 )
@@ -26,6 +27,13 @@ _LEAK = 0.01  # It keeps schedulers that see the same trouble at the same pressu
 # A costly request that finds no room counts for several, but one alone must not look like an overload.
 _MAX_NO_ROOM_WEIGHT, _MIN_SAMPLE_REQUESTS = 5.0, 50
 _BUSY_OCCUPANCY = 0.6  # Below this, whatever keeps a request from being placed, it is not other requests.
+
+_FULL_POOL = 0.88
+_FILL_PER_COST_S, _MAX_FILL_FOR_COST = 0.01, 0.2  # As memory frees, the cheapest conversations get in first.
+_UNDER_WAY_SHARE = 2 / 3  # With less of a long prompt cached, its conversation is new or has been lost.
+_FIRST_CUT = (
+    0.9  # New conversations are refused to the tenants that would lose work if only this much were served.
+)
 
 _LENGTH_FLOOR = 0.6  # Prompts of each length are served at least this many times as often as all prompts.
 _MAX_SAVED_REQUESTS = 4.0  # The depth of each token bucket.
@@ -57,6 +65,7 @@ class _Tenant:
     asked_s: float = 0.0  # It fades as the totals do.
     # The cost of each recent request, and the bit length of its prompt.
     recent: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=_WINDOW_REQUESTS))
+    asks_most: bool = False  # It is among those whose work would be shed first.
     threshold_s: float = math.inf  # Its requests that cost this much are shed.
 
     def set_threshold(self, share_of_work: float, limit: float, starved_lengths: set[int]) -> bool:
@@ -86,6 +95,9 @@ class LoadShedder:
     *How much* is shed follows the requests that find no room. Each second they raise a pressure, which falls
     again when there are few. It takes seconds to build up, so a burst sheds nothing. A fleet with room does no
     work here at all.
+
+    Where memory binds, a conversation's first turn costs no more than a later one, but dozens will follow it. So
+    once a request has found no room, new conversations are also shed for as long as the decode pool is nearly full.
 
     *Whose* requests are shed follows the tenants' weights: the work comes off those who ask most, and each loses
     its costliest. No length of prompt is starved, since each keeps a floor that follows the share of all that is
@@ -163,14 +175,19 @@ class LoadShedder:
         totals = self._totals
         asked_s = {name: tenant.asked_s for name, tenant in self._tenants.items()}
         short: dict[str, float] = {}
-        if self._excess() and totals.asked_s and asked_s:
+        first: dict[str, float] = {}
+        if totals.asked_s and asked_s:
             served = max(1 - totals.refused_s / totals.asked_s, 0.0)
             weights = {name: self._directory.weight_of(name) for name in asked_s}
-            short = shortfalls(asked_s, weights, math.exp(-self._excess()), served)
+            if self._excess():
+                short = shortfalls(asked_s, weights, math.exp(-self._excess()), served)
+            if self._cluster_state.local.split.memory_fill:
+                first = shortfalls(asked_s, weights, min(served, _FIRST_CUT), served)
         self.is_coping = bool(short)
         starved = {length for length, spare in self._spare.items() if spare < 0}
         for name, tenant in self._tenants.items():
             tenant.threshold_s = math.inf
+            tenant.asks_most = name in first
             if name in short and not tenant.set_threshold(
                 short[name], self._directory.objectives_of(name).shed, starved
             ):
@@ -199,12 +216,23 @@ class LoadShedder:
             self._allowed[key] = min(self._allowed[key] + share, _MAX_SAVED_REQUESTS)
         # When few of this length can be spared, it is the prompts with least cached that go.
         can_spare = self._spare[length] >= 1 + (_MAX_SAVED_REQUESTS - 1) * cached_share
-        if cost_s < tenant.threshold_s or not can_spare or any(self._allowed[key] < 1 for key in limits):
+        is_too_dear = cost_s >= tenant.threshold_s or (
+            tenant.asks_most and self._would_overfill_memory(request, cost_s, cached_share)
+        )
+        if not is_too_dear or not can_spare or any(self._allowed[key] < 1 for key in limits):
             return False
         for key in limits:
             self._allowed[key] -= 1
+        self._has_refused |= cost_s < tenant.threshold_s  # No pressure need keep the watch on memory up.
         self._count_refusal(request, cost_s)
         return True
+
+    def _would_overfill_memory(self, request: Request, cost_s: float, cached_share: float) -> bool:
+        """Whether it would bring one more long conversation to a decode pool that can only just hold its own."""
+        cold_tokens = (1 - cached_share) * (len(request.tokens) // TOKEN_BYTES)
+        is_new = cached_share < _UNDER_WAY_SHARE and cold_tokens > LONG_CONTEXT_TOKENS
+        fill = self._cluster_state.local.split.memory_fill
+        return is_new and fill > _FULL_POOL - min(_FILL_PER_COST_S * cost_s, _MAX_FILL_FOR_COST)
 
     def _count_refusal(self, request: Request, cost_s: float) -> None:
         self._totals.refused += 1

@@ -13,12 +13,12 @@ from lanternfall.protocol.reply import (
     EngineFailure,
     Refusal,
 )
+from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS
 from lanternfall.protocol.tokens import (
     TOKEN_BYTES,
 )
 from lanternfall.scheduler.admission.fair_share import QuotaStatus
 from lanternfall.scheduler.admission.policy import REFUSALS, Verdict
-from lanternfall.scheduler.routing.plan import LONG_CONTEXT_TOKENS
 from lanternfall.scheduler.routing.scoring import cached_tokens_of
 from lanternfall.scheduler.streams.stream import Stream, Wait, Waiting
 
@@ -31,6 +31,7 @@ _FEW_OFFERS = 3  # Servers decline many offers even when they have room, so fewe
 _MAX_WAITS = 4
 _PATIENT_OFFERS = 3  # A request that waits for the server with its KV cache makes this many between waits.
 _NEWS_WAIT_S = 0.2
+_LEAST_SPARE_S = 1.0
 # Only this many of the requests that wait to run late ask at once, so a long queue costs no more than a short one.
 _LATE_TRIES = 8
 _LATE_RETRY_S = 0.03
@@ -102,6 +103,7 @@ class WaitingRoom:
         if self.is_patient(stream):
             return Wait.HOLDER
         has_waits_left = stream.waits < (1 if self._has_few_retries(stream) else self._max_waits(stream))
+        has_waits_left = has_waits_left or self._can_still_be_on_time(stream)
         return Wait.ROOM if has_waits_left and not stream.missed_slo and slack_s > 3 * WAIT_S else None
 
     def retry(self, stream: Stream) -> None:
@@ -113,6 +115,9 @@ class WaitingRoom:
             self._wait_patiently(stream)
         elif offers < self._max_offers(stream) or self._pool.availability.awaits_news():
             self._place(stream)
+        elif self._can_still_be_on_time(stream):
+            stream.avoid.clear()
+            self.wait(stream, self._io.now_s() + 2 * STATUS_INTERVAL_S)
         else:
             self._settle_for_less(stream)
 
@@ -201,6 +206,20 @@ class WaitingRoom:
 
     def _has_few_retries(self, stream: Stream) -> bool:
         return self._lag.is_saturated or self._admission.is_in_debt(stream)
+
+    def _can_still_be_on_time(self, stream: Stream) -> bool:
+        """Whether it has seconds to spare while servers are short of memory, which every reply that ends frees.
+
+        It then goes on asking. In an overload it does not, since waiting would only change who is refused.
+        """
+        pool, request = self._pool, stream.request
+        if stream.missed_slo or stream.throttled or self._has_few_retries(stream):
+            return False
+        if not pool.cluster_state.local.split.is_bound_by_memory:
+            return False
+        cached_tokens = cached_tokens_of(pool.cluster_state, request)
+        prefill_s = pool.profile.prefill_s(len(request.tokens) // TOKEN_BYTES - cached_tokens, cached_tokens)
+        return self._io.now_s() + prefill_s + _LEAST_SPARE_S < min(stream.limit_s, request.give_up_s)
 
     def _max_waits(self, stream: Stream) -> int:
         """It is higher beside a flood, since what that has already queued at the pods must drain first."""

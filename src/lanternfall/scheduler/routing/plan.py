@@ -13,7 +13,6 @@ from lanternfall.protocol.serving import (
 from lanternfall.scheduler.state.pods import ClusterState, PodState, RegionState
 
 _POOL_DRAWS = 12  # If none of so many servers in a decode pool has room, it should grow.
-LONG_CONTEXT_TOKENS = 6000  # Half a second to compute again.
 NEAR_DEADLINE_S = 60.0  # With less time left than this, a failure or two could use it all.
 
 
@@ -64,6 +63,10 @@ class Planner:
     def plan(self, routing: RoutingRequest) -> Plan | None:
         """The best plan that may be on time, or `None`. Its load is added to the cluster state."""
         raise NotImplementedError
+
+    def server_to_vacate(self) -> PodState | None:
+        """Names a local server whose streams should migrate, if any. It is asked each second."""
+        return None
 
     def draw_from_pool(self, region: RegionState) -> list[PodState]:
         """A few servers of its decode pool, so that a plan costs no more in a large region."""

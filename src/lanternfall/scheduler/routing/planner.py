@@ -15,11 +15,13 @@ from itertools import accumulate, chain, islice
 from operator import attrgetter
 from random import Random
 
+from msgspec import structs
+
 from lanternfall.protocol.placement import Alternative
-from lanternfall.protocol.serving import Hop, Urgency
+from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS, Hop, Stay, Urgency
 from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES
+from lanternfall.scheduler.routing.homes import is_home, prefill_holder, stay_on
 from lanternfall.scheduler.routing.plan import (
-    LONG_CONTEXT_TOKENS,
     Plan,
     Planner,
     RoutingRequest,
@@ -31,6 +33,7 @@ from lanternfall.scheduler.routing.scoring import (
     PrefillOption,
     Pricing,
     Recovery,
+    prefills_in_place,
 )
 from lanternfall.scheduler.state.decode_pool import CurrentRole
 from lanternfall.scheduler.state.pods import ClusterState, Knowledge, PodState, RegionState
@@ -74,6 +77,7 @@ def _loser(lost: Option, context_tokens: int) -> Alternative:
 _USUAL_DECODE_LANE_S = 0.1
 _ALTERNATE_CACHED_SHARE = 0.2
 _SLOW = 2.0
+_ROOMY_FILL = 0.8  # A server with less of its memory held has room for any stream.
 # A large pool grows by several servers at once, or the one new server's fabric would be swamped.
 _POOL_SERVERS_PER_NEW_SERVER = 40
 
@@ -133,6 +137,16 @@ class JointPlanner(Planner):
             options = self._options(routing, overlap, pods, across=across)
         return self._choose(routing, overlap, options)
 
+    def server_to_vacate(self) -> PodState | None:
+        """A stream halves a prefill server's speed, and where memory binds it may stay there for many minutes."""
+        local = self.cluster_state.local
+        if not local.split.is_bound_by_memory:
+            return None
+        if all(pod.load.memory_fill > _ROOMY_FILL for pod in local.decode_pool):
+            return None
+        others = (pod for pod in reversed(local.decoders) if not (pod.current_role.decodes or pod.is_far))
+        return next((pod for pod in others if pod.load.streams), None)
+
     def plan_on(self, routing: RoutingRequest, pods: list[PodState]) -> Plan | None:
         """The best plan that prefills on one of those pods."""
         overlap = OverlapScores(self.cluster_state, routing.hashes)
@@ -149,11 +163,24 @@ class JointPlanner(Planner):
         prefill = options[0].prefill
         prefill.pod.add_prefill(prefill.work_s)
         options[0].decode.add_stream(routing.context_tokens)
-        decode_keeps = self._decode_keeps(routing, options[0])
+        stay = self._stay(routing, overlap, options[0])
+        decode_keeps = stay is Stay.PASSING and self._decode_keeps(routing, options[0])
         plan = plan_from(options, routing.context_tokens, reason, decode_keeps=decode_keeps)
+        if stay is not Stay.PASSING:
+            plan.route = structs.replace(plan.route[0], stay=stay), *plan.route[1:]
+        if prefills_in_place(routing, prefill.pod, prefill.own_blocks):
+            plan.kv_owner = self._kv_owner_for(routing, overlap, prefill.pod).name
         if alternates := self._alternates(routing, options[0]):
             plan.alternates, plan.first_block = alternates, 0
         return plan
+
+    def _stay(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> Stay:
+        return stay_on(routing, overlap, option.decode)
+
+    def _kv_owner_for(self, routing: RoutingRequest, overlap: OverlapScores, decode: PodState) -> PodState:
+        """Picks a prefill server to keep a turn that is prefilled in place, in case the next finds no room."""
+        holder = prefill_holder(routing, overlap, decode)
+        return holder or self.rng.choice(decode.region.light_pods or [decode])
 
     def _decode_keeps(self, routing: RoutingRequest, option: Option) -> bool:
         """Whether the conversation should be kept in its decode server's host memory, which is otherwise empty.
@@ -221,12 +248,11 @@ class JointPlanner(Planner):
             if across
             else [p.pod.region for p in prefills]
         )
+        # The server that decoded the last turn may still have it, and then little has to move.
+        in_pool = (pod for pod in overlap.blocks if pod.current_role is CurrentRole.DECODE)
+        last = next((pod for pod in in_pool if not pod.is_far or is_home(routing, overlap, pod)), None)
         decoder_in = {region: self._decoder(routing, region) for region in dict.fromkeys(regions)}
         remote = [*decoder_in.values(), *list(overlap.blocks)[:2]] if across else []
-        # The server that decoded the last turn may still have it, and then little has to move.
-        last = next(
-            (pod for pod in overlap.blocks if pod.current_role is CurrentRole.DECODE and not pod.is_far), None
-        )
         options = []
         is_long = routing.context_tokens > LONG_CONTEXT_TOKENS and routing.urgency is not Urgency.RECOVERY
         for prefill in prefills:
@@ -237,9 +263,11 @@ class JointPlanner(Planner):
             again = last if last and last.region is pod.region else None
             # A server has no replicas, so the prefill pod's copy is all that would outlive the decode pod.
             must_leave = is_long and pod.is_server and pod.region.has_prefill_pool
-            for decode in dict.fromkeys(
-                [own if pod.load.decodes else pod.partner, decoder_in[pod.region], again, *remote]
-            ):
+            decoders = [own if pod.load.decodes else pod.partner, decoder_in[pod.region], again, *remote]
+            if prefills_in_place(routing, pod, prefill.own_blocks):
+                must_leave = False
+                decoders = [pod]
+            for decode in dict.fromkeys(decoders):
                 if (
                     decode
                     and not (must_leave and decode is pod)

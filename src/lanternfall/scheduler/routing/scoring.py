@@ -16,7 +16,7 @@ from msgspec import Struct
 from lanternfall.protocol.links import MAX_BACKLOG_S, URGENT_S
 from lanternfall.protocol.placement import Transport
 from lanternfall.protocol.request import Request
-from lanternfall.protocol.serving import Urgency
+from lanternfall.protocol.serving import Urgency, is_warm
 from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS, TOKEN_BYTES, reusable_blocks
 from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.state.decode_pool import CurrentRole
@@ -177,6 +177,10 @@ _SERVER_DUPLICATION_COST = 4.0
 _DECODE_POOL_DUPLICATION_COST = 0.5
 
 _SHORT_PREFILL_S = 0.3  # A server that is soon to decode takes nothing longer.
+_MAX_IN_PLACE_S = 1.5
+# A prefill in place keeps every stream there for longer, which matters only when memory is nearly full.
+_IN_PLACE_PREMIUM = 2.5
+_WARM_DELAY_PRICE = 1.0  # Added to `_DELAY_PRICE` where memory binds, since an agent waits for every turn.
 _EXPORT_WAIT_S, _EXPORT_LANE_S = 0.08, 0.01  # For the one-token request with which a server exports a prefix.
 _BLOCKED_SHARE = 0.5  # Of a server's wait for a prefix. Other work arrives to fill the rest.
 _SERVER_QUEUE_AHEAD = 0.8  # A prefill that cannot go first still overtakes some of the queue.
@@ -260,10 +264,15 @@ class Pricing:
             ready_s = max(ready_s, pod.profile.host_load_s(host_blocks * BLOCK_TOKENS))
         work_s = pod.profile.prefill_s(routing.context_tokens - cached_tokens, cached_tokens)
         if pod.is_server:
-            if work_s > _SHORT_PREFILL_S and _decodes_soon(pod) and routing.urgency is not Urgency.RECOVERY:
+            is_in_place = prefills_in_place(routing, pod, own_blocks)
+            longest_s = _MAX_IN_PLACE_S if is_in_place else _SHORT_PREFILL_S
+            if work_s > longest_s and _decodes_soon(pod) and routing.urgency is not Urgency.RECOVERY:
                 return None
             soonest_s, likely_s = _times_on_server(routing, pod, ready_s, work_s)
-            usd += self._server_usd(routing, overlap, pod, ready_s)
+            if is_in_place:
+                usd += work_s * pod.base_usd_per_lane_s * _IN_PLACE_PREMIUM * pod.load.memory_fill**4
+            else:
+                usd += self._server_usd(routing, overlap, pod, ready_s)
         else:
             soonest_s, likely_s = _times_on_rack(routing, pod, ready_s, work_s)
             if _queue_is_too_long(routing, pod, work_s):
@@ -337,6 +346,15 @@ class Pricing:
         predicted_s = prefill.likely_s + after_s
         usd = prefill.usd + handoff.usd + decode_usd + predicted_s * self.delay_usd_per_s
         usd += self.region_usd(routing, decode)
+        if self._cluster_state.local.split.is_bound_by_memory:
+            is_turn = is_warm(routing.context_tokens, overlap.max_blocks * BLOCK_TOKENS)
+            usd += (
+                is_turn
+                * predicted_s
+                * _WARM_DELAY_PRICE
+                * self._lane_usd_per_s
+                * self._cluster_state.unit_factor
+            )
         return Option(usd, predicted_s, prefill, decode, decode_blocks, handoff)
 
     def _handoff(
@@ -390,6 +408,18 @@ def _times_on_server(
     ahead_s = pod.load.next_lane_s if goes_first else pod.wait_s * _SERVER_QUEUE_AHEAD
     ahead_s -= routing.now_s - pod.heard_s  # At best, nobody else has sent it work since its report.
     return max(ready_s, ahead_s) + running_s, max(ready_s, pod.wait_s) + running_s
+
+
+def prefills_in_place(routing: RoutingRequest, pod: PodState, own_blocks: int) -> bool:
+    """Whether a server of the decode pool may prefill a warm turn itself, in time that its streams lend."""
+    return (
+        pod.region.split.is_bound_by_memory
+        and pod.current_role is CurrentRole.DECODE
+        and pod.load.lent_s > 0
+        and not pod.wait_s
+        and routing.urgency is Urgency.NEW
+        and is_warm(routing.context_tokens, own_blocks * BLOCK_TOKENS)
+    )
 
 
 def _decodes_soon(pod: PodState) -> bool:

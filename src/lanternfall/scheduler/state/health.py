@@ -32,7 +32,9 @@ _LONG_STALL_S, _WAKING_SHARE = 2.0, 0.25  # After such a stall a pod must run th
 STALLS_ALLOWED = 2  # In a starved region a pod may be silent for this many times the usual stall.
 
 _SLOW_OVER_OBJECTIVE = 1.4  # A pod that is merely overfull stays well under this.
-_RECOVERING_STEP_S = 0.15  # What a pod may add to each step on purpose, while it recovers other streams.
+_RECOVERING_STEP_S = (
+    0.15  # What a pod may add to each step on purpose, for recoveries or from its streams' slack.
+)
 _MAX_BEHIND_S = 0.3  # Beyond the usual wait for a frame.
 _SPEED_KNOWN_FOR_S = 30.0
 _SAMPLED_STREAMS = 3  # More than one, since a single stream may be waiting for memory.
@@ -251,7 +253,8 @@ class PodHealth:
             return
         if now_s - record.sampled_s > 1.0:
             record.behind_s = 0.0
-        slow_tpot_s = self._slow_tpot_s + _RECOVERING_STEP_S * load.is_recovering
+        is_lending = load.lent_s > 0 and load.busy_lanes > 0
+        slow_tpot_s = self._slow_tpot_s + _RECOVERING_STEP_S * (load.is_recovering or is_lending)
         behind_s = record.behind_s + min(elapsed_s, MAX_STATUS_GAP_S) - max(made) * slow_tpot_s
         record.behind_s, record.sampled_s = min(max(behind_s, 0.0), 2 * self._max_behind_s), now_s
         if record.behind_s > self._max_behind_s and not record.fault:

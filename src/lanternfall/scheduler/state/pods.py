@@ -9,7 +9,7 @@ queue, which spreads work inside the region.
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import partial
@@ -29,7 +29,7 @@ from lanternfall.protocol.serving import DeclineReason, Urgency
 from lanternfall.protocol.sizing import Prices
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall.scheduler.routing.backpressure import RegionBackpressure
-from lanternfall.scheduler.state.decode_pool import FULL_MEMORY, CurrentRole, current_roles
+from lanternfall.scheduler.state.decode_pool import FULL_MEMORY, CurrentRole, Split
 from lanternfall.scheduler.state.models import ServedModels
 from lanternfall.scheduler.state.prefix_index import PodNumbers, PrefixIndex
 
@@ -80,6 +80,7 @@ class RegionState:
     hurried: list["PodState"] = field(default_factory=list)  # As in `Load`, unless most decoders are.
     decode_pool: list["PodState"] = field(default_factory=list)
     next_decoders: list["PodState"] = field(default_factory=list)  # Racks, and then the servers on standby.
+    split: Split = field(default_factory=Split)
     has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
     occupancy: float = 0.0
     near_occupancy: float = 0.0  # That of its working set alone, and not smoothed.
@@ -260,7 +261,6 @@ class ClusterState:
         self.by_number: dict[int, PodState] = {}
         self.waking: set[str] = set()  # As in `Load`.
         self.starved: dict[str, float] = {}  # When each last said that it had no CPU time to spare.
-        self.current_roles: Callable[[list[Load], float], dict[str, CurrentRole]] = current_roles
         self.delay_factor = self.unit_factor = 1.0
         self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
         self.prefix_index = prefix_index or prefix_index_for(fleet)
@@ -297,12 +297,11 @@ class ClusterState:
         pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
         if pod.is_server:
             pod.wait_s = load.next_lane_s + load.queued_s * pod.prefill_stretch
-            busy = 1.0 if pod.wait_s else min(load.decode_fill, 1.0)
+            busy = 1.0 if pod.wait_s else min(max(load.decode_fill, load.streams_memory), 1.0)
             pod.occupancy = busy + pod.wait_s / _SERVER_QUEUE_SCALE_S
         else:
-            pod.occupancy = (
-                min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
-            )
+            decoding = max(min(load.decode_fill, 1.5), load.streams_memory)
+            pod.occupancy = decoding + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
             pod.occupancy += _TURNED_AWAY_WEIGHT * load.turned_away
             pod.wait_s = load.next_lane_s + queue_s
         if load.is_starved:
@@ -396,10 +395,9 @@ class ClusterState:
             self._weigh_regions()
             return
         occupancy = sum([pod.pressure for pod in prefillers]) / len(prefillers)
-        if decoders:  # A region whose decode lanes are full is full, however idle its prefill pods.
-            occupancy = max(
-                occupancy, 3 * sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders) - 1.8
-            )
+        if decoders:  # A region whose decode lanes or memory are full is full, however idle its prefill pods.
+            fill = sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders)
+            occupancy = max(occupancy, 3 * max(fill, region.split.memory_fill) - 1.8)
         region.near_occupancy = occupancy
         if rest:
             occupancy += (rest.occupancy - occupancy) * rest.size / region.size
@@ -420,7 +418,9 @@ class ClusterState:
         servers = [pod for pod in region.decoders if pod.is_server]
         # One that is too slow looks the fullest, and would keep a place in the pool though it takes no stream.
         able = [pod for pod in servers if not pod.is_too_slow] or servers
-        role_of = self.current_roles([pod.load for pod in able], region.prefill_idle)
+        heard_s = max([pod.heard_s for pod in able], default=0.0)
+        count = len(able) + sum([pod.is_server and not pod.load.decodes for pod in region.pods])
+        role_of = region.split.roles([pod.load for pod in able], count, region.prefill_idle, heard_s)
         role_of |= {
             pod.name: CurrentRole.PREFILL for pod in servers if pod.name not in role_of and pod.is_too_slow
         }
@@ -436,7 +436,8 @@ class ClusterState:
         prefillers = [pod for pod in region.pods if pod.current_role is not CurrentRole.DECODE]
         is_idle = [not pod.wait_s for pod in prefillers if pod.is_server and not pod.load.streams]
         region.prefill_idle += _SMOOTHING * (sum(is_idle) / max(len(is_idle), 1) - region.prefill_idle)
-        region.has_prefill_pool = len(prefillers) > _MIN_PREFILL_SERVERS
+        too_few = 1 if region.split.is_bound_by_memory else _MIN_PREFILL_SERVERS
+        region.has_prefill_pool = len(prefillers) > too_few
         return prefillers or region.pods
 
     def _weigh_regions(self) -> None:
