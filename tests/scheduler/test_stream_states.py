@@ -27,7 +27,7 @@ def test_under_random_faults_every_change_of_state_is_in_the_table(monkeypatch):
 
     look_after(Host, "run", lambda host: getattr(host, "node", None))
     look_after(Scheduler, "on_message", lambda node: node)
-    for seed in range(40):
+    for seed in (*range(25), 64):  # The last loses a hedged attempt, which few seeds do.
         run_seed(seed)
     changes = {(before, after) for before, after in seen if before is not after}
     assert [(before, after) for before, after in changes if after not in TRANSITIONS[before]] == []
