@@ -66,7 +66,9 @@ async def test_old_and_new_quotas_fit_a_narrow_link_once_the_nodes_have_met():
 async def test_counts_that_would_not_fit_among_nodes_that_never_meet_are_published_only_in_two_steps():
     def check(old, new):
         running = [replace(OLD_POD, sender_counts=counts_in(old))]
-        _require_compatible(old, BootstrapConfig(Layout(new, (), (), (), {}), b""), running, True)
+        _require_compatible(
+            BootstrapConfig(Layout(new, (), (), (), {}), b""), running, "", is_redefined=False
+        )
 
     sent_bytes = 28 * most_in_a_second(OLD_POD, OLD) + 6 * most_in_a_second(NEW_SCHEDULER, NEW)
     assert sent_bytes > OLD.links[0].reserved_bytes_per_s

@@ -36,7 +36,7 @@ class Rig(Stage):
         cores=None,
         seed=0,
         cell_pods=144,
-        models=1,  # A count, or the models themselves.
+        models=(),  # A count, or the models themselves.
         gbps=10,
         **profile,
     ):

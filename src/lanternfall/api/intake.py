@@ -179,7 +179,8 @@ class Preprocessor:
         )
         if rendered and rendered.max_tokens:
             max_tokens = min(max_tokens, rendered.max_tokens)
-        allowed_ms = asked_ms or default_deadline_ms(max_tokens)
+        room_tokens = self._models.window_tokens(model) - len(tokens) // TOKEN_BYTES
+        allowed_ms = asked_ms or default_deadline_ms(min(max_tokens, room_tokens))
         # A resume keeps its request's deadline, whether or not it repeats the header.
         has_default_deadline = not asked_ms and (
             not resumed or resumed.deadline_ms - resumed.arrived_ms == allowed_ms

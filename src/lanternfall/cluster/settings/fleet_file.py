@@ -37,8 +37,10 @@ from lanternfall.cluster.settings.publish import MAX_PUBLISHED_BYTES
 from lanternfall.config.catalog import catalog_of, founded, redefined_models
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import (
+    LIVE_KEYS,
     FileVersion,
     Settings,
+    changed_keys,
     digest,
     models_agree,
 )
@@ -134,12 +136,20 @@ class FleetFile:
         )
         return founded(fleet, self._setup.config.model_digest, self._model_digests)
 
+    def _is_same_file(self, earlier: Fleet, its_basis: str) -> bool:
+        """Another release may have had other defaults, so its fleet is compared by its name and live keys."""
+        if digest(earlier) == its_basis:
+            return earlier == self._fleet
+        return {"name", *LIVE_KEYS}.isdisjoint(changed_keys(earlier, self._fleet))
+
     def _successor(self, last: Settings, earlier_files: dict[str, Fleet], serial: int) -> Settings:
         secret, revoked = self._setup.secret, last.revoked_sha256
         its_file = (earlier_files | {self._basis: self._fleet}).get(last.basis)
         if its_file:  # Not every release listed the keys that a publication removed.
             revoked |= keys_of(its_file, secret) - keys_of(last.over(its_file), secret)
-        is_kept = its_file == self._fleet and last.serial > self._replaces_up_to
+        is_kept = (
+            bool(its_file and self._is_same_file(its_file, last.basis)) and last.serial > self._replaces_up_to
+        )
         fleet = last.over(self._fleet) if is_kept else revoking(self._fleet, revoked, secret)
         catalog = catalog_of(self._founded(last, next(iter(earlier_files.values()), None)))
         if is_kept and last.catalog and self._has_same_models(last):
