@@ -34,11 +34,8 @@ _MIN_SCHEDULERS = 8
 _AGGREGATION_S = 0.2
 
 
-def fleet_of(servers: int, regions: int, cells: int) -> Fleet:
-    """It has a name of its own, so that built-in workloads fit their rates to its servers.
-
-    It has no controller, so that every design has the same servers for each model.
-    """
+def fleet_of(servers: int, regions: int, cells: int, controllers: int) -> Fleet:
+    """It has a name of its own, so that built-in workloads fit their rates to its servers."""
     fleet = load_fleet("servers-tiered", servers / 1440)
     schedulers = max(servers // _SERVERS_PER_SCHEDULER, _MIN_SCHEDULERS)
     kept = {each.name: replace(each, schedulers=schedulers) for each in fleet.regions[:regions]}
@@ -46,7 +43,7 @@ def fleet_of(servers: int, regions: int, cells: int) -> Fleet:
     return replace(
         fleet,
         name="study",
-        controllers=0,
+        controllers=controllers,
         regions=tuple(kept.values()),
         links=links,
         cell_pods=servers // cells,
@@ -78,6 +75,7 @@ def study(
     cells: int = 4,
     regions: int = 1,
     models: int = 1,
+    controllers: int = 0,
     workload: str | None = None,
     events: str | None = None,
     load: float = 1.0,
@@ -88,9 +86,10 @@ def study(
 ) -> None:
     """`design` is cells (the product's), pool, aggregator, or a rejected way to find a cell.
 
-    With +fetch, such a cell may fetch another's prefix. `servers` and `cells` are each region's.
+    With +fetch, such a cell may fetch another's prefix. `servers` and `cells` are each region's. With no
+    controller, every design has the same servers for each model throughout.
     """
-    fleet = with_models(fleet_of(servers, regions, cells if design == "cells" else 1), models)
+    fleet = with_models(fleet_of(servers, regions, cells if design == "cells" else 1, controllers), models)
     name, _, suffix = design.partition("+")
     region = None
     if name in _FINDERS:

@@ -24,6 +24,7 @@ _NUMBERS_PER_TABLE = 1 << buckets.POD_BITS
 # which loses a few keys in a hundred and cost no hits (journal/simulator-speed.md).
 _MAX_ROOMY_BUCKETS = 2**22
 _ODD_TABLES_SMALLER_BY = 4
+_MAX_ODD_BUCKETS = 2**20
 _SWEPT_BUCKETS = 2**15  # At each `apply`, which then takes about half a millisecond longer.
 
 
@@ -129,5 +130,6 @@ class PrefixIndex:
     def _table_of(self, pod: int) -> _Table:
         place = pod // _NUMBERS_PER_TABLE
         if place not in self._tables:
-            self._tables[place] = _Table(self._rows // _ODD_TABLES_SMALLER_BY if place % 2 else self._rows)
+            odd_rows = min(self._rows // _ODD_TABLES_SMALLER_BY, _MAX_ODD_BUCKETS)
+            self._tables[place] = _Table(odd_rows if place % 2 else self._rows)
         return self._tables[place]
