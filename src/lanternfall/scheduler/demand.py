@@ -47,7 +47,7 @@ class DemandReporter:
         counters = self._counters
         deferred = [pool.flex.counters for pool in self._pools.values()]
         sequencer = self._sequencer
-        ejected = [pod for pod in self._fleet_state.pods.values() if pod.load.ejected]
+        ejected = self._fleet_state.ejected_pods()
         demand = Demand(
             incarnation=self._io.me.incarnation,
             uptime_s=uptime_s,

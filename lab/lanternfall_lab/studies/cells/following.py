@@ -6,6 +6,7 @@ The scheduler is the product's, in virtual time, with no requests. All other nod
 encoded messages, with keys at the rate of a busy fleet. Decoding and encoding are counted, and sockets are not.
 """
 
+import gc
 import json
 import resource
 import time
@@ -152,6 +153,8 @@ def measure(scale: float = 1.0, models: int = 12, cells: bool = True) -> None:
     host.node = scheduler = Scheduler(host, ClusterConfig(fleet, b"study", STAND_IN_ALPHABET))
     scheduler.on_members(played.members)
     scheduler.start()
+    gc.freeze()  # As a node does, in `tune_garbage_collector`.
+    gc.set_threshold(50_000, 20, 100)
     decode = message_decoder().decode
     for tick in range(1, _WARM_UP_TICKS + _TIMED_TICKS + 1):
         if tick == _WARM_UP_TICKS + 1:

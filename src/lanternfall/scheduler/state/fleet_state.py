@@ -52,6 +52,7 @@ class FleetState:
         self._numbers = PodNumbers()
         # The pods whose model this scheduler does not know. Others may, so they are still followed.
         self._unassigned = ClusterState(fleet, local, self._prefix_index, self._numbers)
+        self._ejected: dict[str, None] = {}  # The pods that may still be, as an ordered set.
         self._prices: Prices | None = None
 
     def add_model(self, model: ModelSpec) -> ClusterState:
@@ -74,7 +75,14 @@ class FleetState:
             self.drop(self.pods[load.pod])
         self.of_pod[load.pod] = state
         pod = self.pods[load.pod] = state.report(state.regions[region], load, now_s)
+        if load.ejected:
+            self._ejected[pod.name] = None
         return pod
+
+    def ejected_pods(self) -> list[PodState]:
+        pods = [pod for name in self._ejected if (pod := self.pods.get(name)) and pod.load.ejected]
+        self._ejected = dict.fromkeys([pod.name for pod in pods])
+        return pods
 
     def drop(self, pod: PodState) -> None:
         self.of_pod.pop(pod.name).drop(pod)
