@@ -69,7 +69,7 @@ def test_a_new_controller_has_room_for_a_surge():
 
 
 def test_half_of_that_room_can_be_given_up_after_a_long_calm_and_kept_again_after_a_surge():
-    rig = Rig(sizing=Sizing(surge_trial_s=600))
+    rig = Rig(sizing=Sizing(surge_share=0.5, surge_trial_s=600))
     rig.run(500)
     launches, at_first = rig.launches.total(), rig.total()
     rig.run(800)

@@ -116,7 +116,7 @@ class Sizing(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     v: Positive = 1.5  # Higher saves dollars, lower saves delay.
     slot_s: Annotated[float, Meta(ge=1, le=86_400)] = 15.0
     preemptions_per_pod_hour: NotNegative = 0.44  # What to expect of spot pods, until it has been measured.
-    surge_share: NotNegative = 0.5  # The largest sudden rise in demand that headroom is ever kept for.
+    surge_share: NotNegative = 0.45  # The largest sudden rise in demand that headroom is ever kept for.
     # After this long without a surge, half of that headroom is given up.
     # Gain: at 600, about 10% less rent (fluid model). Why off: a first large surge or reclaim is then not held.
     # Turn on: if a few bad minutes on some days are acceptable. See journal/keeping-the-whole-reserve.md.

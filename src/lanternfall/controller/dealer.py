@@ -60,8 +60,10 @@ class Dealer:
         for row, spec in enumerate(fleet.model_named.values()):
             fewest[row] = max(spec.min_pods, now_s - forecasts[row].asked_s < _WANTED_S)
         followers = self._settled("prefill").sum(axis=0) / movable.sum(axis=0).clip(min=1)
+        demand = self._demand(0.0)
         self._later = Table(
-            demand_pods=self._demand(_LATER_S),
+            demand_pods=demand,
+            rise_pods=(self._demand(_LATER_S) - demand).sum(axis=1),
             debt=np.array([each.debt for each in forecasts]),
             fewest=fewest,
             movable=movable,
@@ -84,7 +86,7 @@ class Dealer:
             movable[(movable - planned)[:, column].argmax(), column] -= 1
         now = replace(
             later,
-            demand_pods=self._demand(_SOON_S),
+            rise_pods=later.rise_pods * _SOON_S / _LATER_S,
             movable=movable,
             fixed=self._soon,
             may_grow=(movable > 0).astype(float),
@@ -101,7 +103,7 @@ class Dealer:
     def fewest_pods(self) -> int:
         """Returns the decode pods that several models need between them, since each must have whole ones."""
         later = self._later
-        demand = self._demand(0.0).sum(axis=1) / later.pod_capacity.mean()
+        demand = later.demand_pods.sum(axis=1) / later.pod_capacity.mean()
         pods = np.maximum(np.ceil(demand + np.sqrt(demand / later.lanes)), later.fewest)
         return int(pods[later.fewest > 0].sum()) if self._listed > 1 else 0
 

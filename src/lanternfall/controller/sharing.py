@@ -25,6 +25,7 @@ class Weights:
 
     pool_lanes: float = 0.7  # What each pool wastes, mostly because its last decode lane is part empty.
     pool_cache_lanes: float = 0.5  # Each pool also computes the model's popular prefixes again.
+    spare_lanes: float = 0.8  # Each model needs these too, or one long prompt would hold up all the rest.
     swing: float = 0.35  # A model's load swings by this times its square root.
     drift: float = (
         0.015  # It also drifts by this share before pods can follow, which matters in a large fleet.
@@ -37,6 +38,7 @@ class Weights:
         0.08  # The time and the KV cache that a pod loses, spread over the time that it will stay.
     )
     first_change: float = 0.8  # The same, for loading a model that no pod of the region has.
+    closing: float = 1.0  # Of the region's demand: its conversations start again elsewhere, from no cache.
     resize: float = 0.2  # For each pod that a model gains or loses, so that noise in its demand moves none.
     gap: float = 0.05  # The share of time for which pods have left one model and not yet joined the next.
     standby: float = 3.0  # In a fleet with room: the cost of having no pod. Each divides it by three.
@@ -47,6 +49,7 @@ class Table:
     """What is to be shared, and among whom."""
 
     demand_pods: Vector  # By the region where it arrives.
+    rise_pods: Vector  # By model: how much more it will need, if its demand goes on rising.
     debt: Vector  # By model.
     fewest: Vector  # By model: the pods that it must have. Negative if it must have none.
     movable: Vector  # The pods that may change model now.
@@ -62,6 +65,7 @@ class Table:
 # Headroom is counted in swings. The fleet's is held within these bounds, and its swings are stretched to fill more.
 _MIN_HEADROOM, _MAX_HEADROOM, _MAX_STRETCH = 1.0, 3.0, 4.0
 _SPARED_HEADROOM = 3.0  # What the smaller models keep in a deep shortage.
+_SURE_RISE = 0.15  # The part of a projected rise that comes while a pod changes model.
 _DEEP_SHORTAGE = 1.05, 1.25  # Demand over capacity, at which a shortage begins and at which it is deep.
 
 
@@ -71,20 +75,24 @@ class Objective:
         self._weights = weights
         pods = table.movable + table.fixed
         demand = table.demand_pods.sum(axis=1)
-        capacity = self._capacity(pods).sum() + table.growth_pods
+        set_aside = demand.clip(max=weights.spare_lanes / table.lanes)
+        capacity = self._capacity(pods).sum() + table.growth_pods - set_aside.sum()
         swing = np.hypot(
             weights.swing * np.sqrt(demand * table.lanes + 1) / table.lanes, weights.drift * demand
         )
-        headroom = (capacity - demand.sum()) / swing.sum()
+        # A rise may stop at any moment, so it is mostly provided for out of what no model needs now.
+        spare = capacity - demand.sum() - _MIN_HEADROOM * swing.sum()
+        rise = table.rise_pods * np.clip(spare / max(table.rise_pods.sum(), 1e-9), _SURE_RISE, 1)
+        headroom = (capacity - rise.sum() - demand.sum()) / swing.sum()
         # A small shortage is shared. The largest models bear a deep one, so that a flood on one spares the others.
         depth = np.interp(demand.sum() / max(capacity, 1e-9), _DEEP_SHORTAGE, (0, 1))
         ample = demand + _SPARED_HEADROOM * swing
-        served = demand + depth * (_capped(ample, capacity) - ample)
-        self._local = table.demand_pods * (served / demand.clip(min=1e-9)).clip(0, 1)[:, None]
+        served = demand + (1 - depth) * rise + depth * (_capped(ample, capacity) - ample)
+        self._local = table.demand_pods * (served / demand.clip(min=1e-9)).clip(min=0)[:, None]
         # Only differences between models may move pods. So what all of them lack or owe is taken off.
         lacking = max(_MIN_HEADROOM - (capacity - served.sum()) / swing.sum(), 0.0)
         debt = table.debt - np.average(table.debt, weights=swing)
-        self._needed = served + (weights.debt * debt - lacking) * swing
+        self._needed = served + set_aside + (weights.debt * debt - lacking) * swing
         stretch = min(max(headroom / _MAX_HEADROOM, 1.0), _MAX_STRETCH)
         self._swing = swing * stretch
         # At the fleet's headroom one more pod is then worth 1, or less if the fleet has more than it needs.
@@ -107,6 +115,7 @@ class Objective:
             + weights.one_region * local.sum() * (has_pool.sum(axis=1) < 2)
             + weights.change * (pods - meanwhile).sum(axis=1)
             + weights.first_change * (has_pool & (start == 0)).sum(axis=1)
+            + weights.closing * (~has_pool & (start > 0)) @ local
             + weights.resize * abs(pods.sum(axis=1) - start.sum())
             + weights.gap * self._shortage(model, meanwhile)
         )
