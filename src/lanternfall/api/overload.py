@@ -22,8 +22,9 @@ MAX_QUEUED = 1024
 _BURST_S = 1.0
 _MIN_STANDING = 32  # A shorter queue is no sign of overload, however long the process was paused with it.
 # In an overload the queue holds what is served in the first of these, and nothing for longer than the second.
-_QUEUE_S, _STALE_S = 0.08, 0.25
-_MIN_ROOM = 4
+_QUEUE_S, _STALE_S = 0.12, 0.25
+_USUAL_ROOM = 12  # It holds this many however few were served lately, unless each takes long.
+_LEAST_USE_S = 0.01  # Added to every tenant's, so that tenants who hardly use anything rank alike.
 _SLACK = 1.5  # A request whose body has been read is turned out only once the queue is this much too long.
 _CALM_S = 0.5  # An overload is over once nothing has been refused for this long.
 # Callers who ask again at once could fill every turn with refusals, so each lengthens the turn by twice its cost.
@@ -54,16 +55,15 @@ class CpuGate:
         self._numbers = 0
         # Places that are kept for bodies still being read. Otherwise short prompts would take them all.
         self._promised = 0
-        self._promised_to: CpuBudget | None = None  # The last one.
+        self._promised_heaviness = -inf  # Of the last one.
         self._empty_s = -inf  # When the queue was last empty.
         self._overloaded_until_s = -inf
         self._serves_until_s: float | None = None  # In this turn. None if no next turn is planned.
         self._served_s = -inf
         self._served = 0.0  # In about the last second.
         self._refused_in_turn = 0
-        self._usual_s = (
-            0.001  # What serving one takes. A tenant is that much heavier for each that it queues.
-        )
+        # What serving one takes. A tenant is that much heavier for each that it has queued.
+        self._usual_s = 0.001
 
     @property
     def queued(self) -> int:
@@ -78,13 +78,13 @@ class CpuGate:
         has_place = len(queue) + self._promised < room or self._is_lighter(cpu, now_s)
         if has_place and len(cpu.waiting) < room:
             self._promised += 1
-            self._promised_to = cpu
+            self._promised_heaviness = self._heaviness(cpu, now_s)
             self._note_turn(now_s)
             return True
         self._note_refusal(now_s)
         return False
 
-    def submit(self, cpu: CpuBudget, proceed: Callable[[bool], None]) -> bool:
+    def submit(self, cpu: CpuBudget, arrived_s: float, proceed: Callable[[bool], None]) -> bool:
         """Calls `proceed` once, with whether the request is to be served. Returns whether that may be later."""
         now_s, queue = time.monotonic(), self._queue
         is_overloaded = now_s < self._overloaded_until_s
@@ -95,7 +95,9 @@ class CpuGate:
         elif queue or now_s > (self._serves_until_s or 0.0):
             self._empty_s = self._empty_s if queue else now_s
             self._numbers += 1
-            insort(queue, _Waiter(self._heaviness(cpu, now_s), self._numbers, now_s, cpu, proceed))
+            # It ranks as of its arrival, so that it loses no place while its body is read.
+            heaviness = self._heaviness(cpu, now_s) - min(now_s - arrived_s, _STALE_S)
+            insort(queue, _Waiter(heaviness, self._numbers, now_s, cpu, proceed))
             cpu.at_gate += 1
             if len(queue) > (_SLACK * self._room if is_overloaded else MAX_QUEUED):
                 self._note_refusal(now_s)
@@ -107,15 +109,15 @@ class CpuGate:
 
     @property
     def _room(self) -> int:
-        return max(int(self._served * _QUEUE_S), _MIN_ROOM)
+        return round(_QUEUE_S * max(self._served, 1 / max(self._usual_s, _QUEUE_S / _USUAL_ROOM)))
 
     def _heaviness(self, cpu: CpuBudget, now_s: float) -> float:
-        return cpu.heaviness(now_s, (cpu.at_gate + 1) * max(self._usual_s, 1e-6))
+        return cpu.heaviness(now_s, _LEAST_USE_S + cpu.at_gate * self._usual_s)
 
     def _is_lighter(self, cpu: CpuBudget, now_s: float) -> bool:
         """Whether a request of that tenant would go ahead of another's that is last in the queue."""
         if not self._queue:
-            return cpu is not self._promised_to
+            return self._heaviness(cpu, now_s) < self._promised_heaviness
         last = self._queue[-1]
         return cpu is not last.cpu and self._heaviness(cpu, now_s) < last.heaviness
 

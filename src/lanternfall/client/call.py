@@ -45,7 +45,9 @@ from lanternfall.client.events import (
     fields_of,
     finishes,
     is_error,
+    is_from_scheduler,
     is_last,
+    is_unavailable,
     json_answer,
     place_of,
     refusal_event,
@@ -375,7 +377,7 @@ class Journey:
     def takes(self, response: httpx2.Response) -> bool:
         """Whether this is the answer, or another scheduler should be asked."""
         status, move_to = response.status_code, response.headers.get("x-move-to")
-        self._call.unanswered += status >= 500 and not _is_from_scheduler(response)
+        self._call.unanswered += status >= 500 and not is_from_scheduler(response)
         if move_to and self.endpoint and self._can_move:
             if status == 200:
                 Hint(move_to, self.endpoint, monotonic()).note_followed(monotonic())
@@ -388,9 +390,9 @@ class Journey:
             return False
         if self.begun and (status in (408, 429) or status >= 500):
             return False
-        is_proxys = status in (502, 504) and not _is_from_scheduler(response)
+        is_proxys = status in (502, 504) and not is_from_scheduler(response)
         self._has_proxy_failed |= is_proxys and (self.streamed or self._waits_for_reply)
-        if _is_unavailable(response) and self._failures + 1 < len(self._endpoints.all):
+        if is_unavailable(response) and self._failures + 1 < len(self._endpoints.all):
             return False
         if is_proxys and self._may_ask_proxy_again:
             return False
@@ -565,16 +567,6 @@ def _options_of(request: httpx2.Request) -> dict[str, object]:
         ):
             return body
     return {}
-
-
-def _is_from_scheduler(response: httpx2.Response) -> bool:
-    return "x-request-id" in response.headers and "json" in response.headers.get("content-type", "")
-
-
-def _is_unavailable(response: httpx2.Response) -> bool:
-    """A scheduler's own 502 or 504 is about the request. A proxy's is about the schedulers behind it."""
-    status = response.status_code
-    return status == 503 or (status in (502, 504) and not _is_from_scheduler(response))
 
 
 def _seconds(milliseconds: str | None) -> float | None:

@@ -1,4 +1,4 @@
-"""Reads server-sent events, and makes the endings that the client has to give in a scheduler's place."""
+"""Reads responses and their events, and makes the endings that the client has to give in a scheduler's place."""
 
 import json
 
@@ -67,3 +67,13 @@ def error_event(response: httpx2.Response, body: bytes) -> bytes:
     if response.status_code == 504:
         return _error_event(504, DEADLINE_ERROR)
     return refusal_event(body.decode(errors="replace")[:500])
+
+
+def is_from_scheduler(response: httpx2.Response) -> bool:
+    return "x-request-id" in response.headers and "json" in response.headers.get("content-type", "")
+
+
+def is_unavailable(response: httpx2.Response) -> bool:
+    """A scheduler's own 502 or 504 is about the request. A proxy's is about the schedulers behind it."""
+    status = response.status_code
+    return status == 503 or (status in (502, 504) and not is_from_scheduler(response))

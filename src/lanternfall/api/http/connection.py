@@ -281,7 +281,10 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         routed.quota.buffered_bytes.add(self.head_held_bytes)
         if not routed.is_new_work:
             self._serve(request, routed, True)
-        elif self._listener.gate.submit(cpu, partial(self._serve, request, routed)) and self.busy:
+        elif (
+            self._listener.gate.submit(cpu, request.arrived_s, partial(self._serve, request, routed))
+            and self.busy
+        ):
             self._listener.on_queued(self, request)
 
     def _serve(self, request: HttpRequest, routed: Routed, is_admitted: bool) -> None:
