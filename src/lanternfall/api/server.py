@@ -228,7 +228,9 @@ class ApiServer:
 
     def _owes_nothing(self) -> bool:
         is_busy = self.streams.open or self._task_pool.tasks or self._records.writer.held_endings
-        return not (is_busy or any(each.is_owed for each in self.listener.connections))
+        return not (
+            is_busy or self.listener.gate.queued or any(each.is_owed for each in self.listener.connections)
+        )
 
     async def _keep_sweeping(self) -> None:
         while True:

@@ -26,6 +26,7 @@ from lanternfall_lab.workloads.compose import Call
 from lanternfall_lab.workloads.scenario import Shard
 
 _LONG_TOKENS = 8000
+_MAX_REPLY_TOKENS = 1200  # Longer replies are left out, since a run waits for its last.
 _PATIENT = ClientTimeouts(silence_s=inf, admission_s=inf, follows_hints=False)
 
 
@@ -89,7 +90,8 @@ class _Sender:
         self._speech = Speech(load.fleet, template_frames(load.fleet), exact=False)
         self._judge = Judge(self._speech, 0.0, None)
         scenario = prepare(Options(load=0.5, seconds=3600, seed=load.seed), load.fleet)
-        calls = filter(None, self._speech.composer.calls(scenario.arrivals(shard)))
+        composed = self._speech.composer.calls(scenario.arrivals(shard))
+        calls = (call for call in composed if call and len(call.reply) <= _MAX_REPLY_TOKENS)
         self._calls = chain([next(calls)], calls)  # The first takes long to compose.
 
     def _arrivals(self) -> Iterator[Call]:
