@@ -7,7 +7,7 @@ from tests.scheduler.test_starved_pods import starve
 POD = "r0-pod-0"
 
 
-def busy_rig(streams=8):
+def busy_rig(streams=20):
     rig = Rig(decode=1)
     running = [rig.ask(100, 600) for _ in range(streams)]
     rig.run_for(1)

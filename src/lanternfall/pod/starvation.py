@@ -9,12 +9,12 @@ from math import inf
 from lanternfall.config.objectives import Objectives
 from lanternfall.protocol.node import NodeIO
 
-_LATE_SHARE = 0.14  # Of the least TTFT objective. A first token waits for the loops of pods several times.
+_LATE_SHARE = 0.1  # Of the least TTFT objective. A first token waits for the loops of pods several times.
 _TICK_S = 0.02
 # A pause makes one tick late, and catching up after it, or a burst, only a few more.
-_MIN_LATE_TICKS, _MIN_LATE_FOR_S = 4, 0.6
-_WATCH_S = 1.0  # After the last late timer.
-_MIN_JOBS = 4  # With fewer, it is not this pod's own work that makes it late.
+_MIN_LATE_TICKS, _MIN_LATE_FOR_S = 3, 0.25
+_WATCH_S = 3.0  # After the last late timer.
+_MIN_JOBS = 16  # With fewer, it is not this pod's own work that makes it late.
 
 
 class Starvation:
