@@ -76,10 +76,12 @@ class DemandReporter:
 
 
 def _demand_for(pool: Pool) -> ModelDemand:
+    """What a flood is refused is left out, or it would decide which models the other tenants' pods run."""
     deferred = pool.flex.counters
+    pool.reported_demand = max(pool.offered - deferred.offered - pool.refused_floods, pool.reported_demand)
     return ModelDemand(
-        max(pool.offered - deferred.offered, 0),
-        max(pool.refused - deferred.refused, 0),
+        pool.reported_demand,
+        max(pool.refused - deferred.refused - pool.refused_floods, 0),
         pool.late,
         len(pool.unserved),
     )
