@@ -18,6 +18,7 @@ ASKED = {  # Of 100 lanes: what the named tenants ask, what the unnamed do, and 
     "thousands ask too much": ({"a": 15, "b": 4}, 150, []),
     "one among thousands": ({"a": 94, "b": 12, "c": 8}, 36, ["a"]),
     "one beside one": ({"a": 94, "b": 56}, 0, ["a"]),
+    "a burst beside a flood": ({"a": 190, "b": 26, "c": 7}, 40, ["a"]),
     "three together": ({"a": 40, "b": 35, "c": 30, "d": 8}, 48, ["a", "b", "c"]),
     "one whose weight entitles it": ({"weighty": 80, "b": 12, "c": 12, "d": 12, "e": 12}, 0, []),
 }

@@ -62,7 +62,9 @@ class Pool:
         self.offered = 0  # New requests, even those that came while the model had no pod.
         self.refused = 0
         self.refused_floods = 0  # The part of those whose tenants were flooding.
-        self.reported_demand = 0  # The count of requests that the controller was last given, which must not fall.
+        self.reported_demand = (
+            0  # The count of requests that the controller was last given, which must not fall.
+        )
         self.late = 0
         self.rules = RECOVERY_RULES[model.recovery]
         self.planner = planner

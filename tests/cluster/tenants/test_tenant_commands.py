@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -37,10 +38,13 @@ def test_bad_input_is_refused_by_name(words, complaint, tmp_path):
 
 
 @pytest.mark.live
-def test_commands_outlast_a_restart_on_the_unchanged_fleet_file_with_only_the_stores_disk(tmp_path):
-    def run(*words):
-        command = [Path(sys.executable).with_name("lanternfall"), "tenants", *words, f"--state={tmp_path}"]
+def test_commands_outlast_a_restore_and_a_start_on_the_unchanged_fleet_file(tmp_path):
+    def lanternfall(*words, state=tmp_path):
+        command = [Path(sys.executable).with_name("lanternfall"), *words, f"--state={state}"]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+    def run(*words):
+        return lanternfall("tenants", *words)
 
     def works(cluster, key):
         try:
@@ -54,8 +58,10 @@ def test_commands_outlast_a_restart_on_the_unchanged_fleet_file_with_only_the_st
         keys = "first", run("add", "acme", "weight=2"), "leaked"
         run("revoke", "leaked", "--key", "leaked")
         assert [works(cluster, key) for key in keys] == [True, True, False]
-    for copy in (tmp_path / "tenants").iterdir():
-        copy.unlink()
+        lanternfall("store", "backup", tmp_path / "backup")
+    for folder in "tenants", "disks/store-0":
+        shutil.rmtree(tmp_path / folder)
+    lanternfall("store", "restore", f"--from={tmp_path / 'backup'}", state=tmp_path / "disks/store-0")
     with Cluster.start(fleet, tmp_path) as cluster:
         assert eventually(lambda: [works(cluster, key) for key in keys]) == [True, True, False]
         listed = {

@@ -19,6 +19,7 @@ from lanternfall.scheduler.scheduler import Scheduler
 
 log = logging.getLogger(__name__)
 
+_ROUNDS_BEFORE_SERVING_ALONE = 2  # In the first, the connection to the store may not be made yet.
 _ROUNDS_BEFORE_WARNING = 10
 
 
@@ -53,9 +54,9 @@ class TenantFollower:
             answers = rest(self._poll_s / 2 if self._peers.ask() or rounds else 0)
             is_answered, _ = await asyncio.gather(self._catch_up(), answers)
             has_read_store |= is_answered
-            if (
-                self._has_copy or has_read_store or self._peers.has_heard_all
-            ) and not self._peers.is_learning:
+            is_alone = rounds >= _ROUNDS_BEFORE_SERVING_ALONE
+            has_source = has_read_store or self._peers.has_heard_all or (self._has_copy and is_alone)
+            if has_source and not self._peers.is_learning:
                 break
             rounds += 1
             if rounds == _ROUNDS_BEFORE_WARNING:

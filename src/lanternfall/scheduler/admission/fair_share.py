@@ -76,6 +76,7 @@ class FairShareLimiter:
         self._reviewed_s = now_s()
         self._lanes = 1.0
         self._prefill_lanes = 1.0
+        self._memory_lanes = 0.0  # How many more lanes all streams fill by their memory than by their time.
         self._room_lanes = (
             1.0  # How many lanes' worth of streams would fill the decode pods, or their memory.
         )
@@ -109,7 +110,7 @@ class FairShareLimiter:
         spare, granted = self._floods.spare[request.tenant], self._granted[request.tenant]
         is_room_scarce = self._granted[EVERYONE].decode > _SCARCE * self._room_lanes
         decode_lanes = spare.decode * (self._room_lanes if is_room_scarce else self._lanes)
-        if granted.decode > decode_lanes and self._life_s(request) > _LONG_LIFE_S:
+        if granted.decode + self._memory_lanes > decode_lanes and self._life_s(request) > _LONG_LIFE_S:
             return True
         allowed_s = spare.prefill * self._lanes * (self._now_s() - self._reviewed_s)
         return granted.prefill > allowed_s and self._prefill_s(request) > _SHORT_PREFILL_S
@@ -266,5 +267,6 @@ class FairShareLimiter:
         self._prefill_lanes = max(sum([count * pod.load.prefill_lanes for pod, count in pods]), 1)
         self._room_lanes = max(sum([count * pod.profile.lanes for pod, count in decoders]), 1)
         memory_fill = sum([pod.load.memory_fill for pod, _ in decoders]) / max(len(decoders), 1)
+        self._memory_lanes = max(memory_fill * self._room_lanes - decode_lanes, 0.0)
         if memory_fill > 0 and decode_lanes:
             self._room_lanes = min(self._room_lanes, decode_lanes / memory_fill)

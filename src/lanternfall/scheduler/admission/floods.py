@@ -23,7 +23,7 @@ _TIMES_THE_NEXT, _OF_THE_REST = 3.0, 0.8  # It must ask for both of these,
 _TIMES_THE_REST = 1.5  # or else for this.
 # Less than this fits in what `FairShareLimiter` always keeps from a dominant tenant, who may then have the rest.
 _REST_MATTERS = 0.12  # Of the lanes, and half a lane more.
-_SMALLEST_FLOOD = 0.2  # Of the lanes, and one lane more.
+_SMALLEST_FLOOD = 0.2  # Of the lanes or else of a larger flood, and one lane more.
 _STILL_FLOODING = (
     1.4  # What a flood asks counts this many times in those tests, so that it does not come and go.
 )
@@ -31,7 +31,10 @@ _STILL_FLOODING = (
 _FILLED_BY_STREAMS = 0.82
 _KEPT_FREE = 0.8  # Times the square root of the lanes, since that is how the others' bursts grow with a pool.
 _REMEMBERED_S = 10
-_ASKED_KEPT = 0.7  # From one second to the next.
+_HOLDS = (
+    0.9  # A flood lasts while its streams fill this much of what is spare, and it asks for more than all.
+)
+_ASKED_KEPT, _SPARE_KEPT = 0.7, 0.97  # From one second to the next.
 _MAX_ASKED = 2.0  # Times the lanes, in one second, so that one long prompt in a small pool is no flood.
 _NEGLIGIBLE = 0.001
 
@@ -128,17 +131,26 @@ class Floods:
         self._seconds_left = {
             tenant: left - 1 for tenant, left in self._seconds_left.items() if left and lanes
         }
-        self._seconds_left |= dict.fromkeys(self._flooding(lanes), _REMEMBERED_S)
+        # While many long streams end together they look short, but no more room is spare than before.
+        holders = [t for t in self.spare if self._holds_the_spare(t, work_of.get(t, Work()).decode, lanes)]
+        self._seconds_left |= dict.fromkeys([*self._flooding(lanes), *holders], _REMEMBERED_S)
         others = [asked for tenant, asked in self._asked_lanes.items() if tenant not in self._seconds_left]
         self.others_fit = self._unnamed_lanes + sum(others) < lanes
         insatiable = self._asked_lanes | dict.fromkeys(self._seconds_left, math.inf)
         usable_lanes = lanes - _KEPT_FREE * math.sqrt(lanes)
         prefill = self._lanes_for_each_weight(insatiable, usable_lanes)
         decode = self._lanes_for_each_weight(insatiable, min(usable_lanes, _FILLED_BY_STREAMS * lanes))
-        self.spare = {
-            tenant: Spare(prefill * self._weight_of(tenant) / lanes, decode * self._weight_of(tenant) / lanes)
-            for tenant in self._seconds_left
-        }
+        self.spare = {t: self._spare_for(t, prefill / lanes, decode / lanes) for t in self._seconds_left}
+
+    def _holds_the_spare(self, tenant: str, decode_lanes: float, lanes: float) -> bool:
+        spare_lanes = max(self.spare[tenant].decode, _SMALLEST_FLOOD) * lanes
+        return decode_lanes > _HOLDS * spare_lanes and self._asked_lanes.get(tenant, 0.0) > spare_lanes
+
+    def _spare_for(self, tenant: str, prefill: float, decode: float) -> Spare:
+        """Long streams get a slow average, since they would keep whatever one quiet second gave them."""
+        weight = self._weight_of(tenant)
+        before = self.spare[tenant].decode if tenant in self.spare else weight * decode
+        return Spare(weight * prefill, _SPARE_KEPT * before + (1 - _SPARE_KEPT) * weight * decode)
 
     def _flooding(self, lanes: float) -> list[str]:
         """Returns the longest run of the heaviest tenants that stands apart from the rest."""
@@ -153,7 +165,8 @@ class Floods:
             rest_lanes -= self._asked_lanes[tenant]
             factor = _STILL_FLOODING if tenant in self._seconds_left else 1.0
             asked = factor * self._asked_for_its_weight(tenant)
-            is_large = factor * self._asked_lanes[tenant] > _SMALLEST_FLOOD * lanes + 1
+            least_lanes = _SMALLEST_FLOOD * max(lanes, self._asked_lanes[in_order[0]]) + 1
+            is_large = factor * self._asked_lanes[tenant] > least_lanes
             if not (is_large and asked > _TIMES_ITS_SHARE * fair_lanes and rest_lanes > least_rest_lanes):
                 break
             times_the_rest = (all_lanes - rest_lanes) / rest_lanes
