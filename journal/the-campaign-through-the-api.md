@@ -36,9 +36,16 @@ Porting the older tests found two more. A failed reply was continued, because it
 resume that had seen the last connection still open waited on a dead pod until its deadline. The first fix for that had a race of its
 own, which submitted one request twice and raised in the scheduler. The campaign caught it in 3 of about 800 seeds.
 
-Two faults are still open, and failed three of the last 2,000 seeds: [a claim names no attempt](bugs/bug-new-a-claim-names-no-attempt.md), and
-[a resume gives up on open legs](bugs/bug-new-a-resume-gave-up-on-open-legs.md). The campaign does not excuse them. The model missed both, because
+Two more faults, since fixed, failed three of 2,000 seeds: [a claim names no attempt](bugs/bug-new-a-claim-names-no-attempt.md), and
+[a resume gives up on open legs](bugs/bug-new-a-resume-gave-up-on-open-legs.md). The model missed both, because
 its pods always send the attempt that is asked for, and it judges only a latest resume's failure.
+
+With those fixed and its excuses tightened, 2,000 of 2,000 new seeds passed: 400 each from 7,400,000 and 7,500,000, 560 from 7,600,000, and 640 from 7,700,000. They ran on four
+commits, after the last of those fixes. Before that, two of 650 had shown [a wrong clock](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md). None of them showed
+[a changed token](bugs/bug-new-a-lost-claim-began-another-reply.md) that 100 seeds of `test_rival_replies.py` did, whose partitions are far more frequent. After its fix, 200 more of those passed.
+
+One check was wrong. Seed 7100059 waived an unheard try because another had completed, on a branch that its client then left for an error. The client was billed for the one token that it had.
+The check wanted a billed try whose status is `completed`, and now wants one with a completed connection.
 
 ## What it excuses
 

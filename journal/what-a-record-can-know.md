@@ -31,6 +31,9 @@ A scheduler that dies within 0.1 s of a `200` has not recorded it, so no fact na
 A rival reply also used to delay a verdict by six hours. No new connection can open after the deadline, so that wait gained nothing, and it is gone. That made it
 cheap to flag more: [an error after a completion](bugs/bug-new-a-resume-gave-up-on-open-legs.md) is now a doubt too.
 
+Live, on three cores, the check's `chaos` scenario on the same seed then left no resumed request `unknown`, and nor did `blackout` on a new one. `chaos` had one more lost ending across a partition.
+A first run of `blackout`, beside three busy processes, got `503` for 7 of 8,526 look-ups with no fault under way, each after 3 to 12 s. With those processes paused it got none. We did not trace them further.
+
 ## Which of two completions counts
 
 The shorter did, as the amount that is proven. But a client that counts its tries reads the last, so our own client could be given the length of a connection that it had left.
