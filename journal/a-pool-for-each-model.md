@@ -55,3 +55,6 @@ asked for one name while its alias went through 0, 25, 100, 25 and 0%. All 1,084
 
 That test failed the first time, though the same steps passed on fake engines. I had assumed that only simulated pods use a tokenizer's alphabet. A real pod builds its fingerprint's prompts from it, and so
 refused the second engine for its vocabulary. Pods have no tokenizer files, so each alphabet is now published with the models, as a bitmap of about 16 KB.
+
+A prompt of 255,990 token ids was then sent to the tiny model with a window of 256,000. It got `400`, because a body could have only a million digits. The test on simulated pods had used ids of one digit.
+With that limit raised it completed, in 224 s. Its tokens were not compared with a direct call.

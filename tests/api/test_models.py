@@ -66,7 +66,7 @@ async def test_each_model_has_its_own_template_vocabulary_and_window(site, small
     chat = {"model": "small", "messages": [{"role": "user", "content": "aaa aab"}]}
     answer = (await site.http.post(f"{site.url}/tokenize", json=chat)).json()
     assert (answer["tokens"], answer["max_model_len"]) == ([17, 18, 0], 64)
-    long = [5] * 255_980
+    long = [100_000] * 255_980
     for model, prompt in (("small", [5] * 64), ("small", [1000]), (OLD.name, long), (NEW.name, [*long, 5])):
         assert (await site.open(completion(model=model, prompt=prompt))).response.status_code == 400
     assert (await site.run(completion(model=NEW.name, prompt=long))).tokens == reply_of(NEW.name, long)

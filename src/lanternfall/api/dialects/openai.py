@@ -32,9 +32,9 @@ T = TypeVar("T")
 MAX_MESSAGES, MAX_STOPS, MAX_STOP_CHARACTERS = 4096, 16, 256
 MAX_CHOICES = 128
 # Decoding holds the GIL even on a thread, and 4 MB of empty arrays held it for 0.3 s. Brackets in text count too,
-# since they are quicker counted than told apart, so this is more than a context window has tokens.
+# since they are quicker counted than told apart, so this is more than the default window has tokens.
 MAX_BRACKETS = 150_000
-MAX_DIGITS = 1_000_000  # The same for long integers. A full window of token ids has fewer.
+MAX_DIGITS = 1_600_000  # The same for long integers. A prompt of 262,144 token ids has fewer.
 # msgspec takes 10 µs over a number such as 1e308, here and in a pod, so one of those counts as many.
 MAX_FRACTIONS, _EXTREME_FRACTIONS = 65_536, 64
 # Templates print JSON indented, so 12 KB of deep arrays made 16 MB. The depths of a body's values may add up to its
