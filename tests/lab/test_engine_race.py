@@ -75,3 +75,12 @@ def test_a_reply_that_differs_is_named_with_its_position_and_how_far_it_is_from_
         "1 of 2 requests had replies that differ",
     ]
     assert asked == [("url", b"second", [5])]
+
+
+def test_when_contexts_overflow_a_cache_we_find_as_many_hits_as_a_router_that_never_moves_them():
+    small = replace(PROFILE, memory_bytes=57_344 * PROFILE.kv_bytes_per_token)
+    fleet = replace(FLEET, profiles={"default": small})
+    stairs = STAIRS._replace(rates_per_s=[4.0, 4.0], step_s=100.0)
+    (ours,) = predict(stairs, fleet)
+    (theirs,) = predict(stairs, fleet, "smg,prefill_share=0+noise")
+    assert ours.prefix_hit_ratio > theirs.prefix_hit_ratio - 0.03

@@ -173,6 +173,7 @@ _TRANSIT_DUPLICATION_COST = 0.15  # Held while one reply is decoded.
 
 # A server cannot be told to drop its old copy, and its memory is too small for more than the commonest prefixes.
 _SERVER_DUPLICATION_COST = 4.0
+_UNSPLIT_DUPLICATION_COST = 2.0  # Among servers that do both jobs. Anything from 1 to 4 does as well.
 # Streams push a conversation out of such a server long before its next turn.
 _DECODE_POOL_DUPLICATION_COST = 0.5
 
@@ -346,6 +347,8 @@ class Pricing:
         predicted_s = prefill.likely_s + after_s
         usd = prefill.usd + handoff.usd + decode_usd + predicted_s * self.delay_usd_per_s
         usd += self.region_usd(routing, decode)
+        if profile.engine == "server" and not decode.is_server and routing.urgency >= Urgency.NEW:
+            usd += self._copies_usd(routing, overlap, prefill, decode)
         if self._cluster_state.local.split.is_bound_by_memory:
             is_turn = is_warm(routing.context_tokens, overlap.max_blocks * BLOCK_TOKENS)
             usd += (
@@ -356,6 +359,20 @@ class Pricing:
                 * self._cluster_state.unit_factor
             )
         return Option(usd, predicted_s, prefill, decode, decode_blocks, handoff)
+
+    def _copies_usd(
+        self, routing: RoutingRequest, overlap: OverlapScores, prefill: PrefillOption, decode: PodState
+    ) -> float:
+        """Prices the second copies that a plan leaves among a few servers that each do both jobs.
+
+        A server keeps a copy for as long as anything else, whether it was fetched, handed on or computed again.
+        """
+        profile, own_tokens = decode.profile, prefill.own_blocks * BLOCK_TOKENS
+        copies_s = profile.work_s(overlap.max_blocks * BLOCK_TOKENS - own_tokens, own_tokens)
+        if decode is not prefill.pod and prefill.pod.load.decodes:
+            held_tokens = overlap.blocks.get(decode, 0) * BLOCK_TOKENS
+            copies_s += profile.work_s(routing.context_tokens - held_tokens, held_tokens)
+        return _UNSPLIT_DUPLICATION_COST * copies_s * self._lane_usd_per_s * self._cluster_state.unit_factor
 
     def _handoff(
         self, routing: RoutingRequest, prefill: PrefillOption, decode: PodState, held_blocks: int
