@@ -172,17 +172,45 @@ class StartsAndStops:
         return getattr(self.cloud, name)
 
 
-@pytest.mark.parametrize("max_pods", [18, 36])
-def test_a_provider_that_only_starts_and_stops_pods_has_them_replaced(max_pods):
+def that_only_starts_and_stops(rig):
     def controller(io, config):
         node = controller_for("fixed", provider=StartsAndStops)(io, config)
         node.handlers[ListingPage] = node._provider.on_page
         return node
 
-    fleet = replace(SERVERS, regions=tuple(replace(each, max_pods=max_pods) for each in SERVERS.regions))
-    rig = dealt({"large": 0.8, "small": 0.2}, fleet=fleet, seconds=0)
     rig.controller = controller
     rig.restart("controller-0"), rig.restart("controller-1")
+    return rig
+
+
+def test_a_provider_that_starts_the_wrong_model_is_reported_and_not_asked_for_ever():
+    rig = that_only_starts_and_stops(dealt({"large": 0.8, "small": 0.2}, seconds=0))
+    start = rig.start
+    rig.start = lambda name, role, region, model: start(name, role, region, "small")
+    rig.run(400)
+    launches = rig.launches.total()
+    rig.run(400)
+    assert rig.launches.total() == launches
+    assert "another model" in " ".join(rig.snapshot().decisions[-1].doubts)
+
+
+def test_a_brief_silence_of_a_models_pods_has_no_other_pod_replaced():
+    rig = that_only_starts_and_stops(dealt({"one": 0.5, "other": 0.5}, seconds=0))
+    rig.run(300)
+    pods, paused = set(rig.pods), [name for name, pod in rig.pods.items() if pod.model == "one"]
+    for name in paused:
+        rig.pods[name].report = lambda usage: None
+    rig.run(12)
+    for name in paused:
+        del rig.pods[name].report
+    rig.run(200)
+    assert set(rig.pods) == pods
+
+
+@pytest.mark.parametrize("max_pods", [18, 36])
+def test_a_provider_that_only_starts_and_stops_pods_has_them_replaced(max_pods):
+    fleet = replace(SERVERS, regions=tuple(replace(each, max_pods=max_pods) for each in SERVERS.regions))
+    rig = that_only_starts_and_stops(dealt({"large": 0.8, "small": 0.2}, fleet=fleet, seconds=0))
     rig.run(700)
     assert serving(rig).total() == rig.total() == 108
     assert max(rig.launches.values()) == 1 and rig.launches.total() < 45
@@ -207,3 +235,10 @@ def test_a_large_fleet_is_managed_from_afar_without_hearing_from_any_pod():
     assert len(paper.cloud.listing().instances) >= 2592 - 5  # A few are lost each slot anyway.
     assert not [name for name in paper.cost.senders if "-pod-" in name]
     assert paper.host.node._leader.state.slot <= 2  # Those few bring no decision forward.
+
+
+def test_the_baseline_of_a_pool_for_each_model_rents_for_each_and_changes_no_pods_model():
+    rig = dealt({"large": 0.8, "small": 0.2}, "pools", demand_pods=10, seconds=600)
+    assert max(rig.launches.values()) == 1
+    assert serving(rig)["large"] > 3 * serving(rig)["small"]
+    assert min(good_share(rig, model, 200) for model in rig.mix) > 0.99

@@ -72,7 +72,6 @@ class _Books(Struct):
     sold_out_until_s: dict[str, float] = field(default_factory=dict)
     boot_failure_fraction: float = 0.0
     term: int = 0
-    epochs: int = 0
     account: int = 0  # When these books were opened, in microseconds.
 
 
@@ -102,6 +101,7 @@ class Cloud:
         restarts.
         """
         self._fleet, self._machines, self._now_s, self._rng, self._save = fleet, machines, now_s, rng, save
+        self._changing: list[str] = []  # Pods that are to stop at the next tick, to change model.
         if saved is None:
             self._books = _Books(now_s(), dict.fromkeys(fleet.region_named, 0.0), account=int(now_s() * 1e6))
             for name, role, region in starting_nodes(fleet):
@@ -113,7 +113,6 @@ class Cloud:
             return
         self._books = msgspec.json.decode(saved, type=_Books)
         self._begin_epoch()
-        self._commit()
         for name in self._books.endings:
             machines.end(name)
         for name, rental in self._books.rentals.items():
@@ -121,8 +120,8 @@ class Cloud:
                 machines.start(name, rental.order.role, rental.order.region, rental.order.model)
 
     def tick(self) -> None:
-        """Call a few times a second."""
-        now_s = self._now_s()
+        """Call a few times a second. Hundreds of pods may stop or boot at once, so the books are saved once."""
+        now_s, booted = self._now_s(), []
         for name, rental in list(self._books.rentals.items()):
             if rental.reclaimed_at_s is not None and rental.reclaimed_at_s <= now_s:
                 self._end(name, "preempted")
@@ -131,8 +130,13 @@ class Cloud:
                     self._end(name, "boot-failure")
                 else:
                     rental.boots_at_s = None
-                    self._commit(name)
-                    self._machines.start(name, rental.order.role, rental.order.region, rental.order.model)
+                    booted.append(rental.order)
+        if booted or self._changing:
+            self._commit(*self._changing, *[order.name for order in booted])
+        while self._changing:
+            self._machines.end(self._changing.pop())
+        for order in booted:
+            self._machines.start(order.name, order.role, order.region, order.model)
 
     def bill_usd(self) -> dict[str, float]:
         """By region, since the start. A pod is billed from its order to its end, whatever it does."""
@@ -157,14 +161,13 @@ class Cloud:
     def page(self, ask: AskListing) -> ListingPage:
         """Returns the present state of the next names that changed after the revision that the reader has."""
         books = self._books
-        epoch = books.account + books.epochs
-        start = ask.revision if ask.epoch == epoch else 0
+        start = ask.revision if ask.epoch == self._epoch else 0
         names = self._changed[start : start + _PAGE]
         instances = [Instance(r.order, r.state) for name in names if (r := books.rentals.get(name))]
         forgotten: tuple[Ending, float] = "ended", 0.0
         endings = {name: books.endings.get(name, forgotten)[0] for name in names if name not in books.rentals}
         changes = Listing(ask.number, books.term, instances, endings, self.quotes(), books.account)
-        return ListingPage(changes, epoch, start + len(names), start + _PAGE >= len(self._changed))
+        return ListingPage(changes, self._epoch, start + len(names), start + _PAGE >= len(self._changed))
 
     def model_of(self, name: str) -> str:
         rental = self._books.rentals.get(name)
@@ -209,8 +212,7 @@ class Cloud:
         rental.order = replace(rental.order, model=new)
         rental.boots_at_s = self._now_s() + (WARM_CHANGE_S if is_warm else COLD_CHANGE_S)
         rental.has_changed_model = True
-        self._commit(name)
-        self._machines.end(name)
+        self._changing.append(name)
 
     def terminate(self, name: str) -> None:
         if name in self._books.rentals:
@@ -269,7 +271,7 @@ class Cloud:
         self._commit(name)
 
     def _begin_epoch(self) -> None:
-        self._books.epochs += 1
+        self._epoch = int(self._now_s() * 1e6)
         # The name that each revision changed.
         self._changed = [*self._books.rentals, *self.listing().endings]
 

@@ -21,6 +21,7 @@ from lanternfall.protocol.sizing import PodRole
 
 _SOON_S, _LATER_S = 55.0, 90.0  # How far a rise in demand is projected, for the present and for later.
 _WANTED_S = 300.0  # A model keeps a pod for this long after it was last asked for, whoever else needs it.
+_BRIEF_S = 20.0  # A pod that has been out of service for less than this is expected back.
 _CHANGING_SHARE, _MIN_CHANGING = 0.1, 2  # Of all pods, how many may be out of service for a quick change.
 _FOLLOWING_SLACK = 1.2  # In pods. A prefill pod changes model only to mend a larger imbalance than this.
 _PODS_IN_A_CELL = 24  # Fewer of one model could not divide prefill from decode finely.
@@ -54,7 +55,8 @@ class Dealer:
         self._is_warm = movable > 0
         self._changing = self._count([pod for pod in others if pod.is_changing_model]) * self._is_warm
         self._soon = self._changing + leaving
-        coming = self._count([pod for pod in others if pod.is_changing_model or pod.phase == "booting"])
+        since_s = inventory.unsettled_since_s
+        coming = self._count([pod for pod in others if _is_coming(pod, now_s - since_s[pod.order.name])])
         forecasts = [telemetry.popularity.of(model) for model in self._models]
         fewest = np.full(len(self._models), -1.0)
         for row, spec in enumerate(fleet.model_named.values()):
@@ -98,7 +100,11 @@ class Dealer:
     def replacements(self) -> list[Change]:
         """Returns the same for a provider that can only end a pod and start another, which is never quick."""
         weights = replace(self._weights, change=self._weights.first_change / 2, first_change=0.0)
-        return self._name(share_out(Objective(self._later, weights)))
+        # A provider that starts the wrong model would otherwise have pods replaced for ever.
+        may_grow = (
+            self._later.may_grow * ~np.isin(self._models, [*self._inventory.mistaken.values()])[:, None]
+        )
+        return self._name(share_out(Objective(replace(self._later, may_grow=may_grow), weights)))
 
     def fewest_pods(self) -> int:
         """Returns the decode pods that several models need between them, since each must have whole ones."""
@@ -193,6 +199,10 @@ class Dealer:
         for name in sorted(pods, key=lambda name: -self._ranks.get(name, np.inf)):
             cells[self._inventory.cell_of[name][1]].append(pods[name])
         return cells
+
+
+def _is_coming(pod: Rented, away_s: float) -> bool:
+    return pod.is_changing_model or pod.phase == "booting" or (pod.phase == "serving" and away_s < _BRIEF_S)
 
 
 def _ideal_layout(pods: Mapping[int, list[Rented]], gain: int, cells: list[int]) -> dict[int, float]:

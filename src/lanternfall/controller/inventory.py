@@ -72,6 +72,8 @@ class Inventory:
         self.by_region: dict[str, dict[str, Rented]] = {region: {} for region in fleet.region_named}
         self.settled: dict[Group, dict[str, Rented]] = defaultdict(dict)
         self.unsettled: dict[str, Rented] = {}
+        self.unsettled_since_s: dict[str, float] = {}
+        self.mistaken: dict[str, str] = {}  # By pod: the model that it was started for, if it runs another.
         self.cell_of: dict[str, CellKey] = {}  # For the pods that report.
         self.preempted: Counter[str] = Counter()  # By region. The reader clears it.
         self.next_serial = 0  # Above that of every name that the provider has listed.
@@ -137,6 +139,7 @@ class Inventory:
                 self.preempted[order.region] += 1
         for name in stirred | pods:
             self._file(name, pods.get(name), name in turn)
+        self.unsettled_since_s = {name: self.unsettled_since_s.get(name, now_s) for name in self.unsettled}
         return replace(intents, launch=launch, retire=tuple(retire), turn=turn, change=change), len(lost)
 
     def _read_listing(self, listing: Listing) -> list[str]:
@@ -220,6 +223,9 @@ class Inventory:
                     del self.settled[group]
             if pod is None:
                 del self.pods[name], self.by_region[old.order.region][name]
+        self.mistaken.pop(name, None)
+        if pod and pod.takes_work and not pod.is_changing_model and pod.order.model not in ("", pod.model):
+            self.mistaken[name] = pod.order.model
         if pod:
             self.pods[name] = self.by_region[pod.order.region][name] = pod
             if pod.phase == "serving" and pod.takes_work and not (is_turning or pod.is_changing_model):

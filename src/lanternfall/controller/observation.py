@@ -76,6 +76,8 @@ class Observer:
                 room_pods=self._room(region, len(pods)) if is_seen else 0,
                 unhealthy_pods=sum(pod.is_unhealthy for pod in pods),
             )
+        for model in sorted(set(self._inventory.mistaken.values())):
+            self.doubts.append(f"{model}: a pod that was started for it runs another model")
         self._last = regions
         return Observation(elapsed_s, regions, pools)
 

@@ -106,6 +106,7 @@ def test_a_change_of_model_is_quick_only_once_a_pod_of_the_region_runs_that_mode
     def seconds_to_change(name):
         rig.cloud.change_model(name, "lanternfall", "other")
         began_s = rig.now_s
+        rig.wait(0)
         assert rig.acts[-1] == ("end", name)
         while rig.acts[-1] != ("start", name):
             rig.wait(1)
