@@ -23,6 +23,7 @@ _NUMBERS_PER_TABLE = 1 << buckets.POD_BITS
 # A table is usually under a third full. Past this many buckets (64 MB) it is left to run half full instead,
 # which loses a few keys in a hundred and cost no hits (journal/simulator-speed.md).
 _MAX_ROOMY_BUCKETS = 2**22
+_MAX_HALF_FULL_BUCKETS = 2**23  # Fuller still, it again cost no hits (journal/cells.md).
 _ODD_TABLES_SMALLER_BY = 4
 _MAX_ODD_BUCKETS = 2**20
 _SWEPT_BUCKETS = 2**15  # At each `apply`, which then takes about half a millisecond longer.
@@ -96,6 +97,8 @@ class PrefixIndex:
     def __init__(self, expected_keys: int) -> None:
         self._rows = 1 << max(expected_keys // 2, 1024).bit_length()
         if self._rows > _MAX_ROOMY_BUCKETS:
+            self._rows //= 2
+        if self._rows > _MAX_HALF_FULL_BUCKETS:
             self._rows //= 2
         self._tables = {0: _Table(self._rows)}
 
