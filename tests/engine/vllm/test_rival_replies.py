@@ -98,6 +98,8 @@ def judged(seed, faults):
         await cause_faults(world, clients, FAULTS[faults], told)
         trouble = Trouble(time.monotonic() * (faults != "none"), faults in ("kills", "wipes"))
         await asyncio.gather(running, over)
+        # A client whose first tries were lost has a later deadline.
+        await asyncio.sleep(max(client.deadline_s for client in clients if client.id) + 10 - time.monotonic())
         await asyncio.gather(*map(Client.look_up, clients))
         for client in clients:
             breaches = checks.judge(client, trouble)
