@@ -34,9 +34,9 @@ def test_the_salt_is_0_for_the_first_model_and_from_its_name_for_any_other():
     }
 
 
-def test_pods_are_dealt_by_share_but_a_decode_pod_to_each_model_first(load):
+def test_pods_are_dealt_by_share_but_two_decode_pods_to_each_model_first(load):
     fleet = load('models = [{ name = "a", share = 6 }, { name = "b" }, { name = "c", share = 0.01 }]')
-    assert "".join(fleet.starting_models[f"here-pod-{n}"].name for n in range(8)) == "aabcaaaa"
+    assert "".join(fleet.starting_models[f"here-pod-{n}"].name for n in range(8)) == "aaaabbcc"
 
 
 def test_a_file_that_gains_models_keeps_the_one_that_it_had(load):
