@@ -218,6 +218,9 @@ def stop_if_cancelled() -> None:
 
 
 _CHECK_S = 0.25
+# A process that has used this little CPU since the last check is left asleep for longer.
+_IDLE_CPU_S = 0.01
+_IDLE_CHECK_S = 1.0
 MIN_ALLOWANCE_BYTES = 16 * 2**20
 _ALLOWANCE_BYTES_PER_OBJECT = 512  # Open streams take about 200, with prompts of 6,000 tokens.
 
@@ -252,9 +255,12 @@ class GrowthWatch:
         self._process = psutil.Process()
         self._floor_bytes = self._process.memory_info().rss  # The least since the last collection.
         self._objects_at_start = sys.getallocatedblocks()
+        self._cpu_s = 0.0
 
     def keep_checking(self) -> None:
-        asyncio.get_running_loop().call_later(_CHECK_S, self.keep_checking)
+        before_s, self._cpu_s = self._cpu_s, time.process_time()
+        is_idle = self._cpu_s - before_s < _IDLE_CPU_S
+        asyncio.get_running_loop().call_later(_IDLE_CHECK_S if is_idle else _CHECK_S, self.keep_checking)
         with suppress(OSError):  # A flood of connections may leave no descriptor to read the size with.
             self.check()
 
