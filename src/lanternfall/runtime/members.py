@@ -10,7 +10,6 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from random import random
 from time import monotonic
-from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -70,30 +69,23 @@ async def read_named(table: Table, names: Iterable[str]) -> list[MemberRecord]:
     return [record for name in names if (record := record_in(await table.get_newer(name, 0)))]
 
 
-def _question(table: Table, sequence: int, **options: int) -> tuple[str, dict[str, Any]]:
-    """Any filter but `>`, even one that matches as much, makes NATS walk all of the subjects for each batch."""
-    return f"$JS.API.DIRECT.GET.{table.name}", {"seq": sequence, "next_by_subj": ">", **options}
-
-
 async def _read_from(
     table: Table, sequence: int, learn: Callable[[MemberRecord, int], None], limit: int = 0
 ) -> bool:
     """Gives each record from that sequence on, with its revision. False if no replica there has the table."""
-    count = _BATCH
-    while count == _BATCH:
-        count, question = 0, _question(table, sequence, batch=limit or _BATCH)
-        try:
-            async with table.connection.ask_for_batch(*question, TIMEOUT_S) as next_reply:
-                while "Status" not in (headers := (reply := await next_reply()).headers or {}):
-                    revision = int(headers["Nats-Sequence"])
-                    with suppress(msgspec.DecodeError, UnicodeDecodeError):  # It must not hide the rest.
-                        learn(_decode_record(reply.data), revision)
-                    count, sequence = count + 1, revision + 1
-        except (NatsError, OSError):
-            raise StoreAway from None
-        if headers["Status"] not in ("204", "404"):  # The end of the batch, and nothing new.
-            return False
-    return True
+    revisions: list[int] = []
+
+    def take(entry: StoreEntry, _: str | None) -> None:
+        revisions.append(entry.revision)
+        if record := record_in(entry):  # One that cannot be read must not hide the rest.
+            learn(record, entry.revision)
+
+    while await table.read_batch(sequence, limit or _BATCH, take):
+        if len(revisions) < _BATCH:
+            return True
+        sequence = revisions[-1] + 1
+        revisions.clear()
+    return False
 
 
 class Membership:
@@ -340,7 +332,8 @@ class Membership:
 
     async def _has_news(self) -> bool:
         """Far cheaper for the store than an empty batch, which needs a subscription of its own."""
-        subject, query = _question(self._table, self._next_sequence)
+        subject = f"$JS.API.DIRECT.GET.{self._table.name}"
+        query = {"seq": self._next_sequence, "next_by_subj": ">"}
         try:
             reply = await self._connection.client.request(subject, msgspec.json.encode(query), TIMEOUT_S)
         except (NatsError, OSError):

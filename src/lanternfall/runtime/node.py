@@ -7,7 +7,7 @@ so a node that restarts while the store is away still serves.
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
+from collections.abc import AsyncIterator, Coroutine, Mapping, Sequence
 from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -17,7 +17,8 @@ import msgspec
 from lanternfall.config.quotas import senders_in
 from lanternfall.config.settings import startup_digest
 from lanternfall.protocol.cells import cell_of
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role, Store, StoreEntry
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role
+from lanternfall.runtime.core_store import NatsStore, PodStore
 from lanternfall.runtime.members import Membership
 from lanternfall.runtime.process import read_if_present, write_atomically
 from lanternfall.runtime.registry.registrar import Registrar
@@ -25,7 +26,7 @@ from lanternfall.runtime.registry.registration import Registration
 from lanternfall.runtime.registry.visits import StoreVisits
 from lanternfall.runtime.registry.watcher import Watcher
 from lanternfall.runtime.rpc import SocketIO
-from lanternfall.runtime.store import PROBE_S, NatsStore, StoreConnection, Table
+from lanternfall.runtime.store import PROBE_S, StoreConnection, Table
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
@@ -74,19 +75,6 @@ def last_port(disk: Path, name: str) -> int:
     return next((int(port) for port in ports if port.isdecimal() and int(port) < 2**16), 0)
 
 
-class _PodStore:
-    """Reaches the store through the pod's registrar, unless the pod has a connection of its own just now."""
-
-    def __init__(self, connection: StoreConnection, direct: Store, relayed: Store) -> None:
-        self._route: Callable[[], Store] = lambda: direct if connection.is_up else relayed
-
-    def read(self, key: str, then: Callable[[StoreEntry | None], None]) -> None:
-        self._route().read(key, then)
-
-    def swap(self, key: str, value: bytes, revision: int, then: Callable[[int | None], None]) -> None:
-        self._route().swap(key, value, revision, then)
-
-
 class NodeRuntime:
     def __init__(self, site: Site, config: ClusterConfig) -> None:
         self.site, self.config = site, config
@@ -121,7 +109,7 @@ class NodeRuntime:
         self.registry: Registration | Watcher
         if site.role in POD_ROLES:
             self.registry = Registration(self.io)
-            self.io.store = _PodStore(self.connection, self.io.store, self.registry)
+            self.io.store = PodStore(self.connection, self.io.store, self.registry)
         elif site.role == "scheduler":
             self.registry = Registrar(self.io, lambda: self.membership.in_touch)
         else:

@@ -11,11 +11,11 @@ import math
 import re
 import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from datetime import datetime
 from itertools import cycle
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
 
 import msgspec
@@ -29,7 +29,6 @@ from lanternfall.runtime.process import rest, stop_if_cancelled
 from lanternfall.runtime.tls import Tls, key_for
 
 log = logging.getLogger(__name__)
-T = TypeVar("T")
 
 _LENGTH = "Lanternfall-Bytes"
 _REST_OF_HEADERS = re.compile(rb"[ -~\r\n]{0,200}\r\n\r\n")
@@ -514,21 +513,33 @@ class Table:
 
     async def read_after(self, revision: int) -> list[StoreEntry]:
         """Returns the next few entries past that revision. Any replica answers, and may be behind."""
-        # Any filter but `>`, even one that matches as much, makes NATS walk all of the subjects for each batch.
-        query = {"seq": revision + 1, "next_by_subj": ">", "batch": _BATCH}
         entries = []
+
+        def take(entry: StoreEntry, length: str | None) -> None:
+            entries.append(StoreEntry(_unless_moved(entry.value, length), entry.revision))
+
+        if not await self.read_batch(revision + 1, _BATCH, take):
+            raise StoreAway
+        return entries
+
+    async def read_batch(
+        self, first: int, count: int, take: Callable[[StoreEntry, str | None], None]
+    ) -> bool:
+        """Gives entries from that revision on as they come, each with the length that its header states.
+
+        Returns False if no replica there has the table.
+        """
+        # Any filter but `>`, even one that matches as much, makes NATS walk all of the subjects for each batch.
+        query = {"seq": first, "next_by_subj": ">", "batch": count}
         try:
             async with self.connection.ask_for_batch(
                 f"$JS.API.DIRECT.GET.{self.name}", query, TIMEOUT_S
             ) as next_reply:
                 while "Status" not in (headers := (reply := await next_reply()).headers or {}):
-                    value = _unless_moved(reply.data, headers.get(_LENGTH))
-                    entries.append(StoreEntry(value, int(headers["Nats-Sequence"])))
+                    take(StoreEntry(reply.data, int(headers["Nats-Sequence"])), headers.get(_LENGTH))
         except (NatsError, OSError):
             raise StoreAway from None
-        if headers["Status"] not in ("204", "404"):  # The end of the batch, and nothing new.
-            raise StoreAway
-        return entries
+        return headers["Status"] in ("204", "404")  # The end of the batch, and nothing new.
 
     async def keys(self, pattern: str = "*") -> list[str]:
         await self.connection.confirm_leader(self.name)
@@ -570,32 +581,3 @@ class Table:
 
     def _subject(self, key: str) -> str:
         return f"{self.name}.{quote(key, safe='').replace('.', '%2E')}"
-
-
-class NatsStore:
-    """The `Store` that cores see."""
-
-    def __init__(self, table: Table) -> None:
-        self._table = table
-        self._calls: set[asyncio.Task[None]] = set()
-
-    def read(self, key: str, then: Callable[[StoreEntry | None], None]) -> None:
-        self._call(self._table.get(key), then)
-
-    def swap(self, key: str, value: bytes, revision: int, then: Callable[[int | None], None]) -> None:
-        self._call(self._table.put(key, value, revision=revision), then)
-
-    def _call(self, operation: Coroutine[None, None, T], then: Callable[[T | None], None]) -> None:
-        async def run() -> None:
-            answer = None
-            try:
-                answer = await operation
-            except StoreAway:
-                await rest(_RETRY_S)  # A core that retries at once must not spin.
-            except Exception:
-                log.exception("the store's answer could not be read")
-            asyncio.get_running_loop().call_soon(then, answer)
-
-        task = asyncio.create_task(run())
-        self._calls.add(task)
-        task.add_done_callback(self._calls.discard)

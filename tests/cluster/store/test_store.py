@@ -13,8 +13,9 @@ import pytest
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall.protocol.lease import Lease
 from lanternfall.protocol.node import Member
+from lanternfall.runtime.core_store import NatsStore
 from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import NatsStore, StoreAway, StoreConnection, Table
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from lanternfall.runtime.timers import Timers
 from lanternfall_lab.emulation.events import Kill, Partition, Wipe
 from lanternfall_lab.emulation.live_cluster import Cluster
