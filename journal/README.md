@@ -46,6 +46,9 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [large-regions](large-regions.md): why long prompts failed among 288 servers, and what 1,440 cost a scheduler and the store.
 - [one encoder for all tenants](one-encoder-for-all-tenants.md): tokenising with no word cache, and what timing still shows.
 - [cells](cells.md): cells and aggregators against one pool a region, simulated, and the design that follows.
+- [pods-off-the-store](pods-off-the-store.md): pods register with schedulers, and what a cold start then costs the store.
+- [link-quotas-for-cells](link-quotas-for-cells.md): sharing a link among thousands of pods.
+- [a-census-of-nodes](a-census-of-nodes.md): how each node's cost is measured against the size of the fleet.
 - [splitting-the-scheduler](splitting-the-scheduler.md): which file has which job, and how the split was checked.
 - [travelling-offers](travelling-offers.md): how up to three pods and a gate agree to one plan.
 - [one-regional-cache](one-regional-cache.md): keeping one copy of each prefix in a region.

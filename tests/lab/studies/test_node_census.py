@@ -29,3 +29,9 @@ def test_the_registry_costs_a_pod_a_few_messages_a_second():
 def test_a_size_that_makes_no_fleet_is_refused(servers, regions):
     with pytest.raises(InputError, match="a census needs"):
         fleet_of(servers, regions)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A controller hears every scheduler.")
+def test_a_controllers_connections_do_not_double_in_four_times_the_cells():
+    small, large = (simulated.registry(with_cells(count), seconds=10)["controller"] for count in (1, 4))
+    assert large.connections < 2 * small.connections
