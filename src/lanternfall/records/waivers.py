@@ -9,10 +9,12 @@ number of samples.
 
 from collections import defaultdict, deque
 
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+
 KEY_BYTES = 8
 CHUNK_BYTES = 8192 * KEY_BYTES
 MAX_CHUNKS = 512  # Four million calls in each partition: at least 12 minutes of 22,000 requests/s.
-FIRST_CREDIT_TOKENS = 250_000  # In each partition. It covers the longest request.
+FIRST_CREDIT_TOKENS = MAX_CONTEXT_TOKENS  # In each partition. It covers the longest request.
 MAX_CREDIT_TOKENS = 100_000_000
 BILLED_PER_WAIVED = 10
 _BUCKETS = 4096

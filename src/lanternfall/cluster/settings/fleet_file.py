@@ -37,10 +37,8 @@ from lanternfall.cluster.settings.publish import MAX_PUBLISHED_BYTES
 from lanternfall.config.catalog import catalog_of, founded, redefined_models
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import (
-    LIVE_KEYS,
     FileVersion,
     Settings,
-    changed_keys,
     digest,
     models_agree,
 )
@@ -137,10 +135,10 @@ class FleetFile:
         return founded(fleet, self._setup.config.model_digest, self._model_digests)
 
     def _is_same_file(self, earlier: Fleet, its_basis: str) -> bool:
-        """Another release may have had other defaults, so its fleet is compared by its name and live keys."""
-        if digest(earlier) == its_basis:
-            return earlier == self._fleet
-        return {"name", *LIVE_KEYS}.isdisjoint(changed_keys(earlier, self._fleet))
+        """Releases retune the defaults of `sizing`, so a difference there is no edit if another release read it."""
+        if digest(earlier) != its_basis:
+            earlier = replace(earlier, sizing=self._fleet.sizing)
+        return earlier == self._fleet
 
     def _successor(self, last: Settings, earlier_files: dict[str, Fleet], serial: int) -> Settings:
         secret, revoked = self._setup.secret, last.revoked_sha256
