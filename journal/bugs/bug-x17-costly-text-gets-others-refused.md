@@ -46,6 +46,9 @@ That round once seemed to have fallen, from 71% at `02e2491` to 57 to 65% after 
 attacked scheduler on a third of a core, `02e2491` gave 67.5 to 79.8% in six runs (mean 73.5), and the later code 61.7 to 87.5% in eight (mean 75.4). Without
 its fixed receive buffer, the likeliest cause, that gave 73.3 to 79.8% in six (mean 76.7). So nothing was changed. A difference of a few points would not show in so few runs.
 
+**Since then** [one fair queue](../refusing-at-the-headers.md) has replaced the rule about half of the heaviest tenant's use, and its tests. The case that was expected to fail passes, as
+`tests/api/test_overload.py::test_a_light_tenant_is_served_on_time_beside_a_flood`. Connections must still be accepted before they can show a key.
+
 **Cost.** Two readings of the thread's clock for each request.
 
 **Known issue.** A scheduler that gets only part of a core, and is flooded with connections, serves honest tenants late or
