@@ -33,7 +33,8 @@ _PATIENT = ClientTimeouts(silence_s=inf, admission_s=inf, follows_hints=False)
 class ClientKind(StrEnum):
     SHIPPED = "shipped"  # Follows the shipped client's rules: heartbeats, hints, probes and resumes.
     PLAIN = "plain"  # Sends each request once, on a pool of connections, and waits.
-    UNPOOLED = "unpooled"  # The same, on a new connection for each request.
+    # The same, on a new connection each time. It can use up every port, so give it a network namespace.
+    UNPOOLED = "unpooled"
 
 
 class PlainClients(Clients):
