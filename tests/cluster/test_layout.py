@@ -4,8 +4,8 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.cluster.local.alone import _is_dynamic
 from lanternfall.cluster.local.layout import Layout, lay_out
-from lanternfall.cluster.local.up import _is_dynamic
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
 

@@ -233,7 +233,7 @@ def node(
     ] = "",
 ) -> None:
     """Add one node to a running cluster, until interrupted."""
-    from lanternfall.cluster.local import up as launch
+    from lanternfall.cluster.local import alone as launch
     from lanternfall.cluster.local.layout import make_state_directory, read_secret
     from lanternfall.cluster.manifest import published_regions
     from lanternfall.controller.provider import EmulatedProvider

@@ -1,0 +1,136 @@
+"""The body of `lanternfall node`: runs one node, with no supervisor, on the fleet that the store holds."""
+
+import dataclasses
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
+from lanternfall.cluster.local.layout import (
+    FreePorts,
+    Layout,
+    Setup,
+    Spec,
+    bind_host_for,
+    lock,
+    saying_why_it_cannot_run,
+)
+from lanternfall.cluster.local.supervisor import SupervisorPipe
+from lanternfall.cluster.local.up import warn_of_missing_native_modules
+from lanternfall.cluster.manifest import (
+    BootstrapConfig,
+    StoreAccess,
+    fetch,
+    next_incarnation,
+)
+from lanternfall.cluster.roles import run_core
+from lanternfall.config.errors import InputError
+from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
+from lanternfall.providers.commands import is_rented_name
+from lanternfall.runtime.cores import Cores
+from lanternfall.runtime.node import last_port
+from lanternfall.runtime.process import (
+    allow_many_files,
+    log_to,
+)
+from lanternfall.runtime.tls import Tls
+
+ROLES_STARTED_ALONE: tuple[Role, ...] = ("scheduler", "prefill", "decode", "link", "controller")
+
+
+def node(
+    role: Role,
+    name: str,
+    region: str,
+    cores: Cores,
+    state: Path,
+    *,
+    stores: Sequence[str],
+    secret: bytes,
+    host: str,
+    port: int,
+    http_port: int,
+    tls: Tls | None,
+    rented: bool,
+    log_to_stdout: bool,
+    engine: str | None,
+    model: str,
+    starts_engines: bool,
+    on_starting: Callable[[str], None],
+) -> None:
+    """Runs one core in this process until SIGTERM. The layout comes from the store."""
+    allow_many_files()
+    lock(state / f"{name}.lock", f"a node named {name} is running in {state}; choose another --name")
+    (state / "logs").mkdir(exist_ok=True)
+    log_to(state / "logs" / f"{name}.log", name, and_stdout=log_to_stdout)
+    with ThreadPoolExecutor(1) as thread:  # So that a store which is away is waited for only once.
+        access = StoreAccess(stores, secret, tls)
+        incarnation = thread.submit(next_incarnation, access, name, region if role in POD_ROLES else "")
+        bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation", is_pod=role in POD_ROLES)
+    layout = replace(bootstrap.layout, hosts=(*bootstrap.layout.hosts, host))
+    if bootstrap.catalog:
+        layout = replace(layout, fleet=bootstrap.catalog.over(layout.fleet))
+    is_dynamic = _is_dynamic(layout, name, role, region, rented)
+    own_text_digest = _checked_text_digest(bootstrap) if role == "scheduler" else bootstrap.text_digest
+    listed = engine_urls(layout.fleet)
+    if bool(engine) != (role in POD_ROLES and layout.fleet.has_real_engines and name not in listed):
+        raise InputError("--engine is for a pod that is added to a fleet of real engines, which must have it")
+    if role == "controller" and layout.fleet.rents_engines and not starts_engines:
+        raise InputError(
+            "a fleet with `rents_engines` needs --commands; --kubernetes cannot start real engines yet"
+        )
+    machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
+    port = port or free.take(last_port(state / "disks" / name, name))
+    spec = Spec(name, role, region, machine, port, http_port or free.take(), model=model)
+    alphabet = np.frombuffer(bootstrap.alphabet, np.uint32)
+    setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_dynamic)
+    setup = dataclasses.replace(
+        setup,
+        settings_serial=bootstrap.serial,
+        text_digest=own_text_digest,
+        engine_url=engine or "",
+        min_incarnation=incarnation.result(),
+    )
+    warn_of_missing_native_modules()
+    on_starting(setup.url_of(spec))
+    with saying_why_it_cannot_run(name):
+        run_core(setup, spec, SupervisorPipe())
+
+
+def _checked_text_digest(bootstrap: BootstrapConfig) -> str:
+    """Only schedulers read the model's files. Of those, 0.2.0 published only the alphabet."""
+    fleet = bootstrap.layout.fleet
+    own = text_digest(fleet)
+    if bootstrap.text_digest:
+        is_same = own == bootstrap.text_digest
+    else:
+        is_same = load_tokenizer(fleet.tokenizer).alphabet.tobytes() == bootstrap.alphabet
+    if not is_same:
+        raise InputError(
+            "`tokenizer`, the model's files beside it or `chat_template` differ here from those that were published"
+        )
+    return own
+
+
+def _is_dynamic(layout: Layout, name: str, role: Role, region: str, rented: bool) -> bool:
+    """Whether it needs a quota lease. Nodes that the fleet file names already have a quota on each link."""
+    fleet = layout.fleet
+    if region not in fleet.region_named:
+        raise InputError(f"--region must be one of {', '.join(fleet.region_named)}, not {region}")
+    if any(spec.name == name for spec in layout.nodes):
+        raise InputError(f"--name {name} is one of the fleet's own nodes")
+    if rented and (layout.nodes or role not in POD_ROLES):
+        raise InputError("--rented is for the pods that a controller makes, with --kubernetes or --commands")
+    if fleet.rents_engines and role in POD_ROLES and is_rented_name(name, region) and not rented:
+        raise InputError(f"--name {name} is for the controller's pods, which it may stop; choose another")
+    own = starting_nodes(fleet)
+    # Every region's link quotas allow for every controller, so those may run anywhere.
+    is_own_controller = role == "controller" and any(node[:2] == (name, role) for node in own)
+    if rented or is_own_controller or (name, role, region) in own:
+        return False
+    if fleet.links and not fleet.region_named[region].guests:
+        raise InputError(f"the links have no quota for {name}: give {region} some `guests` in the fleet file")
+    return bool(fleet.links)

@@ -1,0 +1,279 @@
+"""Starts one machine's nodes in order, keeps them running, and stops them in order."""
+
+import asyncio
+import dataclasses
+import logging
+import math
+import os
+import signal
+import sys
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
+from functools import partial
+from time import monotonic
+
+import msgspec
+
+from lanternfall.api.models import load_offering
+from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
+from lanternfall.cluster.local.layout import (
+    DASHBOARD_NODE,
+    CountedPorts,
+    FreePorts,
+    PodOrder,
+    Setup,
+    Spec,
+)
+from lanternfall.cluster.local.manifest_writer import (
+    AWAIT_OTHERS_S,
+    LOST_S,
+    REPORT_S,
+    MachineReport,
+    ManifestWriter,
+)
+from lanternfall.cluster.local.supervisor import Fault, Supervisor, SupervisorPipe, in_a_child
+from lanternfall.cluster.manifest import (
+    MANIFEST_FILE,
+    ClusterManifest,
+    StoreAccess,
+)
+from lanternfall.cluster.roles import find_emulation, run_node
+from lanternfall.cluster.settings.fleet_file import FleetFile, publish_when_possible
+from lanternfall.cluster.store import seed
+from lanternfall.cluster.store.disk import mark_if_all_new
+from lanternfall.cluster.store.server import store_admin
+from lanternfall.config.errors import InputError
+from lanternfall.config.settings import Settings
+from lanternfall.migrations import entry as migrations
+from lanternfall.protocol.node import POD_ROLES, starting_model
+from lanternfall.runtime.process import (
+    tune_garbage_collector,
+)
+
+log = logging.getLogger(__name__)
+
+_DRAIN_S = 6.0
+_EXIT_S = 1.5
+_SETTLE_S = 0.5  # After all nodes know of each other, for pods to send schedulers their first status.
+
+# Passed down, since the dashboard is built on this package.
+RunDashboard = Callable[[Setup, SupervisorPipe], None]
+
+
+class Machine:
+    """One machine's share of a cluster, from the first fork to the last exit: the body of `lanternfall up`."""
+
+    def __init__(
+        self,
+        setup: Setup,
+        fleet_file: FleetFile,
+        ports: FreePorts | CountedPorts,
+        run_dashboard: RunDashboard,
+        on_serving: Callable[[ClusterManifest], None],
+    ) -> None:
+        def run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
+            if setup.tls:
+                setup.tls.read_files()
+            if spec.name == DASHBOARD_NODE:
+                run_dashboard(setup, pipe)
+            else:
+                run_node(setup, spec, pipe)
+
+        self._setup, self._ports, self._started_s = setup, ports, monotonic()
+        self._fleet_file = fleet_file
+        self._uncompared = {
+            url for machine, url in enumerate(setup.supervisor_urls) if machine != setup.machine
+        }
+        self._manifest = ManifestWriter(setup, lambda: self._supervisor.entries(), on_serving)
+        self._supervisor: Supervisor = Supervisor(setup, run, self._manifest.write_soon)
+
+    async def run(self, until_stdin_closes: bool) -> None:
+        setup, loop, stop = self._setup, asyncio.get_running_loop(), asyncio.Event()
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # As under nohup.
+                loop.add_signal_handler(number, stop.set)
+        if until_stdin_closes:
+            loop.add_reader(sys.stdin, _read_stdin, stop)
+        async with AsyncExitStack() as admin_servers:
+            await self._open_admin_servers(admin_servers)
+            tasks = [
+                asyncio.create_task(job) for job in (self._work(), self._keep_comparing_models(), stop.wait())
+            ]
+            try:
+                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    task.result()
+            finally:
+                for task in tasks:
+                    task.cancel()
+                await self._stop()
+                (setup.state / MANIFEST_FILE).unlink(missing_ok=True)
+
+    async def _open_admin_servers(self, admin_servers: AsyncExitStack) -> None:
+        setup, supervisor = self._setup, self._supervisor
+        admin = AdminServer(setup)
+        admin.offer("fault", supervisor.inject, Fault)
+        admin.offer("retire", supervisor.retire, str)
+        admin.offer("pods", self._run_only, list[PodOrder])
+        admin.offer("nodes", self._manifest.on_report, MachineReport)
+        admin.offer("model", lambda: (setup.config.model_digest, self._uptime_s()))
+        if emulation := find_emulation():
+            emulation.meter_machine(setup, supervisor, admin)
+        try:
+            await admin_servers.enter_async_context(admin.open(setup.layout.supervisor_ports[setup.machine]))
+            for store in setup.layout.stores:
+                if store.machine == setup.machine:
+                    admin = store_admin(setup, store, partial(self._pid_of, store.name))
+                    await admin_servers.enter_async_context(admin.open(store.http_port))
+        except OSError as error:
+            raise InputError(f"cannot listen: {error.strerror}") from None
+        tune_garbage_collector()
+
+    async def _work(self) -> None:
+        setup, supervisor = self._setup, self._supervisor
+        await self._compare_models()
+        mine = [spec for spec in setup.layout.nodes if spec.machine == setup.machine]
+        for spec in mine:
+            if spec.far_region:
+                supervisor.start(spec)
+        # A store node that finds its link emulator closed waits a second to try again.
+        await self._until_ready()
+        if len(setup.layout.hosts) == 1:
+            disks = [setup.directory("disks", store.name) for store in setup.layout.stores]
+            if not any(map(seed.is_present, disks)):
+                mark_if_all_new(disks)
+        for spec in reversed(mine):  # Each store dials those after it.
+            if spec.role == "store":
+                supervisor.start(spec)
+        region = mine[0].region if mine else setup.layout.world.region
+        await self._migrate(region)
+        async with self._publishing(region):
+            if any(spec.role == "scheduler" for spec in mine):
+                # Built while the store holds its election, and then shared by every scheduler that is forked.
+                load_offering(setup.layout.fleet)
+        for spec in mine:
+            if spec.name not in supervisor.children:
+                supervisor.start(spec)
+        await self._until_ready()
+        await asyncio.sleep(_SETTLE_S)
+        await self._manifest.run()
+
+    async def _migrate(self, region: str) -> None:
+        """Copies what an earlier release stored, before any scheduler could answer a look-up without it."""
+        setup = self._setup
+        if not migrations.is_pending(setup.state):
+            return
+        print("Migrating the request log of an earlier release.", flush=True)
+        access = StoreAccess(setup.layout.stores_from(region), setup.secret, setup.tls)
+        migrate = partial(migrations.run_for_up, access.connection, setup.secret, setup.state)
+        async with in_a_child(migrate, setup.directory("logs") / "supervisor.stderr") as result:
+            await self._until_ready(result, or_for="the migration")
+            for warning in result.result().decode().splitlines():
+                log.warning(warning)
+                print(f"lanternfall: {warning}", file=sys.stderr, flush=True)
+
+    @asynccontextmanager
+    async def _publishing(self, region: str) -> AsyncIterator[None]:
+        """Publishes the fleet file meanwhile, if it is new. Nodes that start afterwards have the settings."""
+        setup = self._setup
+        if saved := self._fleet_file.saved_settings():
+            yield
+            published = msgspec.msgpack.encode(saved)
+        else:
+            publish = partial(publish_when_possible, self._fleet_file, setup, region)
+            async with in_a_child(publish, setup.directory("logs") / "supervisor.stderr") as result:
+                yield
+                await self._until_ready(result)
+                published = result.result()
+        settings = msgspec.msgpack.decode(published, type=Settings)
+        if settings.catalog:
+            self._manifest.show_models_of(settings.catalog)
+        self._supervisor.setup = dataclasses.replace(
+            setup, settings_serial=settings.serial, published=published
+        )
+
+    async def _compare_models(self) -> None:
+        """Each machine reads its own files. Nodes that differ never speak, but each half would serve by itself.
+
+        So the machine that started later stops, and both do if they started together.
+        """
+
+        async def compare(url: str) -> None:
+            with suppress(Unreachable):
+                model, uptime_s = await client.call(url, "model", None, tuple[str, float])
+                if model != self._setup.config.model_digest and uptime_s + LOST_S > self._uptime_s():
+                    raise InputError(f"the machine at {url} runs another model, tokenizer or chat template")
+                self._uncompared.discard(url)
+
+        async with aclosing(AdminClient(self._setup, may_use_threads=False)) as client:
+            await asyncio.gather(*map(compare, self._uncompared))
+
+    async def _keep_comparing_models(self) -> None:
+        while True:
+            await asyncio.sleep(REPORT_S)
+            if self._uncompared:
+                await self._compare_models()
+
+    def _uptime_s(self) -> float:
+        return monotonic() - self._started_s
+
+    async def _until_ready(self, *tasks: asyncio.Task[bytes], or_for: str = "an engine") -> None:
+        """Stores do not report: the nodes that join through them are the proof."""
+        children, logs = self._supervisor.children, self._setup.state / "logs"
+        complain_at_s = monotonic() + AWAIT_OTHERS_S
+        needed = {n: c for n, c in children.items() if n != DASHBOARD_NODE}  # Serving never waits for a page.
+        while not (
+            all(child.ready or child.spec.role == "store" for child in needed.values())
+            and all(task.done() for task in tasks)
+        ):
+            for name, child in needed.items():
+                if child.failure:
+                    raise InputError(f"{name} could not start: {child.failure} (see {logs})")
+            if monotonic() > complain_at_s:
+                complain_at_s = math.inf
+                print(
+                    f"Still waiting for most of the store's nodes to be reachable, or for {or_for}; see {logs}",
+                    file=sys.stderr,
+                )
+            await asyncio.sleep(0.02)
+
+    async def _stop(self) -> None:
+        """Schedulers drain while pods still serve, and all leave the membership while the store still listens."""
+        self._manifest.serving = False
+        children = list(self._supervisor.children.values())
+        for child in children:
+            child.wanted = False
+            child.signal(signal.SIGCONT)
+        await self._supervisor.stop((c for c in children if c.spec.role == "scheduler"), _DRAIN_S)
+        await self._supervisor.stop(
+            (c for c in children if c.spec.role != "store" and not c.spec.far_region), _EXIT_S
+        )
+        await self._supervisor.stop(children, _EXIT_S)
+
+    def _run_only(self, orders: list[PodOrder]) -> None:
+        """Starts and ends pods, to match the whole list that the emulated cloud sends each second."""
+        if not self._manifest.serving:
+            return
+        supervisor, wanted = self._supervisor, {order.name: order.model for order in orders}
+        # A pod that is ended here for having another model starts again with the next list, once it has exited.
+        missing = [order for order in orders if order.name not in supervisor.children]
+        for name, child in list(supervisor.children.items()):
+            model = child.spec.model or starting_model(self._setup.layout.fleet, name).name
+            if child.spec.role in POD_ROLES and wanted.get(name) not in (model, ""):
+                supervisor.end(name)
+                self._ports.give_back(child.spec.port)
+                self._ports.give_back(child.spec.http_port)
+        for order in missing:
+            ports = self._ports.take(), self._ports.take()
+            supervisor.start(
+                Spec(order.name, order.role, order.region, self._setup.machine, *ports, model=order.model)
+            )
+
+    def _pid_of(self, name: str) -> int:
+        return self._supervisor.children[name].pid
+
+
+def _read_stdin(closed: asyncio.Event) -> None:
+    if not os.read(sys.stdin.fileno(), 1024):
+        asyncio.get_running_loop().remove_reader(sys.stdin)
+        closed.set()
