@@ -18,7 +18,7 @@ no list that is over 30 KB. It still gets a short one, since a scheduler that re
 ## Why records merge
 
 Publications need serials, histories and a rule for rivals, because one must replace another. Records need none of that. Keys and revocations are sets that only grow,
-removal is a counter that is odd while the tenant is removed, and only settings use a clock. So the store, a peer and a disk can be read in any order. An earlier entry
+removal is for good, and only settings use a clock. So the store, a peer and a disk can be read in any order. An earlier entry
 rejected a growing set of revocations, because a wiped store would not know them. That does not apply here, since a command names what it revokes, and schedulers write it back.
 
 Merging is wrong for one thing: two operators who add one name at once would share a tenant. So whatever grants access goes through the store's compare-and-set first,
@@ -28,6 +28,13 @@ and only `revoke` and `remove` work without it.
 - **Peers compare 512 checksums.** A cursor for each pair would have made every pair exchange everything once.
 - **A new connection to the store re-reads one entry.** If that is unchanged, the table is the same one, and a store node's restart starts no stampede.
 - **The copy is SQLite,** so a change is one small write. If a write fails the file is deleted, which a full disk allows, and a restart then waits.
+
+## Two leaks, from using a name twice
+
+Removal was first a counter, so that a name could be added again. A tester showed that the new customer then hit the old one's cache and could look up its
+requests, and it could read its usage too. A key that `add-key` gave to a tenant of the file also came back when the file dropped that name and listed it again.
+Putting the counter into cache domains, signed ids and usage rows would have meant three more places to forget it. Instead a name is a tenant's identity:
+`add` never reuses one, and commands give keys only to tenants that `add` made.
 
 ## Measured
 

@@ -19,29 +19,27 @@ NO_VALUE = "none"  # As a setting's value, it lifts what the fleet file sets.
 class TenantRecord(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     version: Literal[1]
     name: str
-    # Rises by one at each removal, and at each `add` after one. So it is odd while the tenant is removed.
-    generation: int = 0
+    is_removed: bool = False  # For good, since its usage, request ids and cache go by its name.
     is_added: bool = False  # By command, so the tenant exists whether or not the fleet file lists it.
-    keys: frozenset[str] = frozenset()  # Digests, besides those in the fleet file.
+    keys: frozenset[str] = frozenset()  # Digests. Only a tenant that was added has any here.
     revoked: frozenset[str] = frozenset()  # Digests that never work again, for any tenant.
     # These go before the fleet file's. Each is a tenant's key, such as `objectives.shed`, and its value as typed.
     settings: dict[str, str] = {}
     settings_at_ms: int = 0  # Of two versions, the later has its settings kept.
-
-    @property
-    def is_removed(self) -> bool:
-        return self.generation % 2 == 1
 
     def encode(self) -> bytes:
         """Returns the same bytes for equal records."""
         return _ENCODER.encode(self)
 
     def merged_with(self, other: "TenantRecord") -> "TenantRecord":
-        later = max(self, other, key=lambda r: (r.generation, r.settings_at_ms, sorted(r.settings.items())))
-        if self.generation == other.generation:
-            later = replace(later, is_added=self.is_added or other.is_added, keys=self.keys | other.keys)
         revoked = self.revoked | other.revoked
-        return replace(later, keys=later.keys - revoked, revoked=revoked)
+        return replace(
+            max(self, other, key=lambda r: (r.settings_at_ms, sorted(r.settings.items()))),
+            is_removed=self.is_removed or other.is_removed,
+            is_added=self.is_added or other.is_added,
+            keys=(self.keys | other.keys) - revoked,
+            revoked=revoked,
+        )
 
     def over(self, listed: Tenant | None) -> Tenant | None:
         """Returns the tenant in force, given its entry in the fleet file. Bad settings raise `ValidationError`."""

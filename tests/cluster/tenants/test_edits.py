@@ -32,6 +32,11 @@ def publish(directory, *tenants):
 REFUSED = {
     "a name in the file": ([edit("add", "ada", "new")], "exists already"),
     "a name that was added": ([edit("add", "x", "one"), edit("add", "x", "two")], "exists already"),
+    "a name that was removed": (
+        [edit("add", "x", "one"), edit("remove", "x"), edit("add", "x", "two")],
+        "another tenant's name",
+    ),
+    "a key for a tenant of the file": ([edit("add-key", "ada", "extra")], "come from the fleet file"),
     "another tenant's key": ([edit("add", "x", "ada")], "belongs to ada"),
     "a revoked key": ([edit("revoke", "ada"), edit("add", "x", "ada")], "was revoked"),
     "no such tenant": ([edit("remove", "x")], "no tenant named x"),
@@ -69,11 +74,12 @@ def test_no_file_brings_back_a_revoked_key_or_a_removed_tenant():
     assert owners(directory, "ada", "bob", "fresh") == [None, None, None]
 
 
-def test_a_tenant_that_the_file_drops_loses_the_keys_that_commands_gave_it():
-    directory = after(edit("add-key", "bob", "extra"), edit("add", "x", "x"))
+def test_a_publication_drops_only_the_files_own_tenants():
+    directory = after(edit("set", "bob", weight="2"), edit("add", "x", "x"))
     publish(directory, tenant("ada"))
-    assert owners(directory, "extra", "x") == [None, "x"]
-    assert owners(after(edit("add", "bob", "new"), directory=directory), "extra", "new") == [None, "bob"]
+    assert owners(directory, "bob", "x") == [None, "x"]
+    with pytest.raises(InputError, match="another tenant's name"):
+        after(edit("add", "bob", "new"), directory=directory)
 
 
 def test_a_key_that_the_file_gives_to_a_second_tenant_works_for_neither():
@@ -82,19 +88,20 @@ def test_a_key_that_the_file_gives_to_a_second_tenant_works_for_neither():
     assert owners(directory, "shared") == [None]
 
 
-def test_edits_may_be_repeated_and_their_records_may_arrive_in_any_order():
+@pytest.mark.parametrize(("last", "owner"), [(edit("revoke", "x", "one"), "x"), (edit("remove", "x"), None)])
+def test_edits_may_be_repeated_and_their_records_may_arrive_in_any_order(last, owner):
     directory, records = TenantDirectory(FLEET), []
     for each in (
         edit("add", "x", "one", weight="5"),
-        edit("remove", "x"),
-        edit("add", "x", "two"),
+        edit("add-key", "x", "two"),
         edit("add-key", "x", "three"),
         edit("revoke", "x", "two"),
-        edit("set", "x", max_streams="4"),
+        edit("set", "x", max_streams="4", weight=""),
+        last,
     ):
         records.append(after(each, directory=directory).record_of("x"))
         assert after(each, directory=directory).record_of("x") == records[-1]
-    assert owners(directory, "one", "two", "three") == [None, None, "x"] and directory.weight_of("x") == 1
+    assert owners(directory, "one", "two", "three") == [None, None, owner] and directory.weight_of("x") == 1
     for order in permutations(records):
         (other := TenantDirectory(FLEET)).merge(order)
         assert other.encoded == directory.encoded
@@ -103,7 +110,7 @@ def test_edits_may_be_repeated_and_their_records_may_arrive_in_any_order():
 def test_a_record_of_the_first_version_is_read():
     keys, revoked = key_digest(b"new"), key_digest(b"ada")
     content = (
-        f'{{"version":1,"name":"ada","generation":2,"is_added":true,"keys":["{keys}"],"revoked":["{revoked}"],'
+        f'{{"version":1,"name":"ada","is_added":true,"keys":["{keys}"],"revoked":["{revoked}"],'
         '"settings":{"weight":"2"},"settings_at_ms":7}'
     )
     (directory := TenantDirectory(FLEET)).merge([decode_record(content)])

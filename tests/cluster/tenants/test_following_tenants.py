@@ -144,6 +144,7 @@ def test_another_clusters_copy_is_not_believed(tmp_path):
 def test_random_commands_under_random_faults(seed, tmp_path):
     """The store and the first scheduler's disk may lose anything. The other two disks keep what they have saved."""
     rng, backups, working, revoked_at = Random(seed), [{}], {"bob": "bob"}, {}
+    names = ["bob", "x", "y", "z"]
 
     def fault(world):
         name, kind = rng.choice(world.schedulers), rng.randrange(6)
@@ -166,12 +167,14 @@ def test_random_commands_under_random_faults(seed, tmp_path):
 
     async def command(world, new_key):
         name, action = (
-            rng.choice(["bob", "x", "y", "z"]),
+            rng.choice(names),
             rng.choice(["add", "add", "add-key", "revoke", "remove"]),
         )
         ended = [key for key, owner in working.items() if owner == name and action in ("revoke", "remove")]
         for key in ended:
             del working[key]
+        if action == "remove":  # Its name cannot be used again.
+            names[names.index(name)] = f"after-{new_key}"
         with suppress(InputError, NotDone):
             done = await world.make(
                 edit(action, name, *(ended if action in ("revoke", "remove") else [new_key]))

@@ -69,7 +69,7 @@ def test_commands_outlast_a_restore_and_a_start_on_the_unchanged_fleet_file(tmp_
             for row in json.loads(run("list", "--json"))
         }
         bench_keys = asyncio.run(keys_for(["a", "b"], cluster.path))
-        run("remove", "bench-a")
+        run("revoke", "bench-a", "--all")
         later_keys = asyncio.run(keys_for(["a", "b"], cluster.path))
         assert [works(cluster, key) for key in (*bench_keys.values(), *later_keys.values())] == [
             False,

@@ -56,15 +56,18 @@ def edited(edit: Edit, directory: TenantDirectory, fleet: Fleet, now_ms: int) ->
             return _with_settings(record, edit, directory, fleet, now_ms)
         if tenant:
             raise InputError(f"the tenant {name} exists already")
-        # One that the fleet file has dropped may have left keys and settings, which a new generation is rid of.
-        generation = record.generation + (1 if record.is_removed else 2 * (name in directory.encoded))
-        record = TenantRecord(
-            version=1, name=name, generation=generation, is_added=True, revoked=record.revoked
-        )
+        if name in directory.encoded:
+            raise InputError(
+                f"{name} was another tenant's name, and its usage and cache go by it; choose a new one"
+            )
+        record = replace(record, is_added=True)
     elif not (tenant or (edit.action.only_takes_away and name in directory.encoded)):
         raise InputError(f"there is no tenant named {name}")
     if edit.action is Action.REMOVE:
-        return TenantRecord(version=1, name=name, generation=record.generation | 1, revoked=its_keys)
+        return replace(record, is_removed=True, keys=frozenset(), revoked=its_keys)
+    if edit.action is Action.ADD_KEY and not record.is_added:
+        # Such a key would outlive the tenant's removal from the file, and work for the next one of its name.
+        raise InputError(f"the keys of {name} come from the fleet file; add one there, and publish it")
     if edit.action is Action.REVOKE:
         if unknown := edit.key_sha256 - its_keys:
             raise InputError(f"{name} has no key with the SHA-256 {min(unknown)}")
