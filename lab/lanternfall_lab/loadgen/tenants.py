@@ -15,7 +15,7 @@ from lanternfall.config.tenants import key_digest
 from lanternfall_lab.options import CACHE_DOMAIN
 
 PREFIX = "bench-"  # So that a run never takes over one of the cluster's own tenants.
-_KEYS_FOR_EACH = 20  # Removing a tenant revokes its key for good, and the next run then needs another.
+_KEYS_FOR_EACH = 20  # A key that is revoked never works again, and the next run then needs another.
 
 
 async def keys_for(tenants: Sequence[str], path: Path) -> dict[str, str]:
