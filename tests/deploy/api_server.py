@@ -97,6 +97,7 @@ def _failure(status: int, message: str) -> web.Response:
 async def api_server(region: str, folder: Path) -> AsyncIterator[tuple[ApiServer, Place]]:
     async with ApiServer(region=region) as server, kmock.Server(server):
         server.objects[TEMPLATES, NAMESPACE, "pod"] = manifest(region, "PodTemplate", "pod")
+        server.objects[TEMPLATES, NAMESPACE, "pod"].patch(metadata={"uid": "the-template"})
         (token := folder / f"{region}.token").write_text(f"{region}\n")
         yield server, Place(str(server.url).rstrip("/"), NAMESPACE, str(token), spot_nodes={"market": "spot"})
         assert not server.forbidden

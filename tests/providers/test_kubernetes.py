@@ -5,13 +5,14 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.protocol.sizing import LaunchOrder, Listing
 from lanternfall.providers import kubernetes
 from lanternfall.providers.kubernetes import AWAIT_FENCE_S, KubernetesProvider
 from tests.api.rig import eventually
 from tests.cluster.live import small_fleet
-from tests.deploy.api_server import api_server
+from tests.deploy.api_server import NAMESPACE, TEMPLATES, api_server
 
 FLEET = small_fleet(2)  # Each region's quota is two pods.
 
@@ -42,6 +43,11 @@ class Leader:
             await eventually(lambda: not self.provider._rounds)
         return self.listing
 
+    async def wait_a_while(self) -> None:
+        await self.settle()
+        self.now_s += 2 * FLEET.sizing.slot_s + 1
+        await self.settle()
+
     @property
     def states(self) -> dict[str, str]:
         return {instance.order.name: instance.state for instance in self.listing.instances}
@@ -59,7 +65,7 @@ async def rig(tmp_path):
             await leader.settle()
             return leader
 
-        yield SimpleNamespace(east=east, west=west, lead=lead)
+        yield SimpleNamespace(east=east, west=west, lead=lead, places={"us-east": here})
 
 
 async def test_an_order_becomes_one_pod_in_its_region_and_its_name_is_never_used_again(rig):
@@ -109,6 +115,54 @@ async def test_each_way_of_not_getting_a_pod_is_named(rig, monkeypatch):
         "us-east-pod-2": "quota",  # The fleet file's,
         "eu-west-pod-3": "quota",  # and the namespace's.
     }
+
+
+async def test_a_changed_template_replaces_pods_one_at_a_time_and_only_if_new_ones_start(rig):
+    leader, first, second = await rig.lead(1), "us-east-pod-0", "us-east-pod-2"
+    await leader.settle(order(0))
+    (owner,) = rig.east.pods()[first]["metadata"]["ownerReferences"]
+    assert (owner["uid"], owner["controller"]) == ("the-template", True)  # Or `kubectl drain` would refuse.
+    rig.east.set_ready(first)
+    await leader.wait_a_while()
+    assert leader.states == {first: "running"}
+
+    def change_template(version: str) -> None:
+        rig.east.objects[TEMPLATES, NAMESPACE, "pod"].patch(template={"metadata": {"labels": {"v": version}}})
+
+    change_template("bad")
+    await leader.wait_a_while()
+    await leader.settle(order(1))
+    await leader.wait_a_while()
+    rig.east.set_status("us-east-pod-1", phase="Failed")
+    await leader.settle()
+    rig.east.remove("us-east-pod-1")
+    await leader.wait_a_while()
+    assert leader.states == {first: "noticed"}
+    assert "deletionTimestamp" not in rig.east.pods()[first]["metadata"]
+
+    change_template("good")
+    await leader.settle(order(2))
+    rig.east.set_ready(second)
+    await leader.wait_a_while()
+    assert leader.states == {second: "running"}
+    rig.east.remove(first)
+
+    await leader.settle(order(3))
+    rig.east.set_ready("us-east-pod-3")
+    change_template("at the quota")
+    await leader.wait_a_while()
+    assert leader.states == {second: "noticed", "us-east-pod-3": "running"}
+    await leader.wait_a_while()
+    await leader.wait_a_while()  # The last one stays while the other drains.
+    assert list(leader.states) == ["us-east-pod-3"]
+
+
+async def test_a_model_with_no_template_fails_only_its_own_pods(rig):
+    leader = await rig.lead(1)
+    rig.places["us-east"].templates["coder"] = "missing"
+    listing = await leader.settle(replace(order(0), model="coder"), order(1))
+    assert (listing.endings, listing.unseen) == ({"us-east-pod-0": "boot-failure"}, ())
+    assert list(rig.east.pods()) == ["us-east-pod-1"]
 
 
 async def test_a_deposed_leaders_orders_have_no_effect_and_it_learns_why(rig):

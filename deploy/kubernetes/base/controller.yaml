@@ -54,7 +54,7 @@ metadata:
   name: controller
 rules:
   - { apiGroups: [""], resources: [pods], verbs: [list, create, delete] }
-  - { apiGroups: [""], resources: [podtemplates], resourceNames: [pod], verbs: [get] }
+  - { apiGroups: [""], resources: [podtemplates], verbs: [get] }
   - { apiGroups: [""], resources: [configmaps], resourceNames: [pod-book], verbs: [get, patch] }
   - { apiGroups: [""], resources: [configmaps], verbs: [create] }
 ---

@@ -281,7 +281,7 @@ def node(
         tls=Tls(tls) if tls else None,
         engine=engine,
         model=model,
-        starts_engines=bool(commands),
+        starts_engines=bool(commands or kubernetes),
         rented=rented,
         log_to_stdout=log_to_stdout,
         on_starting=announce,

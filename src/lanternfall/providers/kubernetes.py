@@ -10,6 +10,7 @@ import os
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping
 from contextlib import asynccontextmanager
+from hashlib import blake2s
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,7 @@ from lightkube.types import PatchType
 from msgspec import Struct, field
 
 from lanternfall.config.errors import InputError
+from lanternfall.config.fields import Size
 from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.controller.provider import list_prices
@@ -36,8 +38,13 @@ Object = dict[str, Any]
 _ACCOUNT = "/var/run/secrets/kubernetes.io/serviceaccount"
 _CALL_S = 5.0
 _KINDS = {
-    f"{kind.lower()}s": create_namespaced_resource("", "v1", kind, f"{kind.lower()}s")
-    for kind in ("ConfigMap", "Pod", "PodTemplate")
+    f"{kind.lower()}s": create_namespaced_resource(group, "v1", kind, f"{kind.lower()}s")
+    for group, kind in (
+        ("", "ConfigMap"),
+        ("", "Pod"),
+        ("", "PodTemplate"),
+        ("policy", "PodDisruptionBudget"),
+    )
 }
 
 
@@ -53,6 +60,13 @@ class Place(Struct, frozen=True, forbid_unknown_fields=True):
     ca_file: str = f"{_ACCOUNT}/ca.crt"
     spot_nodes: dict[str, str] = field(default_factory=dict)  # Node selectors.
     on_demand_nodes: dict[str, str] = field(default_factory=dict)
+    templates: dict[str, str] = field(default_factory=dict)  # Each model's PodTemplate, if that is not `pod`.
+    # Gain: the disruption budget `pod` follows the region's size. Why off: it needs the right to patch that
+    # budget. Turn on: wherever the Role allows it, as the chart's does. See journal/a-helm-chart.md.
+    max_unavailable: Size | None = None
+
+    def template_of(self, model: str) -> str:
+        return self.templates.get(model, "pod")
 
 
 def read_places(path: Path) -> dict[str, Place]:
@@ -87,10 +101,10 @@ class Api:
         async with self._calling() as client:
             return await client.get(_KINDS[kind], name)
 
-    async def find(self, kind: str, label: str) -> list[Object]:
+    async def find(self, kind: str, labels: dict[str, Any]) -> list[Object]:
         """With no `resourceVersion`, the answer reflects every write that finished before the call."""
         async with self._calling() as client:
-            return [each async for each in client.list(_KINDS[kind], labels={label: exists()})]
+            return [each async for each in client.list(_KINDS[kind], labels=labels)]
 
     async def create(self, kind: str, body: Object) -> None:
         async with self._calling() as client:
@@ -141,6 +155,7 @@ class PodRental(Struct):
     ordered_at: float  # Unix time. It is only shown: a wall clock may be set, and leaders' clocks may differ.
     made: bool = False  # Its pod has been seen. If that goes, it is not made again.
     booted: bool = False
+    is_outdated: bool = False  # Its template has changed, and its turn to be replaced has come.
 
 
 class DesiredPods(Struct):
@@ -174,21 +189,33 @@ class DesiredPods(Struct):
             self.end(name, "preempted")
         for name in self.rentals.keys() & pods.keys():
             rental, status = self.rentals[name], pods[name].get("status", {})
-            conditions = {
-                condition["type"]: condition["status"] for condition in status.get("conditions", ())
-            }
-            rental.made, rental.booted = True, rental.booted or conditions.get("Ready") == "True"
+            rental.made, rental.booted = True, rental.booted or is_ready(pods[name])
             boots = 0.0 if rental.booted else waited_s.get(name, 0.0) / max(boot_s, _MIN_BOOT_S)
             if status.get("phase") in ("Failed", "Succeeded"):
                 self.end(name, "preempted" if rental.booted else "boot-failure")
-            elif boots > _SCHEDULE_BOOTS and conditions.get("PodScheduled") == "False":
+            elif boots > _SCHEDULE_BOOTS and _conditions(pods[name]).get("PodScheduled") == "False":
                 self.end(name, "stock-out" if rental.order.spot else "boot-failure")
             elif boots > _READY_BOOTS:
                 self.end(name, "boot-failure")
 
+    def roll(self, outdated: list[str]) -> None:
+        """Takes one step in replacing those pods. Call it only once every pod has been ready for a while.
+
+        The pod whose turn has come is listed as under notice, so the controller orders its successor, and it
+        serves until the next step. If pods fail to start, it stays until a new pod of its model has started.
+        """
+        proven = {rental.order.model for name, rental in self.rentals.items() if name not in outdated}
+        is_failing = next(reversed(self.endings.values()), None) in ("boot-failure", "stock-out")
+        for name in outdated:
+            rental = self.rentals[name]
+            if rental.is_outdated and (rental.order.model in proven or not is_failing):
+                self.end(name, "ended")
+        for name, rental in self.rentals.items():
+            rental.is_outdated = name in outdated[:1]
+
     def instances(self, pods: Mapping[str, Object]) -> list[Instance]:
         def instance(rental: PodRental) -> Instance:
-            if is_terminating(pods.get(rental.order.name)):
+            if rental.is_outdated or is_terminating(pods.get(rental.order.name)):
                 return Instance(rental.order, "noticed")
             return Instance(rental.order, "running" if rental.booted else "booting")
 
@@ -200,7 +227,20 @@ def is_terminating(pod: Object | None) -> bool:
     return pod is not None and "deletionTimestamp" in pod["metadata"]
 
 
-CONFIG_MAP, TEMPLATE = "pod-book", "pod"
+def is_ready(pod: Object) -> bool:
+    return _conditions(pod).get("Ready") == "True"
+
+
+def _conditions(pod: Object) -> dict[str, str]:
+    return {each["type"]: each["status"] for each in pod.get("status", {}).get("conditions", ())}
+
+
+def _digest(template: Object) -> str:
+    return blake2s(msgspec.json.encode(template["template"], order="sorted"), digest_size=8).hexdigest()
+
+
+CONFIG_MAP, BUDGET = "pod-book", "pod"
+TEMPLATE_LABEL = "lanternfall/template-digest"
 RENTED_LABEL, ROLE_LABEL = "lanternfall/rented", "lanternfall/first-role"
 _MAX_CALLS = 20  # In one round, so that a large order does not hold up the listing.
 
@@ -215,8 +255,8 @@ class RegionPool:
       that was read afterwards, has been ended, and deleting it is right whoever leads by then.
     - A pod that is made late, after a new leader has ended it, is just such a stray, and goes in the next round.
 
-    They are bare pods rather than a Deployment's, because the controller chooses which one goes, and drains it
-    first.
+    They are not a Deployment's pods, because the controller chooses which one goes, and drains it first. Their
+    template owns them, so `kubectl drain` evicts them, and they go when it is deleted.
     """
 
     def __init__(
@@ -230,14 +270,22 @@ class RegionPool:
         self._first_seen_s: dict[str, float] = {}  # A new process starts every boot's time again.
         self._made: list[str] = []
         self._refused: dict[str, Ending] = {}
+        self._settling_s = (
+            2 * fleet.sizing.slot_s
+        )  # By then the controller has replaced any pod that it lost.
+        self._changed_s = now_s()
+        self._min_available: int | None = None  # The budget's, once it has been read in this term.
 
     async def round(
         self, term: int, launches: Collection[LaunchOrder], terminations: Collection[str]
     ) -> None:
         """Raises `ApiFailure`, after which the orders may or may not have been taken."""
-        pods = {pod["metadata"]["name"]: pod for pod in await self._api.find("pods", RENTED_LABEL)}
+        pods = {
+            pod["metadata"]["name"]: pod for pod in await self._api.find("pods", {RENTED_LABEL: exists()})
+        }
         desired, version = await self._read()
         now, before = time.time(), msgspec.json.encode(desired)
+        is_settled = False
         if leading := term >= desired.term:
             desired.term = term
             waited_s = {name: self._now_s() - at_s for name, at_s in self._first_seen_s.items()}
@@ -250,16 +298,64 @@ class RegionPool:
             room = self._region.quota_pods - len(pods.keys() - desired.rentals.keys())
             for order in launches:
                 desired.launch(order, room, now)
+            is_draining = bool(
+                pods.keys() - desired.rentals.keys()
+            )  # Its successor may be waiting for its quota.
+            if is_draining or (term, desired.instances(pods)) != (self.term, self.instances):
+                self._changed_s = self._now_s()
+            elif is_settled := self._now_s() > self._changed_s + self._settling_s:
+                self._changed_s = self._now_s()
+                await self._roll(desired, pods)
             if (after := msgspec.json.encode(desired)) != before:
                 await self._write(after, version)
         self._first_seen_s = {name: self._first_seen_s.get(name, self._now_s()) for name in desired.rentals}
         self._made, self._refused = [name for name, rental in desired.rentals.items() if rental.made], {}
+        if desired.term != self.term:  # Another leader may have written it.
+            self._min_available = None
         self.term, self.instances, self.endings = desired.term, desired.instances(pods), desired.endings
         if leading:
             await self._delete(
                 [n for n, pod in pods.items() if n not in desired.rentals and not is_terminating(pod)]
             )
             await self._make([rental.order for rental in desired.rentals.values() if not rental.made])
+            await self._update_budget(is_settled)
+
+    async def _roll(self, desired: DesiredPods, pods: Mapping[str, Object]) -> None:
+        serving = {name for name, pod in pods.items() if is_ready(pod) and not is_terminating(pod)}
+        if serving == pods.keys() == desired.rentals.keys():
+            orders = [rental.order for rental in desired.rentals.values()]
+            digests = {model: _digest(each) for model, each in (await self._templates(orders)).items()}
+            made_from = {
+                name: pod["metadata"]["labels"].get(TEMPLATE_LABEL, "") for name, pod in pods.items()
+            }
+            desired.roll([o.name for o in orders if digests.get(o.model) not in (None, made_from[o.name])])
+
+    async def _update_budget(self, is_settled: bool) -> None:
+        """Kubernetes takes `maxUnavailable` only for owners that it can scale, so this keeps `minAvailable`.
+
+        That falls only once the region has settled, or else each eviction would allow the next.
+        """
+        if self._place.max_unavailable is None:
+            return
+        staying = sum(instance.state != "noticed" for instance in self.instances)
+        wanted, written = max(staying - self._place.max_unavailable, 0), self._min_available
+        if written is None:
+            written = (await self._api.get("poddisruptionbudgets", BUDGET))["spec"].get("minAvailable", -1)
+        if wanted > written or (is_settled and wanted < written):
+            await self._api.patch("poddisruptionbudgets", BUDGET, {"spec": {"minAvailable": wanted}})
+            written = wanted
+        self._min_available = written
+
+    async def _templates(self, orders: Iterable[LaunchOrder]) -> dict[str, Object]:
+        """Returns the PodTemplate of each of their models that has one."""
+        templates = {}
+        for model in {order.model for order in orders}:
+            try:
+                templates[model] = await self._api.get("podtemplates", self._place.template_of(model))
+            except ApiFailure as failure:
+                if failure.status != 404:
+                    raise
+        return templates
 
     async def _read(self) -> tuple[DesiredPods, str | None]:
         try:
@@ -289,10 +385,12 @@ class RegionPool:
                     raise
 
     async def _make(self, orders: list[LaunchOrder]) -> None:
-        if not orders:
-            return
-        template = (await self._api.get("podtemplates", TEMPLATE))["template"]
+        templates = await self._templates(orders[:_MAX_CALLS])
         for order in orders[:_MAX_CALLS]:
+            if not (template := templates.get(order.model)):
+                log.warning("there is no PodTemplate for %s", order.model, extra={"pod": order.name})
+                self._refused[order.name] = "boot-failure"
+                continue
             try:
                 await self._api.create("pods", self._pod_for(order, template))
             except ApiFailure as failure:
@@ -303,8 +401,11 @@ class RegionPool:
                     raise
 
     def _pod_for(self, order: LaunchOrder, template: Object) -> Object:
-        metadata, spec = template.get("metadata", {}), template["spec"]
+        metadata, spec = template["template"].get("metadata", {}), template["template"]["spec"]
         labels = metadata.get("labels", {}) | {RENTED_LABEL: "spot" if order.spot else "on-demand"}
+        labels |= {ROLE_LABEL: order.role, TEMPLATE_LABEL: _digest(template)}
+        owner = {"apiVersion": "v1", "kind": "PodTemplate", "controller": True}
+        owner |= {key: template["metadata"][key] for key in ("name", "uid")}
         nodes = self._place.spot_nodes if order.spot else self._place.on_demand_nodes
         # Kubernetes expands `$(NAME)` in a value, and reads `$$` as one dollar sign.
         model = {"name": "LANTERNFALL_MODEL", "value": order.model.replace("$", "$$")}
@@ -312,7 +413,7 @@ class RegionPool:
         return {
             "apiVersion": "v1",
             "kind": "Pod",
-            "metadata": metadata | {"name": order.name, "labels": labels | {ROLE_LABEL: order.role}},
+            "metadata": metadata | {"name": order.name, "labels": labels, "ownerReferences": [owner]},
             "spec": spec | {"containers": containers, "nodeSelector": spec.get("nodeSelector", {}) | nodes},
         }
 
