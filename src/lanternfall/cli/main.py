@@ -9,7 +9,7 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperGroup
 
-from lanternfall.cli import operate, recorders, serve, stored, tenants
+from lanternfall.cli import discover, operate, recorders, serve, stored, tenants
 from lanternfall.config import plugins
 from lanternfall.config.errors import InputError
 
@@ -32,7 +32,15 @@ app = typer.Typer(
 
 # A string names a command of the lab, which is loaded from its entry point.
 _COMMANDS: dict[str, list[Callable[..., None] | str]] = {
-    "Run a cluster": ["demo", serve.up, serve.node, serve.keys, serve.store, serve.publish],
+    "Run a cluster": [
+        "demo",
+        serve.up,
+        serve.node,
+        discover.discover,
+        serve.keys,
+        serve.store,
+        serve.publish,
+    ],
     "Operate one": [
         operate.status,
         serve.dashboard,

@@ -167,8 +167,11 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     sizing: Sizing = Sizing()
     # Gain: real engines follow demand. Live, on CPUs, a second one was serving 78 and 41 s into a surge (two
     # runs); the saving was not measured. Why off: every site starts engines differently, so it needs the
-    # operator's commands. Turn on: with `node controller --commands`. See journal/starting-real-engines.md.
+    # operator's commands. Turn on: with `--commands` or `--kubernetes`. See journal/starting-real-engines.md.
     rents_engines: bool = False  # Whether pods have real engines that the controller starts and stops.
+    # Gain: engines that Kubernetes already runs are served; not measured. Why off: the fleet then has no pods of
+    # its own. Turn on: with `lanternfall discover`. See journal/a-helm-chart.md.
+    discovers_engines: bool = False  # Whether pods have real engines that something else starts and stops.
     # Gain: other routers can be compared with us on the same pods; no gain to serving was measured. Why off: no
     # reason is recorded. Turn on: for such a comparison. See journal/real-routers-on-our-pods.md.
     pod_doors: bool = False  # Whether simulated pods also serve vLLM's HTTP dialect, for other routers.
@@ -262,7 +265,7 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
 
     @property
     def has_real_engines(self) -> bool:
-        return self.rents_engines or any(region.engines for region in self.regions)
+        return self.rents_engines or self.discovers_engines or any(region.engines for region in self.regions)
 
     @property
     def default_profile(self) -> Profile:

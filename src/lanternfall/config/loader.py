@@ -228,7 +228,9 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
             and not region.engines_hand_off
         ):
             yield f"`regions[{index}]` can have no prefill pods without `engines_hand_off`"
-        if not fleet.rents_engines and len(region.engines) != region.pods:
+        if fleet.discovers_engines and (fleet.rents_engines or fleet.controllers or region.engines):
+            yield "`discovers_engines` needs `controllers = 0`, and neither `rents_engines` nor `engines`"
+        if not (fleet.rents_engines or fleet.discovers_engines) and len(region.engines) != region.pods:
             yield f"`regions[{index}].engines` must list a server for each of its {region.pods} pods"
         for url in region.engines:
             try:

@@ -79,9 +79,7 @@ def node(
     if bool(engine) != (role in POD_ROLES and layout.fleet.has_real_engines and name not in listed):
         raise InputError("--engine is for a pod that is added to a fleet of real engines, which must have it")
     if role == "controller" and layout.fleet.rents_engines and not starts_engines:
-        raise InputError(
-            "a fleet with `rents_engines` needs --commands; --kubernetes cannot start real engines yet"
-        )
+        raise InputError("a fleet with `rents_engines` needs --commands or --kubernetes")
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
     port = port or free.take(last_port(state / "disks" / name, name))
     spec = Spec(name, role, region, machine, port, http_port or free.take(), model=model)

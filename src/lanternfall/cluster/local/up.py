@@ -94,9 +94,10 @@ def up(
 
     `file` is the fleet's, which takes the place of the settings that were published before it was written.
     """
-    if fleet.rents_engines:
+    if fleet.rents_engines or fleet.discovers_engines:
+        key = "rents_engines" if fleet.rents_engines else "discovers_engines"
         raise InputError(
-            "`rents_engines` needs a cluster of `store`, `publish` and `node`, since its engines would outlive `up`"
+            f"`{key}` needs a cluster of `store`, `publish` and `node`, since its engines would outlive `up`"
         )
     check_up_can_run(fleet)
     allow_many_files()

@@ -1,0 +1,151 @@
+"""Runs an agent for each vLLM pod that has some labels, for engines that were deployed without one.
+
+Several replicas share the engines by rendezvous hashing, each from its own listing of the pods. They need not
+agree: two agents on one engine are two pods, and each counts the memory that the other's requests use. So an
+engine that passes to another replica keeps its old agent until the new one has had time to start.
+"""
+
+import asyncio
+import logging
+import shutil
+import signal
+import subprocess
+import sys
+from collections.abc import Callable, Coroutine, Iterable, Sequence
+from contextlib import aclosing, suppress
+from dataclasses import dataclass
+from hashlib import blake2s
+from pathlib import Path
+from time import monotonic
+from typing import NamedTuple
+
+from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.providers.kubernetes import Api, ApiFailure, Object, is_ready, is_terminating
+
+log = logging.getLogger(__name__)
+
+HAND_OVER_S = 30.0
+_LIST_S = 1.0
+_ASK_ENGINE_S = 10.0
+_RETRY_S = 2.0
+
+
+class Engine(NamedTuple):
+    pod: str
+    uid: str
+    host: str
+
+
+class Selection(NamedTuple):
+    """The pods of one namespace that have some labels."""
+
+    api: Api
+    labels: dict[str, str]
+
+    async def pods(self) -> list[Object]:
+        """Leaves out those that are ending, have ended or have no address yet."""
+        running = [
+            p for p in await self.api.find("pods", self.labels) if p["status"].get("phase") == "Running"
+        ]
+        return [pod for pod in running if pod["status"].get("podIP") and not is_terminating(pod)]
+
+
+def _hash(replica: str, engine: Engine) -> str:
+    return blake2s(f"{replica} {engine.uid} {engine.host}".encode(), digest_size=4).hexdigest()
+
+
+@dataclass(frozen=True)
+class Launcher:
+    replica: str
+    url: str  # With `{host}` for a pod's address.
+    state: Path
+    node_options: Sequence[str]
+
+    async def keep_agent(self, engine: Engine) -> None:
+        """Runs the engine's agent, and again whenever it exits. Once cancelled, it waits for the agent to drain."""
+        name = f"{engine.pod.replace('.', '-')[:80]}-{_hash(self.replica, engine)}"
+        url = self.url.replace("{host}", f"[{engine.host}]" if ":" in engine.host else engine.host)
+        try:
+            while True:
+                try:
+                    await self._run_agent(name, url)
+                except (EngineError, OSError) as error:
+                    log.warning("cannot start an agent: %r", error, extra={"pod": engine.pod})
+                await asyncio.sleep(_RETRY_S)
+        finally:
+            shutil.rmtree(self.state / name, ignore_errors=True)
+
+    async def _run_agent(self, name: str, url: str) -> None:
+        async with asyncio.timeout(_ASK_ENGINE_S), aclosing(VllmClient(url)) as client:
+            await client.check()
+        # Without `--model`, a fleet of one model would take any engine that the labels match for that model's.
+        options = (
+            f"--name={name}",
+            f"--engine={url}",
+            f"--model={client.model}",
+            f"--state={self.state / name}",
+        )
+        command = sys.executable, "-m", "lanternfall", "node", "decode", *options, *self.node_options
+        agent = await asyncio.create_subprocess_exec(*command, stdin=subprocess.DEVNULL)
+        try:
+            log.warning("an agent exited with %d", await agent.wait(), extra={"pod": name})
+        finally:
+            with suppress(ProcessLookupError):
+                agent.terminate()
+            await agent.wait()
+
+
+class Agents:
+    """One replica's agents. Each is a task, which is cancelled to drain it."""
+
+    def __init__(self, replica: str, keep_agent: Callable[[Engine], Coroutine[None, None, None]]) -> None:
+        self._replica = replica
+        self._keep_agent = keep_agent
+        self._tasks: dict[Engine, asyncio.Task[None]] = {}
+        self._owned_at_s: dict[Engine, float] = {}
+
+    def update(self, pods: Iterable[Object], replicas: Iterable[Object], now_s: float) -> None:
+        names = [each["metadata"]["name"] for each in replicas if is_ready(each)] or [self._replica]
+        listed = {Engine(p["metadata"]["name"], p["metadata"]["uid"], p["status"]["podIP"]): p for p in pods}
+        self._tasks = {engine: task for engine, task in self._tasks.items() if not task.done()}
+        for engine, pod in listed.items():
+            if max((_hash(name, engine), name) for name in names)[1] == self._replica:
+                self._owned_at_s[engine] = now_s
+                # Readiness matters only here: a running agent judges its engine's health by itself.
+                if engine not in self._tasks and is_ready(pod):
+                    self._tasks[engine] = asyncio.create_task(self._keep_agent(engine))
+        self._owned_at_s = {
+            engine: at_s
+            for engine, at_s in self._owned_at_s.items()
+            if engine in listed and now_s - at_s < HAND_OVER_S
+        }
+        self._drain(self._tasks.keys() - self._owned_at_s.keys())
+
+    async def aclose(self) -> None:
+        self._drain(self._tasks)
+        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+
+    def _drain(self, engines: Iterable[Engine]) -> None:
+        for engine in engines:
+            if not self._tasks[engine].cancelling():
+                self._tasks[engine].cancel()
+
+
+async def follow(engines: Selection, replicas: Selection | None, launcher: Launcher) -> None:
+    """Runs until SIGTERM or SIGINT. While the API server is away, the agents stay as they are."""
+    stopping = asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, stopping.set)
+    has_listed = False
+    async with aclosing(Agents(launcher.replica, launcher.keep_agent)) as agents:
+        while not stopping.is_set():
+            try:
+                agents.update(await engines.pods(), await replicas.pods() if replicas else (), monotonic())
+                has_listed = True
+            except ApiFailure as failure:
+                if not has_listed:  # Or it would be given engines that it cannot see.
+                    raise
+                log.warning("cannot list pods: %s", failure)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(stopping.wait(), _LIST_S)

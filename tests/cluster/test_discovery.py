@@ -1,0 +1,77 @@
+"""Which replica runs an agent for which engine. `tests/kubernetes` runs the agents themselves."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+from typer.testing import CliRunner
+
+from lanternfall.cli.main import app
+from lanternfall.cluster.discovery import HAND_OVER_S, Agents, Engine
+from lanternfall.config.errors import InputError
+from lanternfall.config.loader import load_fleet, problems
+
+
+def pod(name: str, is_ready: bool = True) -> dict:
+    status = {"podIP": "127.0.0.1", "conditions": [{"type": "Ready", "status": str(is_ready)}]}
+    return {"metadata": {"name": name, "uid": name}, "status": status}
+
+
+class Replica:
+    def __init__(self, name: str) -> None:
+        self.agents = Agents(name, self._keep_agent)
+        self.serving: set[str] = set()
+
+    async def _keep_agent(self, engine: Engine) -> None:
+        self.serving.add(engine.pod)
+        try:
+            await asyncio.Future()
+        finally:
+            self.serving.remove(engine.pod)
+
+    async def sees(self, pods: list[dict], replicas: str = "", now_s: float = 0) -> set[str]:
+        self.agents.update(pods, map(pod, replicas), now_s)
+        await asyncio.sleep(0)
+        return set(self.serving)
+
+
+async def test_an_engine_has_an_agent_from_when_it_is_ready_until_it_goes():
+    replica = Replica("a")
+    assert await replica.sees([pod("x"), pod("y", is_ready=False)]) == {"x"}
+    assert await replica.sees([pod("x", is_ready=False), pod("y")], now_s=1000) == {"x", "y"}
+    assert await replica.sees([pod("y")], now_s=1000) == {"y"}
+    await replica.agents.aclose()
+    assert not replica.serving
+
+
+async def test_replicas_divide_the_engines_and_leave_none_without_an_agent():
+    names = {f"engine-{number}" for number in range(20)}
+    pods, a, b = [pod(name) for name in names], Replica("a"), Replica("b")
+    assert (await a.sees(pods, "a"), await b.sees(pods, "a")) == (names, set())
+    taken = await b.sees(pods, "ab", 1)
+    assert set() < taken < names
+    assert await a.sees(pods, "ab", HAND_OVER_S - 1) == names
+    assert await a.sees(pods, "ab", HAND_OVER_S + 1) == names - taken
+    assert await a.sees(pods, "a", HAND_OVER_S + 2) == names
+
+
+def test_a_fleet_that_discovers_its_engines_has_no_controller():
+    fleet = replace(load_fleet("laptop"), discovers_engines=True)
+    assert "`discovers_engines` needs `controllers = 0`" in next(problems(fleet))
+    assert fleet.has_real_engines and not list(problems(replace(fleet, controllers=0)))
+
+
+@pytest.mark.parametrize(
+    ("option", "complaint"),
+    [
+        ("--selector=app in (a)", "--selector must be KEY=VALUE"),
+        ("--engine=http://127.0.0.1:1", "--engine must start with http://{host}"),
+        ("--region=west", "has no table for west"),
+    ],
+)
+def test_a_bad_option_is_named(tmp_path, option, complaint):
+    (places := tmp_path / "places.toml").write_text('[east]\nserver = "http://127.0.0.1:1"')
+    (secret := tmp_path / "secret").write_text("s" * 64)
+    good = "--selector=app=a", "--region=east", "--store=127.0.0.1:1", f"--secret-file={secret}"
+    error = CliRunner().invoke(app, ["discover", *good, f"--kubernetes={places}", option]).exception
+    assert isinstance(error, InputError) and complaint in str(error)
