@@ -3,7 +3,7 @@ BIN := .venv/bin
 UV := .tools/bin/uv
 NATIVE := src/lanternfall/native lab/lanternfall_lab/native
 
-.PHONY: test-quick peers test-real setup demo bench lint test lock
+.PHONY: test-quick peers test-real test-kubernetes setup demo bench lint test lock
 
 setup: .venv/built
 
@@ -51,6 +51,12 @@ peers: setup .peers/routers .peers/dynamo
 
 test-real: setup .peers/vllm .peers/aiperf .peers/guidellm
 	$(BIN)/pytest -q -s tests/real
+
+test-kubernetes: setup .peers/vllm .peers/kubernetes
+	$(BIN)/pytest -q -s tests/kubernetes
+
+.peers/kubernetes:
+	micromamba create --quiet -y -p $(CURDIR)/$@ -c conda-forge kubernetes-server kubernetes-client kubernetes-helm etcd
 
 # Their sizes, and why some need more than a plain install, are in docs/peers.md.
 TORCH ?= torch==2.13.0

@@ -1,0 +1,91 @@
+{{/* The start of every pod's spec. */}}
+{{- define "pod" -}}
+enableServiceLinks: false
+imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 10001
+  fsGroup: 10001
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: { type: RuntimeDefault }
+{{- end }}
+
+{{/* Spreads a role's pods over machines and zones. */}}
+{{- define "spread" -}}
+topologySpreadConstraints:
+  {{- range list "kubernetes.io/hostname" "topology.kubernetes.io/zone" }}
+  - topologyKey: {{ . }}
+    maxSkew: 1
+    whenUnsatisfiable: ScheduleAnyway
+    labelSelector: { matchLabels: { app: lanternfall, role: {{ $ }} } }
+  {{- end }}
+{{- end }}
+
+{{/* The start of each of our containers. It ends inside `env`, so more variables may follow. */}}
+{{- define "container" -}}
+image: {{ required "`image` must name your build of deploy/Dockerfile" .Values.image | quote }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: { drop: [ALL] }
+env:
+  - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+  - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+  - { name: LANTERNFALL_STORE, value: {{ include "stores" (list . 0) | quote }} }
+  - { name: LANTERNFALL_SECRET_FILE, value: /etc/lanternfall/secret/SECRET }
+{{- end }}
+
+{{- define "mounts" -}}
+- { name: state, mountPath: /var/lib/lanternfall }
+- { name: secret, mountPath: /etc/lanternfall/secret, readOnly: true }
+{{- end }}
+
+{{- define "secretVolume" -}}
+- { name: secret, secret: { secretName: {{ .Values.existingSecret | default "lanternfall" | quote }} } }
+{{- end }}
+
+{{- define "modelVolume" -}}
+- {{ merge (dict "name" "models") (.Values.modelVolume | default (dict "persistentVolumeClaim" (dict "claimName" "models" "readOnly" true))) | toJson }}
+{{- end }}
+
+{{/* The last arguments of `lanternfall node`, and then its ports and the probes that restart it. */}}
+{{- define "node" }}
+  - --region={{ .Values.region }}
+  - --host=$(POD_IP)
+  - --port=7000
+  - --http-port=8000
+  - --state=/var/lib/lanternfall
+  - --log-to-stdout
+ports:
+  - { name: http, containerPort: 8000 }
+  - { name: peers, containerPort: 7000 }
+{{- /* /live depends on no other node, so their outage restarts nothing. */}}
+startupProbe: { httpGet: { path: /live, port: http }, periodSeconds: 2, failureThreshold: 150 }
+livenessProbe: { httpGet: { path: /live, port: http }, timeoutSeconds: 5, failureThreshold: 6 }
+{{- end }}
+
+{{/* A StatefulSet's disk. Takes the root, and the size. */}}
+{{- define "disk" -}}
+volumeClaimTemplates:
+  - metadata: { name: state }
+    spec:
+      accessModes: [ReadWriteOnce]
+      resources: { requests: { storage: {{ index . 1 }} } }
+      {{- with (index . 0).Values.storageClass }}
+      storageClassName: {{ quote . }}
+      {{- end }}
+{{- end }}
+
+{{/* Lets one of a role's pods be evicted at a time. */}}
+{{- define "budget" -}}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ . }}
+spec:
+  {{- if ne . "pod" }}{{/* The controller keeps that one's `minAvailable`. */}}
+  maxUnavailable: 1
+  {{- end }}
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector: { matchLabels: { app: lanternfall, role: {{ . }} } }
+{{- end }}

@@ -1,0 +1,67 @@
+{{- if not .Values.discovery.selector }}
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: controller
+spec:
+  replicas: {{ .Values.controller.replicas }}
+  serviceName: nodes
+  podManagementPolicy: Parallel
+  selector: { matchLabels: { app: lanternfall, role: controller } }
+  template:
+    metadata:
+      labels: { app: lanternfall, role: controller }
+      annotations:
+        lanternfall/fleet-digest: {{ include "fleetDigest" . }}
+        lanternfall/sizing-digest: {{ cat (include "places" .) (toJson .Values.fleet.sizing) | sha256sum | quote }}
+    spec:
+      {{- include "pod" . | nindent 6 }}
+      {{- include "spread" "controller" | nindent 6 }}
+      serviceAccountName: controller
+      containers:
+        - name: node
+          {{- include "container" . | nindent 10 }}
+          args:
+            - node
+            - controller
+            - --name=$(POD_NAME)
+            - --sizer={{ .Values.controller.sizer }}
+            - --kubernetes=/etc/lanternfall/places/places.json
+          {{- include "node" . | indent 10 }}
+          readinessProbe: { httpGet: { path: /health, port: http }, periodSeconds: 2, timeoutSeconds: 2 }
+          resources: {{ toJson .Values.controller.resources }}
+          volumeMounts:
+            {{- include "mounts" . | nindent 12 }}
+            - { name: places, mountPath: /etc/lanternfall/places, readOnly: true }
+      volumes:
+        {{- include "secretVolume" . | nindent 8 }}
+        - { name: places, configMap: { name: places } }
+  {{- /* The first controller hosts a recorder. */}}
+  {{- include "disk" (list . .Values.controller.storage) | nindent 2 }}
+---
+{{ include "budget" "controller" }}
+---
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: controller
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata:
+  name: controller
+rules:
+  - { apiGroups: [""], resources: [pods], verbs: [list, create, delete] }
+  - { apiGroups: [""], resources: [podtemplates], verbs: [get] }
+  - { apiGroups: [""], resources: [configmaps], resourceNames: [pod-book], verbs: [get, patch] }
+  - { apiGroups: [""], resources: [configmaps], verbs: [create] }
+  - { apiGroups: [policy], resources: [poddisruptionbudgets], resourceNames: [pod], verbs: [get, patch] }
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata:
+  name: controller
+roleRef: { apiGroup: rbac.authorization.k8s.io, kind: Role, name: controller }
+subjects:
+  - { kind: ServiceAccount, name: controller }
+{{- end }}

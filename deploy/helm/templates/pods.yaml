@@ -1,0 +1,86 @@
+{{- if not .Values.discovery.selector }}
+{{ include "budget" "pod" }}
+{{- range .Values.models }}
+{{- $engine := mergeOverwrite (deepCopy $.Values.engine) (.engine | default dict) }}
+---
+# The controller makes this model's pods from this, and replaces them one by one when it changes.
+apiVersion: v1
+kind: PodTemplate
+metadata:
+  name: {{ include "templateName" . }}
+template:
+  metadata:
+    labels: { app: lanternfall, role: pod }
+    annotations:
+      lanternfall/model: {{ quote .name }}
+      lanternfall/fleet-digest: {{ include "fleetDigest" $ }}
+  spec:
+    {{- include "pod" $ | nindent 4 }}
+    automountServiceAccountToken: false
+    terminationGracePeriodSeconds: {{ add $.Values.pods.drainSeconds 20 }}
+    nodeSelector: {{ toJson $engine.nodeSelector }}
+    tolerations: {{ toJson $engine.tolerations }}
+    initContainers:
+      # As a sidecar, the engine starts before the agent, and is not told to stop until the agent has drained.
+      - name: engine
+        restartPolicy: Always
+        image: {{ quote $engine.image }}
+        command: {{ toJson $engine.command }}
+        args:
+          - {{ printf "--model=/models/%s" .folder | quote }}
+          - {{ printf "--served-model-name=%s" .name | replace "$" "$$" | quote }}
+          - --host=127.0.0.1
+          - --port=8001
+          - --enable-prompt-tokens-details
+          - '--kv-events-config={"enable_kv_cache_events": true, "endpoint": "ipc:///run/engine/events", "replay_endpoint": "ipc:///run/engine/replay"}'
+          {{- range $engine.args }}
+          - {{ quote . }}
+          {{- end }}
+        env:
+          - { name: VLLM_NIXL_SIDE_CHANNEL_HOST, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+          {{- /* The image has no such user, and PyTorch wants a name and a home. */}}
+          {{- range $name, $value := merge (deepCopy $engine.env) (dict "HOME" "/run/engine" "USER" "engine") }}
+          - { name: {{ quote $name }}, value: {{ quote $value }} }
+          {{- end }}
+        {{- /* It asks for no key, so it listens on loopback, which only a command can probe. */}}
+        {{- $health := list "python3" "-c" "import urllib.request as r; r.build_opener(r.ProxyHandler({})).open('http://127.0.0.1:8001/health')" | toJson }}
+        startupProbe: # Five times `boot_s`, as the controller allows.
+          exec: { command: {{ $health }} }
+          periodSeconds: 5
+          timeoutSeconds: 5
+          failureThreshold: {{ max 60 $.Values.fleet.boot_s }}
+        livenessProbe: { exec: { command: {{ $health }} }, timeoutSeconds: 10, failureThreshold: 6 }
+        resources: {{ toJson $engine.resources }}
+        securityContext:
+          allowPrivilegeEscalation: false
+          capabilities: { drop: [ALL] }
+        volumeMounts:
+          - { name: models, mountPath: /models, readOnly: true }
+          - { name: engine, mountPath: /run/engine }
+          - { name: shm, mountPath: /dev/shm }
+    containers:
+      - name: node
+        {{- include "container" $ | nindent 8 }}
+          - { name: LANTERNFALL_DRAIN_SECONDS, value: {{ quote $.Values.pods.drainSeconds }} }
+        args:
+          - node
+          - decode
+          - --name=$(POD_NAME)
+          - --rented
+          - --engine=http://127.0.0.1:8001?device={{ $engine.device }}&kv_events=ipc:///run/engine/events&kv_replay=ipc:///run/engine/replay
+        {{- include "node" $ | indent 8 }}
+        # Ready means that the engine works and has the model's identity, and that the pod is not draining.
+        readinessProbe: { httpGet: { path: /health, port: http }, periodSeconds: 2, timeoutSeconds: 2 }
+        resources: {{ toJson $.Values.pods.resources }}
+        volumeMounts:
+          {{- include "mounts" $ | nindent 10 }}
+          - { name: models, mountPath: /models, readOnly: true }
+          - { name: engine, mountPath: /run/engine }
+    volumes:
+      {{- include "secretVolume" $ | nindent 6 }}
+      {{- include "modelVolume" $ | nindent 6 }}
+      - { name: state, emptyDir: {} }
+      - { name: engine, emptyDir: {} }
+      - { name: shm, emptyDir: { medium: Memory } }
+{{- end }}
+{{- end }}

@@ -1,0 +1,83 @@
+# See docs/kubernetes.md. Give each release a namespace of its own.
+
+image: "" # Required: your build of deploy/Dockerfile, with its tag.
+imagePullSecrets: []
+region: main
+existingSecret: "" # A Secret with the key SECRET. By default the chart makes one, and keeps it.
+storageClass: "" # Its disks must sync quickly.
+
+# Required. Each has a `name`, and its `folder` in `modelVolume`. It may have its own `engine` settings, and any
+# other key of a fleet file's `models`, such as `min_pods`.
+models: []
+# Any volume that many pods can read. It is mounted at /models.
+modelVolume: {} # By default the claim named `models`.
+
+# Any further keys of the fleet file, such as `tenants`, `aliases`, `objectives` and `sizing`.
+fleet:
+  boot_s: 300
+  sizing: { preemptions_per_pod_hour: 0 }
+  profiles:
+    default: { engine: server, lanes: 1 } # Add what `lanternfall calibrate` prints.
+
+# The pods that the controller starts and stops. Each is one vLLM and its agent.
+pods:
+  min: 2
+  max: 8
+  maxUnavailable: 1
+  drainSeconds: 300 # How long a pod's streams have to move or finish, once it is evicted.
+  handOff: false # Whether `engine.args` give vLLM a KV connector.
+  spotNodes: {} # Node selectors.
+  onDemandNodes: {}
+  resources: # The agent's.
+    requests: { cpu: 500m, memory: 512Mi }
+    limits: { memory: 2Gi }
+
+engine:
+  image: vllm/vllm-openai:v0.32.0
+  command: [python3, -m, vllm.entrypoints.openai.api_server]
+  args: []
+  env: {}
+  device: gpu
+  resources:
+    limits: { nvidia.com/gpu: 1 }
+  nodeSelector: {}
+  tolerations:
+    - { key: nvidia.com/gpu, operator: Exists, effect: NoSchedule }
+
+# With a selector, the release serves from vLLM pods that you run. It then has no controller, and starts no engine.
+discovery:
+  selector: {}
+  namespace: "" # By default the release's.
+  url: http://{host}:8000
+  replicas: 2
+  resources: # For all of one replica's agents.
+    requests: { cpu: "1", memory: 1Gi }
+
+scheduler:
+  replicas: 3
+  drainSeconds: 300 # How long its streams have to finish.
+  storage: 5Gi
+  resources: # No CPU limit: a throttled scheduler stalls every stream that it has.
+    requests: { cpu: "1", memory: 1Gi }
+    limits: { memory: 16Gi }
+
+controller:
+  replicas: 2
+  sizer: dpp
+  storage: 5Gi
+  resources:
+    requests: { cpu: 250m, memory: 256Mi }
+    limits: { memory: 1280Mi }
+
+store:
+  replicas: 3 # 1, 3 or 5. It cannot change later.
+  storage: 100Gi
+  archive: "" # A bucket's URL. Each node copies its archive to a folder of its own there.
+  envFrom: [] # For that bucket's credentials.
+  resources:
+    requests: { cpu: "1", memory: 1Gi }
+    limits: { memory: 4Gi }
+
+# Who else may reach every node's HTTP port, as peers of a NetworkPolicy. The API is open to all.
+monitors:
+  - namespaceSelector: { matchLabels: { kubernetes.io/metadata.name: monitoring } }

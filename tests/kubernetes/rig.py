@@ -1,0 +1,146 @@
+"""A cluster of three nodes with the chart in it, and a stock client that keeps asking it for replies."""
+
+import asyncio
+import json
+import os
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from pathlib import Path
+from random import choice
+
+import aiohttp
+import openai
+
+from lanternfall_lab.studies.peers.tiny_model import write_model
+from tests.deploy.manifests import DEPLOY
+from tests.kubernetes.control_plane import ControlPlane, control_plane
+from tests.kubernetes.kubelet import Kubelet
+
+PROGRAMS = Path(os.environ.get("KUBERNETES_BIN", ".peers/kubernetes/bin")).absolute()
+NAMESPACE = "serving"
+_PROMPTS = ("Once upon a time", "The lantern fell", "A long way off")
+
+
+async def until(condition: Callable[[], object], within_s: float = 600) -> None:
+    async with asyncio.timeout(within_s):
+        while not condition():
+            await asyncio.sleep(0.5)
+
+
+async def reply_of(address: str, key: str, model: str, prompt: str) -> str:
+    options = {"max_tokens": 200, "temperature": 0, "stream": True, "extra_body": {"ignore_eos": True}}
+    async with openai.AsyncOpenAI(base_url=f"http://{address}/v1", api_key=key, max_retries=0) as client:
+        chunks = await client.completions.create(model=model, prompt=prompt, **options)
+        return "".join([chunk.choices[0].text async for chunk in chunks])
+
+
+class Site:
+    def __init__(self, plane: ControlPlane, kubelet: Kubelet) -> None:
+        self.plane, self.kubelet, self.ready = plane, kubelet, kubelet.ready
+        self.key = ""
+        self.completed = 0
+        self._expected: dict[str, str] = {}
+
+    async def helm(self, values: dict, *flags: str) -> str:
+        """Installs or upgrades. Returns the error, if there was one."""
+        command = "upgrade", "--install", "test", str(DEPLOY / "helm"), "--values=-", "--wait", *flags
+        done = await asyncio.to_thread(self.plane.run, "helm", *command, stdin=values)
+        return done.stderr if done.returncode else ""
+
+    async def kubectl(self, *arguments: str, stdin: object = None) -> str:
+        return await asyncio.to_thread(self.plane.kubectl, *arguments, stdin=stdin)
+
+    async def lanternfall(self, *arguments: str) -> str:
+        return await self.ready("scheduler")[0].exec("lanternfall", *arguments)
+
+    async def ask(self, model: str, prompt: str = _PROMPTS[0], key: str = "") -> str:
+        """Through the `api` Service, which gives each connection to any scheduler that is ready."""
+        return await reply_of(
+            f"{choice(self.ready('scheduler')).address}:8000", key or self.key, model, prompt
+        )
+
+    async def learn_replies(self, engine: str) -> None:
+        """Also waits until every scheduler can serve."""
+        self._expected = {prompt: await reply_of(engine, "none", "tiny", prompt) for prompt in _PROMPTS}
+        self.key = dict(line.split("=") for line in (await self.lanternfall("keys")).split())["API_KEY"]
+        async with asyncio.timeout(120), aiohttp.ClientSession() as session:
+            for pod in self.ready("scheduler"):
+                while not (await session.get(f"http://{pod.address}:8000/health")).ok:
+                    await asyncio.sleep(0.5)
+
+    @asynccontextmanager
+    async def under_load(self, step: str) -> AsyncIterator[None]:
+        """Every request must get the reply that an engine gave alone, at its first try."""
+        outcomes, enough, began_s = Counter(), asyncio.Event(), time.monotonic()
+
+        async def keep_asking(prompt: str) -> None:
+            while not enough.is_set():
+                try:
+                    outcomes[
+                        "exact" if await self.ask("tiny", prompt) == self._expected[prompt] else "wrong"
+                    ] += 1
+                except openai.APIError as error:
+                    outcomes[repr(error)] += 1
+                await asyncio.sleep(1)
+
+        async with asyncio.TaskGroup() as group:
+            for prompt in _PROMPTS:
+                group.create_task(keep_asking(prompt))
+            yield
+            enough.set()
+        print(f"{step}: {time.monotonic() - began_s:.0f} s, {dict(outcomes)}", flush=True)
+        self.completed += outcomes["exact"]
+        assert outcomes.keys() == {"exact"}
+        assert not self.kubelet.killed
+
+    async def until_status(self, condition: Callable[[str], bool]) -> None:
+        async with asyncio.timeout(90):
+            while not condition(await self.lanternfall("status", "--json")):
+                await asyncio.sleep(1)
+
+    async def until_all_are_billed(self) -> None:
+        async with asyncio.timeout(180):
+            while True:
+                billed = sum(row["requests"] for row in json.loads(await self.lanternfall("usage", "--json")))
+                if billed >= self.completed:
+                    break
+                await asyncio.sleep(5)
+        assert billed == self.completed
+
+
+def _machines() -> dict:
+    room = {"cpu": "32", "memory": "256Gi", "pods": "100", "nvidia.com/gpu": "4"}
+    status = {"capacity": room, "conditions": [{"type": "Ready", "status": "True"}]}
+    labels = {"pod-security.kubernetes.io/enforce": "restricted"}
+    items = [{"kind": "Namespace", "metadata": {"name": NAMESPACE, "labels": labels}}]
+    for name in "abc":
+        metadata = {
+            "name": name,
+            "labels": {"kubernetes.io/hostname": name, "topology.kubernetes.io/zone": "z"},
+        }
+        items.append({"kind": "Node", "metadata": metadata, "status": status})
+    modes = {"accessModes": ["ReadWriteOnce", "ReadOnlyMany"]}
+    for number in range(10):
+        spec = modes | {"capacity": {"storage": "100Gi"}, "hostPath": {"path": "/unused"}}
+        items.append({"kind": "PersistentVolume", "metadata": {"name": f"disk-{number}"}, "spec": spec})
+    spec = modes | {"resources": {"requests": {"storage": "1Gi"}}}
+    for namespace in (NAMESPACE, "default"):
+        metadata = {"name": "models", "namespace": namespace}
+        items.append({"kind": "PersistentVolumeClaim", "metadata": metadata, "spec": spec})
+    return {"apiVersion": "v1", "kind": "List", "items": [each | {"apiVersion": "v1"} for each in items]}
+
+
+@asynccontextmanager
+async def new_site(folder: Path) -> AsyncIterator[Site]:
+    (model := folder / "models/tiny").mkdir(parents=True)
+    write_model(model)
+    with control_plane(PROGRAMS, folder, NAMESPACE) as plane:
+        plane.kubectl("create", "--filename=-", stdin=_machines())
+        plane.kubectl("taint", "nodes", "--all", "node.kubernetes.io/not-ready-")
+        kubelet = Kubelet(plane, folder)
+        async with asyncio.TaskGroup() as group:
+            running = group.create_task(kubelet.run())
+            yield Site(plane, kubelet)
+            running.cancel()

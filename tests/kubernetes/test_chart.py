@@ -1,0 +1,159 @@
+"""The Helm chart on a real control plane, with real vLLM on CPU. `make test-kubernetes` installs those."""
+
+import os
+from copy import deepcopy
+from hashlib import sha256
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from lanternfall_lab.studies.peers.engines import SETTINGS, vllm_command
+from tests.kubernetes.rig import Site, new_site, reply_of, until
+from tests.real.servers import CPU_ENGINE
+
+pytestmark = pytest.mark.timeout(2400)
+
+VLLM = vllm_command(Path(os.environ.get("PEERS", ".peers")).absolute(), Path("/models/tiny"))
+ENV = SETTINGS | {"HF_HUB_OFFLINE": "1"}
+VALUES = {
+    "image": "lanternfall:first",
+    "models": [{"name": "tiny", "folder": "tiny"}],
+    "fleet": {
+        "boot_s": 120,
+        "sizing": {"slot_s": 3},
+        "objectives": {"tpot_ms": 500, "ttft_base_ms": 10_000},
+        "profiles": {"default": msgspec.to_builtins(CPU_ENGINE) | {"engine": "server"}},
+    },
+    "pods": {"max": 3},
+    "controller": {"sizer": "fixed"},
+    "engine": {
+        "command": VLLM[:3],
+        "args": ["--enforce-eager", "--max-model-len=1024", "--dtype=float32"],
+        "env": ENV,
+        "device": "cpu",
+    },
+}
+
+
+def images(site: Site) -> list[str]:
+    return [pod.spec["containers"][0]["image"] for pod in site.ready("pod")]
+
+
+def evict(site: Site, name: str) -> str:
+    eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": name}}
+    path = f"--raw=/api/v1/namespaces/serving/pods/{name}/eviction"
+    return site.plane.run("kubectl", "create", path, "--filename=-", stdin=eviction).stderr
+
+
+async def test_a_release_serves_through_a_drain_and_upgrades(tmp_path_factory):
+    values = deepcopy(VALUES)
+    async with new_site(tmp_path_factory.mktemp("k")) as site:  # Short, since sockets go in it.
+        assert not await site.helm(values)
+        await until(lambda: len(site.ready("pod")) == 2)
+        first, second = site.ready("pod")
+        await site.learn_replies(f"{first.address}:8001")
+
+        async with site.under_load("drain"):
+            await site.kubectl("drain", first.spec["nodeName"], "--delete-emptydir-data", "--timeout=300s")
+            await until(lambda: len(site.ready("pod")) == 2)
+            assert first not in site.ready("pod")
+        await site.kubectl("uncordon", first.spec["nodeName"])
+
+        async with site.under_load("new image"):
+            values["image"] = "lanternfall:second"
+            before = list(site.kubelet.pods.values())
+            assert not await site.helm(values, "--timeout=10m")
+            await until(lambda: images(site) == [values["image"]] * 2)
+            assert all(pod.deleted.is_set() for pod in before)
+
+        async with site.under_load("new tenant, and a fleet that is refused"):
+            before = [pod for pod in site.kubelet.pods.values() if pod.is_ready]
+            newcomer = {"name": "new", "key_sha256": [sha256(b"new key").hexdigest()]}
+            values["fleet"]["tenants"] = [{"name": "default"}, newcomer]
+            assert not await site.helm(values)
+            assert await site.ask("tiny", key="new key")
+            site.completed += 1
+            assert "pre-upgrade" in await site.helm(values, "--set=store.replicas=5,image=lanternfall:third")
+            assert not any(pod.deleted.is_set() for pod in before)
+        await site.until_all_are_billed()
+
+        first, second = site.ready("pod")
+        assert not evict(site, first.name)
+        await until(lambda: first.name not in site.plane.kubectl("get", "pods"))
+        assert "disruption budget" in evict(site, second.name)
+
+        assert site.plane.run("helm", "uninstall", "test").returncode == 0
+        await until(lambda: not site.plane.get("pods", "--selector=role!=publish")["items"])
+        assert not await site.helm(values)
+        assert site.key in await site.lanternfall("keys")
+        await site.until_all_are_billed()
+
+
+async def test_a_model_that_is_added_gets_an_engine_when_it_is_asked_for(tmp_path_factory):
+    values = deepcopy(VALUES) | {"pods": {"min": 1, "max": 2}, "controller": {}, "store": {"replicas": 1}}
+    async with new_site(tmp_path_factory.mktemp("k")) as site:
+        assert not await site.helm(values)
+        await until(lambda: site.ready("pod"))
+        await site.learn_replies(f"{site.ready('pod')[0].address}:8001")
+        engine = {"resources": {"limits": {"nvidia.com/gpu": 2}}}
+        values["models"].append({"name": "Org/Other", "folder": "tiny", "engine": engine})
+        assert not await site.helm(values)
+        reply = await site.ask("Org/Other", "Hello")
+        pod = next(
+            p for p in site.ready("pod") if p.metadata["annotations"]["lanternfall/model"] == "Org/Other"
+        )
+        assert pod.spec["initContainers"][0]["resources"]["limits"] == {"nvidia.com/gpu": "2"}
+        assert reply == await reply_of(f"{pod.address}:8001", "none", "Org/Other", "Hello")
+
+
+def engines(name: str) -> dict:
+    """A Deployment of plain vLLM, which knows nothing of us."""
+    labels = {"role": "vllm", "name": name}
+    container = {
+        "name": "vllm",
+        "image": "vllm",
+        "command": [*VLLM, "--port=8000", "--max-model-len=1024", f"--served-model-name={name}"],
+        "env": [{"name": key, "value": value} for key, value in (ENV | {"HOME": "/home/vllm"}).items()],
+        "ports": [{"name": "http", "containerPort": 8000}],
+        "readinessProbe": {"httpGet": {"path": "/health", "port": "http"}, "periodSeconds": 2},
+        "lifecycle": {"preStop": {"sleep": {"seconds": 15}}},
+        "volumeMounts": [
+            {"name": "models", "mountPath": "/models"},
+            {"name": "home", "mountPath": "/home/vllm"},
+        ],
+    }
+    volumes = [{"name": "models", "persistentVolumeClaim": {"claimName": "models"}}, {"name": "home"}]
+    pod = {"containers": [container], "volumes": volumes, "terminationGracePeriodSeconds": 60}
+    spec = {"selector": {"matchLabels": labels}, "template": {"metadata": {"labels": labels}, "spec": pod}}
+    return {
+        "apiVersion": "apps/v1",
+        "kind": "Deployment",
+        "metadata": {"name": name},
+        "spec": spec | {"minReadySeconds": 30},
+    }
+
+
+async def test_engines_with_a_label_are_served_as_they_come_and_go(tmp_path_factory):
+    discovery = {"selector": {"role": "vllm"}, "namespace": "default", "url": "http://{host}:8000?device=cpu"}
+    values = deepcopy(VALUES) | {"discovery": discovery, "store": {"replicas": 1}}
+    async with new_site(tmp_path_factory.mktemp("k")) as site:
+        for name in ("tiny", "other"):
+            await site.kubectl("create", "--namespace=default", "--filename=-", stdin=engines(name))
+        assert not await site.helm(values)
+        await until(lambda: len(site.ready("vllm")) == 2)
+        other, tiny = sorted(site.ready("vllm"), key=lambda pod: pod.name)
+        await site.learn_replies(f"{tiny.address}:8000")
+        await site.until_status(lambda status: "it serves other, and not tiny" in status)
+
+        async with site.under_load("new model, and new agents"):
+            values["models"].append({"name": "other", "folder": "tiny"})
+            assert not await site.helm(values)
+            before = site.ready("discovery")
+            await site.kubectl("rollout", "restart", "deployment/discovery")
+            await until(lambda: all(pod.processes["agents"].returncode == 0 for pod in before))
+        assert await site.ask("other", "Hi") == await reply_of(f"{other.address}:8000", "none", "other", "Hi")
+
+        async with site.under_load("new engines"):
+            await site.kubectl("rollout", "restart", "deployment/tiny", "--namespace=default")
+            await until(lambda: tiny.processes["vllm"].returncode is not None)
