@@ -179,7 +179,7 @@ async def test_the_kernel_is_not_left_holding_an_unread_answer_for_free(site, se
 
 async def test_an_answer_stays_charged_while_its_ending_is_held(site, send, monkeypatch):
     held, pool = [], site.api_server.quotas.unread_bytes
-    monkeypatch.setattr(site.records.writer, "end", lambda fact, send: held.append(send))
+    monkeypatch.setattr(site.records.writer, "end", lambda fact, send, **_: held.append(send))
     caller = await send(post(completion(40_000, stream=False), more="X-Resumable-Whole: 1\r\n"))
     await eventually(lambda: held)
     (connection,) = site.api_server.listener.connections

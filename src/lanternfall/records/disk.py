@@ -19,7 +19,7 @@ class FolderDisk:
         self._folder = folder
         self._thread = DiskThread()
         self._lock: int | None = None
-        self._appending: tuple[Path, int] | None = None  # The file last appended to, and its descriptor.
+        self._appending: tuple[str, int] | None = None  # The file last appended to, and its descriptor.
 
     async def lock(self) -> list[tuple[str, int]]:
         while not await self._thread.run(self._try_lock):
@@ -31,7 +31,7 @@ class FolderDisk:
         self._unlocking.add_done_callback(lambda _: self._thread.stop())
 
     async def append(self, name: str, content: bytes) -> None:
-        await self._thread.run(self._append, self._folder / name, content)
+        await self._thread.run(self._append, name, content)
 
     async def replace(self, name: str, content: bytes) -> None:
         await self._thread.run(lambda: write_atomically(self._folder / name, content, durably=True))
@@ -66,11 +66,11 @@ class FolderDisk:
     def _list(self) -> list[tuple[str, int]]:
         return [(entry.name, entry.stat().st_size) for entry in os.scandir(self._folder)]
 
-    def _append(self, path: Path, content: bytes) -> None:
+    def _append(self, name: str, content: bytes) -> None:
         """Each system call lets go of the interpreter's lock and must win it back, so the usual path makes one."""
-        if not self._appending or self._appending[0] != path:
+        if not self._appending or self._appending[0] != name:
             self._close_file()
-            self._appending = path, self._create(path)
+            self._appending = name, self._create(self._folder / name)
         if os.write(self._appending[1], content) < len(content):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 

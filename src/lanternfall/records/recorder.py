@@ -31,7 +31,10 @@ from lanternfall.runtime.store import StoreAway
 log = logging.getLogger(__name__)
 
 SHIP_EVERY_S = 0.25
-AWAIT_RECEIPT_S = 1.25  # For the first that stands in for a batch's shipper. Each further one waits longer.
+# Each page of a shipment is an append, which every store node syncs. So a busy recorder ships less often.
+_PAUSE_S_PER_PAGE, _LONGEST_PAUSE_S = 0.125, 1.0
+# For the first that stands in for a batch's shipper. Each further one waits longer.
+AWAIT_RECEIPT_S = _LONGEST_PAUSE_S + 1.0
 _NEXT_STAND_IN_S = 0.5
 _SHIPMENT_BYTES = 4 * 2**20
 _RECEIPTS_AT_ONCE = 2000
@@ -204,10 +207,10 @@ class Recorder:
                     await self._ship_from_backlog(spool)
             except StoreAway:
                 self._store_back_s = self._io.now_s()
-                has_more = False
+                pause_s = SHIP_EVERY_S
             else:
-                has_more |= bool(spool.backlog)
-            await asyncio.sleep(0 if has_more else SHIP_EVERY_S)
+                pause_s = 0 if has_more or spool.backlog else _pause_after_s(due)
+            await asyncio.sleep(pause_s)
 
     def _due(self, spool: Spool) -> tuple[list[Batch], bool]:
         """Returns the batches to ship now, and whether more are due."""
@@ -251,3 +254,8 @@ class Recorder:
             log.error("part of the recorder's disk is damaged or gone", extra={"file": segment.name})
             self._marker.on_loss()
         spool.drop_from_backlog(segment, keep_file=not is_readable)
+
+
+def _pause_after_s(shipped: list[Batch]) -> float:
+    pages = {fact.page for batch in shipped for fact in batch.facts}
+    return min(max(len(pages) * _PAUSE_S_PER_PAGE, SHIP_EVERY_S), _LONGEST_PAUSE_S)

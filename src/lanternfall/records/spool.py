@@ -156,7 +156,7 @@ class Spool:
 
     def tidy(self) -> None:
         """Has an idle segment closed once it is old."""
-        if self._open:
+        if self._open and self._now_s() > self._open.opened_s + self._limits.segment_s:
             self._has_work.set()
 
     async def remove_shipped(self) -> None:
@@ -165,12 +165,17 @@ class Spool:
         await self._remove_files()
 
     async def keep_writing(self) -> None:
+        next_sync_s = self._now_s()
         while True:
             await self._has_work.wait()
+            if self._to_write and (early_s := next_sync_s - self._now_s()) > 0:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(early_s):
+                        await self._is_urgent.wait()
             self._has_work.clear()
             self._is_urgent.clear()
-            next_sync_s = self._now_s() + self._limits.gather_s * bool(self._to_write)
             if self._to_write:
+                next_sync_s = self._now_s() + self._limits.gather_s
                 await self._write()
             segment, limits = self._open, self._limits
             if segment and (
@@ -181,9 +186,6 @@ class Spool:
             while self._memory_bytes > limits.memory_bytes and self._closed:
                 self._move_to_backlog(next(iter(self._closed)))
             await self._remove_files()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(next_sync_s - self._now_s()):
-                    await self._is_urgent.wait()
 
     async def _write(self) -> None:
         frames, self._to_write = self._to_write, {}

@@ -27,11 +27,11 @@ from lanternfall.runtime.store import StoreAway
 
 log = logging.getLogger(__name__)
 
-HOLD_S = 0.25  # The longest that an ending waits for its end to be safe.
+HOLD_S = 0.25  # The longest that an ending waits for its end to be safe, after any lingering.
 MAX_UNSAVED_FACTS = 200_000  # Two minutes' worth at full load.
 _GATHER_S = 0.025  # The least time between two batches of ends, so that a busy scheduler pays for few.
 _GATHER_STAMPED_S = 0.002
-_LINGER_S = 0.1  # How long a fact that nothing waits for may wait for company.
+_LINGER_S = 0.1  # How long a fact that no token waits for may wait for company.
 _SECOND_TRIO_AFTER_S = 0.05
 _RESTAMP_AFTER_S = 0.5
 _FORGET_AFTER_S = 2.0  # An unsaved batch is then made anew, and late answers to it are ignored.
@@ -88,7 +88,7 @@ class Writer:
         self._facts: list[PackedFact] = []
         self._facts_bytes = 0
         self._endings: list[Callable[[], None]] = []
-        self._held_since_s = 0.0
+        self._held_since_s = inf
         self._send_at_s = inf
         self._sent_at_s = -inf
         self._saves: list[_Save] = []
@@ -114,14 +114,17 @@ class Writer:
         if self._send_at_s == inf:
             self._send_at(self._io.now_s() + _LINGER_S)
 
-    def end(self, fact: Fact, then: Callable[[], None]) -> None:
-        """Calls `then` once the end is saved, and in another region if one is in reach, or else after `HOLD_S`."""
+    def end(self, fact: Fact, then: Callable[[], None], *, may_linger: bool = False) -> None:
+        """Calls `then` once the end is saved, and in another region if one is in reach, or else after `HOLD_S`.
+
+        An end may linger if its client has every token already. A batch costs four recorders a sync each.
+        """
         self._add(fact)
         self.held_endings += 1
         self._endings.append(then)
-        if len(self._endings) == 1:
-            self._held_since_s = self._io.now_s()
-            self._send_at(self._sent_at_s + _GATHER_S)
+        at_s = self._sent_at_s + (_LINGER_S if may_linger else _GATHER_S)
+        self._held_since_s = min(self._held_since_s, max(self._io.now_s(), at_s - _GATHER_S))
+        self._send_at(at_s)
 
     async def save(self, fact: Fact, not_after_ms: int) -> bool:
         """Waits until a resume's open, or a move, is saved. Returns False if that cannot be done by that time.
@@ -180,11 +183,12 @@ class Writer:
         if facts or endings:
             self._sent_at_s = self._io.now_s()
             self._send_unstamped(facts, endings)
+        self._held_since_s = inf
 
     def _send_unstamped(self, facts: list[PackedFact], endings: list[Callable[[], None]]) -> _Sent:
         sent = self._send(facts, 0, self._reach.holders(with_far_copy=True))
         sent.endings = endings
-        since_s = self._held_since_s if endings else self._io.now_s()
+        since_s = min(self._held_since_s if endings else inf, self._io.now_s())
         self._io.call_at(since_s + self._reach.hold_s(HOLD_S), self._on_late, sent)
         return sent
 

@@ -13,7 +13,6 @@ import resource
 import sys
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from functools import partial
 from logging.handlers import RotatingFileHandler
@@ -127,25 +126,34 @@ class DiskThread:
     """Makes calls in order. If the disk stalls, it holds up neither the loop's shared threads nor the exit."""
 
     def __init__(self) -> None:
-        self._calls: SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None] = SimpleQueue()
+        self._calls: SimpleQueue[tuple[asyncio.Future[Any], Callable[[], Any]] | None] = SimpleQueue()
         self.thread = Thread(target=self._keep_calling, daemon=True)
         self.thread.start()
 
     async def run(self, function: Callable[..., T], *args: Any) -> T:
-        future: Future[T] = Future()
+        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         self._calls.put((future, partial(function, *args)))
-        return await asyncio.wrap_future(future)
+        return await future
 
     def stop(self) -> None:
         self._calls.put(None)
 
     def _keep_calling(self) -> None:
         for future, call in iter(self._calls.get, None):
-            if future.set_running_or_notify_cancel():
-                try:
-                    future.set_result(call())
-                except Exception as error:
-                    future.set_exception(error)
+            if future.cancelled():
+                continue
+            settle: Callable[[Any], None]
+            try:
+                settle, outcome = future.set_result, call()
+            except Exception as error:
+                settle, outcome = future.set_exception, error
+            with suppress(RuntimeError):  # The loop has closed.
+                future.get_loop().call_soon_threadsafe(_unless_cancelled, future, settle, outcome)
+
+
+def _unless_cancelled(future: asyncio.Future[Any], settle: Callable[[Any], None], outcome: object) -> None:
+    if not future.cancelled():
+        settle(outcome)
 
 
 def write_atomically(path: Path, content: bytes, *, durably: bool = False) -> None:

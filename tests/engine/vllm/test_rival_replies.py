@@ -331,7 +331,7 @@ def test_nor_can_one_from_an_earlier_event_while_the_completion_is_on_its_way(le
         world.can_reach = lambda *ends: {*ends} != {far, STORE} and can_reach(*ends)
         delay_messages(world, far, 0.25)
         writer = world.records[far].writer
-        writer.end = lambda fact, then: (writer.record(fact), io.call_at(0, then))
+        writer.end = lambda fact, then, **_: (writer.record(fact), io.call_at(0, then))
         await reading
         whole = list(client.tokens)
         assert client.ending == "completed"

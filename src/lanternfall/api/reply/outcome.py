@@ -203,11 +203,11 @@ class Outcome:
         """Records the leg as it is now, and returns whether that could be done by then."""
         return await self._records.writer.save(self._next_fact(), not_after_ms)
 
-    def complete(self, reason: str, keeper: str, then: Callable[[], None]) -> None:
+    def complete(self, reason: str, keeper: str, then: Callable[[], None], *, may_linger: bool) -> None:
         """Calls `then` once the completion is safely on record, or has waited as long as it may."""
         self.ending = "completed"
         self.leg = replace(self.leg, reason=reason, keeper=keeper)
-        self._records.writer.end(self._next_fact(), then)
+        self._records.writer.end(self._next_fact(), then, may_linger=may_linger)
 
     def end(
         self, ending: Ending, reason: str, *, is_after_fault: bool, then: Callable[[], None] | None = None

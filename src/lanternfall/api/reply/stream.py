@@ -97,6 +97,7 @@ class ResponseStream:
         self._tasks: tuple[asyncio.Task[None], ...] = ()
         self._reply = b""  # All of it, from its last token until it is on record, if it can be resumed.
         self._send_ending: Callable[[], None] | None = None  # While the ending waits for its record.
+        self._ending_timer: asyncio.TimerHandle | None = None
 
     @property
     def accepted(self) -> bool:
@@ -353,7 +354,7 @@ class ResponseStream:
         rest = self._encoder.ending(finish, usage)
         if finish.is_told:
             last, rest = b"", last + rest
-        self._complete(finish.reason, partial(self.writer.end, rest), last)
+        self._complete(finish.reason, partial(self.writer.end, rest), last, may_linger=not finish.is_told)
 
     def _write_whole(self) -> None:
         reply, connection = self.source.whole(), self.connection
@@ -369,10 +370,17 @@ class ResponseStream:
             send = partial(connection.respond, 200, body, self.parsed.request.id, headers)
         self._complete(reply.finish.reason, send)
 
-    def _complete(self, reason: str, send_ending: Callable[[], None], last_tokens: bytes = b"") -> None:
+    def _complete(
+        self,
+        reason: str,
+        send_ending: Callable[[], None],
+        last_tokens: bytes = b"",
+        *,
+        may_linger: bool = False,
+    ) -> None:
         """No client sees an ending that is not safely on record. Its tokens need not wait for that."""
         self._send_ending = send_ending
-        self.outcome.complete(reason, self._keep_reply(), self._on_recorded)
+        self.outcome.complete(reason, self._keep_reply(), self._on_recorded, may_linger=may_linger)
         self._close("completed", reason)
         if last_tokens:
             self.connection.send(last_tokens)
@@ -399,6 +407,8 @@ class ResponseStream:
         return self._kept.keep(kept, self.parsed.request.give_up_s)
 
     def _on_recorded(self) -> None:
+        if self._ending_timer:
+            self._ending_timer.cancel()
         if send_ending := self._send_ending:
             self._send_ending = None
             if self.outcome.ending == "completed":
@@ -419,7 +429,10 @@ class ResponseStream:
             if now_s > self.sse_encoder.written_s + interval_s / 2:
                 self.writer.send_keep_alive(now_s)
             wake_s = min(wake_s, self.sse_encoder.written_s + interval_s)
-        asyncio.get_running_loop().call_later(max(wake_s - now_s, 0.001), self._while_ending_waits, send_by_s)
+        wait_s = max(wake_s - now_s, 0.001)
+        self._ending_timer = asyncio.get_running_loop().call_later(
+            wait_s, self._while_ending_waits, send_by_s
+        )
 
     def _event(self, event: ReplyEvent, end: int) -> bytes:
         frame = self._encoder.event(event, self.outcome.usage(self.sse_encoder.position + len(event.tokens)))
