@@ -3,10 +3,11 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stdint.h>
+#include <sys/mman.h>
 
 enum { CLASSES = 256, START = 1, INSIDE = 254, END = 255, MATCHED = 0x8000, NO_TOKEN = 0xFFFFFF };
 enum { CODE_POINTS = 0x110000, MAX_TABLES = 16, WHOLE_BYTES = 24, SHORT_WORD = 128, BATCH = 32, REPEATS = 1024 };
-enum { MAX_TEXT_BYTES = 1 << 30 };
+enum { MAX_TEXT_BYTES = 1 << 30, HUGE_PAGE_BYTES = 2 << 20, STRIDE = 8, RUN = 12 };
 
 typedef struct { uint64_t text[WHOLE_BYTES / 8]; uint32_t size, token; } Whole; /* Empty if its size is 0. */
 typedef struct { uint64_t pair; uint32_t rank, token; } Merge;                  /* Empty if its rank is 0. */
@@ -24,9 +25,9 @@ typedef struct {
 
 typedef struct {
     const Encoder *encoder;
-    const uint8_t *text, *classes; /* The text can be read for WHOLE_BYTES past its end. */
-    uint32_t *tokens, count;
-    int has_failed, waiting;
+    const uint8_t *text, *classes; /* Each can be read for WHOLE_BYTES past its end. */
+    uint32_t *tokens, count, words, repeat_mask;
+    int has_failed;
     struct { Whole key; uint32_t start, hash; } batch[BATCH];
     Repeat repeats[REPEATS];
 } Job;
@@ -114,35 +115,33 @@ static Py_ssize_t merge_word(const Encoder *encoder, const uint8_t *word, uint32
     return count;
 }
 
-static void encode_batch(Job *job) {
-    for (int i = 0; i < job->waiting; i++) {
-        uint32_t start = job->batch[i].start, size = job->batch[i].key.size, hash = job->batch[i].hash;
-        const Whole *whole = find_whole(job->encoder, &job->batch[i].key, hash);
-        if (whole->size) {
-            job->tokens[job->count++] = whole->token;
-            continue;
-        }
-        Repeat *repeat = job->repeats + hash % REPEATS;
-        if (repeat->size == size && !memcmp(job->text + repeat->start, job->text + start, size)) {
-            memcpy(job->tokens + job->count, job->tokens + repeat->first, 4 * (size_t)repeat->count);
-        } else {
-            Py_ssize_t count = merge_word(job->encoder, job->text + start, size, job->tokens + job->count);
-            job->has_failed |= count < 0;
-            *repeat = (Repeat){start, size, job->count, Py_MAX(count, 0)};
-        }
-        job->count += repeat->count;
+static inline void encode_word(Job *job, uint32_t place) {
+    uint32_t start = job->batch[place].start, size = job->batch[place].key.size, hash = job->batch[place].hash;
+    const Whole *whole = find_whole(job->encoder, &job->batch[place].key, hash);
+    if (whole->size) {
+        job->tokens[job->count++] = whole->token;
+        return;
     }
-    job->waiting = 0;
+    Repeat *repeat = job->repeats + (hash & job->repeat_mask);
+    if (repeat->size == size && !memcmp(job->text + repeat->start, job->text + start, size)) {
+        memcpy(job->tokens + job->count, job->tokens + repeat->first, 4 * (size_t)repeat->count);
+    } else {
+        Py_ssize_t count = merge_word(job->encoder, job->text + start, size, job->tokens + job->count);
+        job->has_failed |= count < 0;
+        *repeat = (Repeat){start, size, job->count, Py_MAX(count, 0)};
+    }
+    job->count += repeat->count;
 }
 
-/* Words wait in a batch while their slots are fetched from memory. */
+/* Words wait in a ring while their slots are fetched from memory. */
 static inline void add_word(Job *job, uint32_t start, uint32_t end) {
-    uint32_t hash = make_key(&job->batch[job->waiting].key, job->text + start, end - start);
-    job->batch[job->waiting].start = start;
-    job->batch[job->waiting].hash = hash;
+    uint32_t place = job->words % BATCH;
+    if (job->words++ >= BATCH) encode_word(job, place);
+    uint32_t hash = make_key(&job->batch[place].key, job->text + start, end - start);
+    job->batch[place].start = start;
+    job->batch[place].hash = hash;
     __builtin_prefetch(job->encoder->wholes + (hash & job->encoder->whole_mask));
-    __builtin_prefetch(&job->encoder->wholes[hash & job->encoder->whole_mask].token);
-    if (++job->waiting == BATCH) encode_batch(job);
+    __builtin_prefetch(job->encoder->wholes + ((hash + 1) & job->encoder->whole_mask));
 }
 
 static void split(Job *job, Py_ssize_t stage, uint32_t done, uint32_t limit);
@@ -153,14 +152,34 @@ static inline void pass_on(Job *job, Py_ssize_t stage, uint32_t start, uint32_t 
     else split(job, stage, start, end);
 }
 
+static inline int has_any_move(const uint16_t *moves, const uint8_t *classes) {
+    uint32_t any = 0;
+    for (int i = 0; i < STRIDE; i++) any |= moves[classes[i]];
+    return any != 0;
+}
+
+/* How many of the next few characters make that same move. With no branch, a word's end is no surprise. */
+static inline uint32_t run_length(const uint16_t *moves, const uint8_t *classes, uint16_t move) {
+    uint32_t differ = 1;
+    for (int i = RUN - 1; i >= 0; i--) differ = 2 * differ + (moves[classes[i]] != move);
+    return __builtin_ctz(differ);
+}
+
 static void split(Job *job, Py_ssize_t stage, uint32_t done, uint32_t limit) {
     const uint16_t *table = (const uint16_t *)PyBytes_AS_STRING(PyTuple_GET_ITEM(job->encoder->tables, stage));
     const uint8_t *classes = job->classes;
     for (uint32_t start = done; start < limit; start++) {
         uint32_t state = table[START * CLASSES + classes[start]], end = 0;
-        if (!state) continue;
+        if (!state) {
+            while (start + STRIDE < limit && !has_any_move(table + START * CLASSES, classes + start + 1)) start += STRIDE;
+            continue;
+        }
         for (uint32_t at = start + 1; state && at < limit; at++) {
             uint32_t move = table[state * CLASSES + classes[at]];
+            if ((move & ~MATCHED) == state) {
+                uint32_t run = run_length(table + state * CLASSES, classes + at + 1, move);
+                at = Py_MIN(at + run, limit - 1);
+            }
             end = move & MATCHED ? at : end;
             state = move & ~MATCHED;
         }
@@ -176,6 +195,12 @@ static void split(Job *job, Py_ssize_t stage, uint32_t done, uint32_t limit) {
 
 static void classify(const uint8_t *by_code_point, const uint8_t *text, size_t size, uint8_t *classes) {
     for (size_t at = 0; at < size;) {
+        uint64_t eight;
+        memcpy(&eight, text + at, STRIDE);
+        if (at + STRIDE <= size && !(eight & 0x8080808080808080)) {
+            for (int i = 0; i < STRIDE; i++, at++) classes[at] = by_code_point[text[at]];
+            continue;
+        }
         uint32_t code_point = text[at];
         size_t first = at++;
         if (code_point >= 0x80) {
@@ -200,12 +225,16 @@ static PyObject *encode(Encoder *self, PyObject *string) {
     memset(text + size, 0, WHOLE_BYTES);
     Py_DECREF(utf8);
 
-    Job job = {self, text, classes, tokens};
+    Job job;
+    job.encoder = self, job.text = text, job.classes = classes, job.tokens = tokens;
+    job.count = job.words = job.has_failed = 0;
+    job.repeat_mask = (size < 4 * REPEATS ? REPEATS / 16 : REPEATS) - 1;
+    memset(job.repeats, 0, (job.repeat_mask + 1) * sizeof(Repeat));
     /* Taking the GIL back can cost 5 ms, which is more than a short text does. */
     PyThreadState *released = size > 32768 ? PyEval_SaveThread() : NULL;
     classify((const uint8_t *)PyBytes_AS_STRING(self->classes), text, size, classes);
     pass_on(&job, 0, 0, size);
-    encode_batch(&job);
+    for (uint32_t word = job.words - Py_MIN(job.words, BATCH); word < job.words; word++) encode_word(&job, word % BATCH);
     if (released) PyEval_RestoreThread(released);
 
     PyObject *packed =
@@ -227,6 +256,16 @@ static size_t mask_for(size_t entries) {
     size_t slots = 4;
     while (slots < 2 * entries) slots *= 2;
     return slots - 1;
+}
+
+/* Zeroed memory for a table that is read at random, on huge pages if it is large and the system has them. */
+static void *new_table(size_t size) {
+    void *table;
+    if (posix_memalign(&table, size < HUGE_PAGE_BYTES ? 64 : HUGE_PAGE_BYTES, size)) return NULL;
+#ifdef MADV_HUGEPAGE
+    if (size >= HUGE_PAGE_BYTES) madvise(table, size, MADV_HUGEPAGE);
+#endif
+    return memset(table, 0, size);
 }
 
 static int add_vocabulary(Encoder *self, PyObject *vocabulary, int ignores_merges) {
@@ -273,8 +312,8 @@ static PyObject *create(PyTypeObject *type, PyObject *args, PyObject *keywords) 
     self->tables = PyList_AsTuple(tables);
     self->whole_mask = mask_for(PyDict_GET_SIZE(vocabulary));
     self->merge_mask = mask_for(count);
-    self->wholes = PyMem_RawCalloc(self->whole_mask + 1, sizeof(Whole));
-    self->merges = PyMem_RawCalloc(self->merge_mask + 1, sizeof(Merge));
+    self->wholes = new_table((self->whole_mask + 1) * sizeof(Whole));
+    self->merges = new_table((self->merge_mask + 1) * sizeof(Merge));
     if (!self->tables || !self->wholes || !self->merges) return Py_DECREF(self), PyErr_NoMemory();
     for (uint32_t rank = 1; rank <= count; rank++, ids += 3)
         *find_merge(self, ids[0], ids[1]) = (Merge){(uint64_t)ids[0] << 32 | ids[1], rank, ids[2]};
@@ -285,8 +324,8 @@ static PyObject *create(PyTypeObject *type, PyObject *args, PyObject *keywords) 
 static void destroy(Encoder *self) {
     Py_XDECREF(self->classes);
     Py_XDECREF(self->tables);
-    PyMem_RawFree(self->wholes);
-    PyMem_RawFree(self->merges);
+    free(self->wholes);
+    free(self->merges);
     Py_TYPE(self)->tp_free(self);
 }
 
