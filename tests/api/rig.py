@@ -363,7 +363,7 @@ class Rig:
         """Nothing more is said or written. It stays in the member list."""
         name = site.core.me.name
         del self.nodes[name], self._sites[name]
-        site.api_server._server.close()
+        site.api_server.acceptor.close()
         site.api_server.streams.counter.close()
         for task in (self._tasks.pop(name), *site.api_server._background_tasks):
             task.cancel()

@@ -2,13 +2,13 @@
 
 from collections.abc import Callable
 
+from lanternfall.cluster.stopping import DRAIN_S
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall_lab.sim.api_server import VirtualApiServer
 from lanternfall_lab.sim.host import Host
 
 # A process keeps to the same times. See `lanternfall.cluster.roles`.
-DRAIN_S = 15.0
 MIGRATION_S = 8.0
 LAST_FRAMES_S = 0.3
 _POLL_S = 0.05

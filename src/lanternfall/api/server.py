@@ -13,6 +13,8 @@ from collections.abc import Callable, Collection, Coroutine
 from dataclasses import replace
 from enum import Enum, auto
 from functools import partial
+from math import inf
+from socket import socket
 from ssl import SSLContext
 from typing import TYPE_CHECKING, Any, NamedTuple
 from urllib.parse import unquote
@@ -63,6 +65,7 @@ _DIALECTS = (CHAT, COMPLETIONS)
 _LATE_SWEEP_S = 2 * SWEEP_S  # Since the one before.
 _LAST_CALL_S = 0.4  # Before the deadline, for the ending to arrive in.
 _REUSE_METRICS_S = 1.0
+_REUSE_S = 6.0  # The stock SDKs reuse a connection that has been idle for up to 5 s.
 _MODEL_PATH = b"/v1/models/"
 _OTHER_APIS = (b"/v1/responses", b"/v1/messages")
 
@@ -119,6 +122,8 @@ class ApiServer:
         self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.io.me.region.encode()
         self.listener.on_queued = self._heartbeats.watch
         self.lost_to_drain = asyncio.Future[int]()  # How many streams a drain cut that cannot be resumed.
+        self._serves_until_s = self._drain_until_s = inf
+        self._is_port_closed = False
         self._background_tasks: list[asyncio.Task[None]] = []
         self._task_pool = TaskPool()
         outcome_route = outcomes.OutcomeRoute(services, self._task_pool, self.streams.running)
@@ -195,23 +200,37 @@ class ApiServer:
         ]
         self._background_tasks = [asyncio.create_task(_for_ever(job)) for job in jobs]
 
-    async def start(self, host: str, port: int, ssl: SSLContext | None = None) -> str:
-        """Returns the URL that it serves at."""
+    async def start(
+        self, host: str, port: int, ssl: SSLContext | None = None, listening: socket | None = None
+    ) -> str:
+        """Returns the URL that it serves at. `listening` is the port's socket, if it has been handed over."""
         accept = partial(HttpConnection, self.listener)
         if ssl:
             self.quotas.max_unauthenticated_connections //= 2  # The other half is for handshakes.
-        self._server, port = await listen(
-            accept, host, port, ssl, self.quotas.max_unauthenticated_connections
+        self.acceptor, port = await listen(
+            accept, host, port, ssl, self.quotas.max_unauthenticated_connections, listening=listening
         )
         self.start_jobs()
         return f"{'https' if ssl else 'http'}://{host}:{port}"
 
-    async def drain(self, within_s: float) -> None:
-        """Takes no more work, lets streams finish for that long, then tells the rest to resume elsewhere."""
+    def shorten_drain(self, within_s: float) -> None:
+        self._drain_until_s = min(self._drain_until_s, time.monotonic() + within_s)
+
+    async def drain(self, within_s: float, *, has_successor: bool = False) -> None:
+        """Takes no more connections, lets streams finish for that long, then tells the rest to resume elsewhere.
+
+        A client may be about to reuse an idle connection, and could not tell its closing from a crash. So for a
+        little while each open connection may bring one more request.
+        """
         listener = self.listener
         listener.draining = True
-        self._server.close()
-        await _until(self._owes_nothing, within_s)
+        self._is_port_closed = not has_successor
+        self._serves_until_s = time.monotonic() + min(_REUSE_S, within_s / 10)
+        self.shorten_drain(within_s)
+        self.acceptor.stop_accepting()
+        await _until(lambda: self._is_drained() or time.monotonic() >= self._drain_until_s, within_s)
+        self._serves_until_s = 0.0
+        self.acceptor.close()
         self.lost_to_drain.set_result(self.streams.end_all_for_drain())
         await asyncio.sleep(0)  # An operator who waits for that count is answered before connections close.
         for task in {*self._background_tasks, *self._task_pool.tasks}:
@@ -225,6 +244,17 @@ class ApiServer:
         self.streams.counter.close()
         for connection in list(listener.connections):
             connection.transport.abort()
+
+    def _is_drained(self) -> bool:
+        quotas = self.quotas
+        may_get_more = time.monotonic() < self._serves_until_s and (
+            self.acceptor.is_opening
+            or any(
+                not (each.closing or each.quota is quotas.operator or each.quota is quotas.probes)
+                for each in self.listener.connections
+            )
+        )
+        return not may_get_more and self._owes_nothing()
 
     def _owes_nothing(self) -> bool:
         is_busy = self.streams.open or self._task_pool.tasks or self._records.writer.held_endings
@@ -333,11 +363,16 @@ class ApiServer:
     def _serve(
         self, route: Route, account: Account | None, connection: HttpConnection, http: HttpRequest
     ) -> None:
-        if self.listener.draining and http.target != b"/metrics":
+        if self.listener.draining and self._is_too_late_for(http):
             connection.refuse(errors.DRAINING)
         else:
             self._check_key_again(account, http)
             route.serve(account, connection, http)
+
+    def _is_too_late_for(self, http: HttpRequest) -> bool:
+        if http.target in (b"/health", b"/live"):  # Their caller asks about the port, whoever serves it.
+            return self._is_port_closed
+        return http.target != b"/metrics" and http.arrived_s > self._serves_until_s
 
     def _check_key_again(self, account: Account | None, http: HttpRequest) -> None:
         """A client decides how long its request waits after its headers, and the key may be revoked meanwhile."""

@@ -20,6 +20,7 @@ from lanternfall.cli.options import (
     RunningState,
     Store,
     TlsDirectory,
+    checked_drain_s,
     failure,
     find_cluster,
     print_json,
@@ -121,7 +122,7 @@ def drain(
     name: Annotated[str, Argument(metavar="NODE", help="A pod, scheduler, link gate or controller.")],
     within: Annotated[
         float | None,
-        Option(min=0, max=3600, help="Seconds for streams: 30, or 15 at a scheduler."),
+        Option(callback=checked_drain_s, help="Seconds for streams: 30, or a scheduler's --drain-seconds."),
     ] = None,
     # Gain: it drains a node without seeing another that serves; not measured. Why off: its streams may have
     # nowhere to go. Turn on: to take out the last one, or a pod while no scheduler answers.

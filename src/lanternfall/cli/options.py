@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import msgspec
-from typer import Exit, Option
+from typer import BadParameter, Exit, Option
 
 from lanternfall.config.errors import InputError
 
@@ -123,3 +123,10 @@ def with_poller(where: "Where", act: Callable[["Poller"], Awaitable[T]]) -> T:
 def failure(why: str) -> Exit:
     print(f"lanternfall: {why}", file=sys.stderr)
     return Exit(1)
+
+
+def checked_drain_s(seconds: float | None) -> float | None:
+    """Typer's own range lets `nan` through."""
+    if seconds is not None and not 0 <= seconds <= 86_400:
+        raise BadParameter("it must be from 0 to 86400")
+    return seconds

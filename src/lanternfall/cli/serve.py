@@ -24,11 +24,13 @@ from lanternfall.cli.options import (
     Store,
     Stores,
     TlsDirectory,
+    checked_drain_s,
     exported_secret_file,
     failure,
     find_cluster,
     store_addresses,
 )
+from lanternfall.cluster.stopping import DRAIN_S
 from lanternfall.config.errors import InputError
 
 if TYPE_CHECKING:
@@ -49,6 +51,16 @@ SecretFile = Annotated[
 ]
 
 
+DrainSeconds = Annotated[
+    float,
+    Option(
+        callback=checked_drain_s,
+        envvar="LANTERNFALL_DRAIN_SECONDS",
+        help="How long streams have to finish after SIGTERM.",
+    ),
+]
+
+
 def up(
     fleet: Annotated[
         str | None, Option(metavar="NAME|FILE", help="A built-in fleet, or a fleet file. By default laptop.")
@@ -57,6 +69,14 @@ def up(
         list[str] | None,
         Option(metavar="URL", help="A running vLLM server, in place of --fleet. Repeat it for more."),
     ] = None,
+    host: Annotated[
+        str, Option(help="The address that the API listens on, such as 0.0.0.0. By default loopback.")
+    ] = "",
+    port: Annotated[
+        int | None,
+        Option(min=1, max=65535, help="The API's port. Further schedulers count up from it. By default any."),
+    ] = None,
+    drain_seconds: DrainSeconds = DRAIN_S,
     scale: Annotated[float, Option(help="Shrinks or grows pods and schedulers.")] = 1.0,
     state: State = DEFAULT_STATE,
     policy: Annotated[str, Option(help="The routing policy. Baselines need the lab.")] = "lanternfall",
@@ -94,7 +114,7 @@ def up(
     from msgspec.structs import replace
 
     from lanternfall.cluster.local import up as launch
-    from lanternfall.cluster.local.layout import make_state_directory, read_secret
+    from lanternfall.cluster.local.layout import LOOPBACK, check_can_listen, make_state_directory, read_secret
     from lanternfall.cluster.local.up import tls_from
     from lanternfall.cluster.store.placement import noted_count
     from lanternfall.config.loader import is_built_in, load_fleet, version_of, with_models, with_shed
@@ -105,6 +125,10 @@ def up(
         raise InputError(
             "--engine makes a fleet for one machine, so it takes no --fleet, --scale or --machines"
         )
+    if host and "," in machines:
+        raise InputError("--host is for one machine; with several, --machines gives their addresses")
+    if host or port:  # Before an engine is timed, which takes a while.
+        check_can_listen(host or LOOPBACK, port if port and "," not in machines else 0)
     # A fleet that the user did not write keeps to the store that is there, whose records another size would lose.
     stores = launch.stores_kept_in(state) if not fleet or is_built_in(fleet) else None
     if "," in machines and is_built_in(fleet or ""):  # This machine may have none of the store's disks.
@@ -156,8 +180,11 @@ def up(
         machine=machine,
         wire_machines=wire_machines,
         base_port=base_port or (_DEFAULT_BASE_PORT if len(hosts) > 1 else None),
+        api_host=host,
+        api_port=port,
+        drain_s=drain_seconds,
         secret=read_secret(secret_file) if secret_file else None,
-        tls=tls_from(tls, hosts) if tls else None,
+        tls=tls_from(tls, [*hosts, host or LOOPBACK]) if tls else None,
         run_dashboard=run_dashboard,
         on_serving=announce,
         until_stdin_closes=until_stdin_closes,
@@ -201,6 +228,12 @@ def node(
         int, Option(min=0, max=65535, help="The port for other nodes. 0 is its last, or any.")
     ] = 0,
     http_port: Annotated[int, Option(min=0, max=65535, help="The HTTP port. 0 is any.")] = 0,
+    drain_seconds: DrainSeconds = DRAIN_S,
+    # Gain: a scheduler is restarted with no refused connection. Why off: starting a name twice by mistake would
+    # stop the first. Turn on: to upgrade a scheduler in place. See journal/handing-over-a-port.md.
+    replace: Annotated[
+        bool, Option("--replace", help="For a scheduler: take over from the one that runs under this name.")
+    ] = False,
     state: State = DEFAULT_STATE,
     sizer: Sizer = "dpp",
     tls: TlsDirectory = None,
@@ -248,6 +281,8 @@ def node(
         )
     if (kubernetes or commands) and (role != "controller" or (kubernetes and commands)):
         raise InputError("--kubernetes and --commands are for a controller, which takes one of them")
+    if replace and (role != "scheduler" or not http_port):
+        raise InputError("--replace is for a scheduler, and needs the --http-port of the one that runs")
     provider: Callable[[Controller], Provider] = EmulatedProvider
     if kubernetes:
         from lanternfall.providers.kubernetes import KubernetesProvider, read_places
@@ -283,6 +318,8 @@ def node(
         model=model,
         starts_engines=bool(commands or kubernetes),
         rented=rented,
+        drain_s=drain_seconds,
+        replaces=replace,
         log_to_stdout=log_to_stdout,
         on_starting=announce,
     )

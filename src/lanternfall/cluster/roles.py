@@ -9,10 +9,10 @@ import asyncio
 import logging
 import signal
 import sys
-from collections.abc import AsyncIterator, Coroutine
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 from time import monotonic
 from typing import Any, Protocol, cast
 
@@ -22,11 +22,13 @@ from prometheus_client import REGISTRY
 from lanternfall.api.reply.delivery import ROWS_AT_ONCE
 from lanternfall.api.server import ApiServer
 from lanternfall.cluster.admin import AdminServer
+from lanternfall.cluster.handover import PortHandover, copy_what_is_known
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.local.supervisor import HURRY, Supervisor, SupervisorPipe
 from lanternfall.cluster.manifest import BootstrapConfig, keep_published
 from lanternfall.cluster.pods import VllmPod, pod_health, restart_for_another_model, starting_config
 from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
+from lanternfall.cluster.stopping import Stopping
 from lanternfall.cluster.store.server import client_greeting, store_site
 from lanternfall.cluster.store.start import become_store
 from lanternfall.cluster.tenants.follower import follower_for
@@ -47,32 +49,20 @@ from lanternfall.runtime.process import log_to, logging_in_background, tune_garb
 from lanternfall.runtime.registry.registrar import Registrar
 from lanternfall.runtime.store import RelayedConnection
 from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics
+from lanternfall.scheduler.scheduler import Scheduler
 
 log = logging.getLogger(__name__)
 
 BackgroundJob = Coroutine[None, None, None]  # It runs beside a node's core, until it is cancelled.
 
 
-# Each signal that stops a node, and how long its streams then have to finish or migrate.
-_DRAIN_S = {signal.SIGTERM: 15.0, signal.SIGINT: 2.0, HURRY: 2.0}
 _MIGRATION_S = 8.0  # The rest of a pod's drain time is for the migrations that need a second try.
 _LAST_FRAMES_S = 0.3
 _MIN_HAND_OVER_S = 3.0  # With less, a pod is stopping with its whole cluster, and just goes.
 _AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
+_AWAIT_INTERIM_S = 30.0  # It may be waiting for a quota lease, from a store that is away.
+_HEAR_PODS_S = 0.5  # After the first pod has reported to a new scheduler, for the rest to.
 _AWAIT_ENGINE_S = 120.0  # One that takes longer to show its model is probably hung.
-
-
-class Stopping(asyncio.Future[float]):
-    """Is done once the node must stop. Its result is how long its streams have."""
-
-    failure = ""  # Why it may not run on, if nobody asked it to stop.
-
-    def give_up(self, why: str) -> None:
-        """Stops at once, but in good order, so that every stream gets an ending and every end is recorded."""
-        if not self.done():
-            log.error("stopping, since %s", why)
-            self.failure = why
-            self.set_result(0.0)
 
 
 class Emulation(Protocol):
@@ -114,7 +104,11 @@ def require_emulation(what: str) -> Emulation:
 
 def check_up_can_run(fleet: Fleet) -> None:
     if not fleet.has_real_engines:
-        require_emulation("without --engine, `up` emulates a cloud of simulated engines, which")
+        if not find_emulation():
+            raise InputError(
+                "give `up` a running vLLM, as in `lanternfall up --engine http://127.0.0.1:8000`. "
+                f"{plugins.needs_lab('Simulating engines')}"
+            )
     elif len(fleet.regions) > 1:
         require_emulation("with several regions, `up` emulates the links between them, which")
     elif fleet.controllers:
@@ -159,10 +153,15 @@ def run_core(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
 
 async def _run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
     stopping = Stopping()
-    for number, drain_s in _DRAIN_S.items():
+    orders: dict[int, Callable[[], None]] = {
+        signal.SIGTERM: partial(stopping.order, setup.drain_s),
+        signal.SIGINT: stopping.hurry,
+        HURRY: stopping.hurry,
+    }
+    for number, order in orders.items():
         if signal.getsignal(number) != signal.SIG_IGN:  # A supervised node leaves Ctrl-C to the supervisor.
-            asyncio.get_running_loop().add_signal_handler(number, _stop, stopping, drain_s)
-    pipe.exit_when_closed()
+            asyncio.get_running_loop().add_signal_handler(number, order)
+    pipe.exit_when_closed(stopping.has_no_successor.set)
     log.info("starting", extra={"role": spec.role, "region": spec.region})
     if spec.far_region:
         server = AdminServer(setup)
@@ -174,21 +173,20 @@ async def _run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
             pipe.report("ready")
             await stopping
         return
+    if spec.relieves:
+        copy_what_is_known(setup, spec)
     runtime = NodeRuntime(setup.site(spec), setup.config)
     runtime.replaced.add_done_callback(lambda why: stopping.give_up(why.result()))
     REGISTRY.register(RuntimeMetrics(runtime))
     if not await _unless_stopped(runtime.take_quota_lease(), stopping):
         return
-    run = _run_scheduler if spec.role == "scheduler" else _run_behind_admin_server
-    await run(setup, runtime, pipe, stopping)
+    if spec.role == "scheduler":
+        await _run_scheduler(setup, runtime, pipe, stopping, PortHandover(setup, spec))
+    else:
+        await _run_behind_admin_server(setup, runtime, pipe, stopping)
     log.info("stopped")
     if stopping.failure:
         raise InputError(stopping.failure)
-
-
-def _stop(stopping: Stopping, drain_s: float) -> None:
-    if not stopping.done():
-        stopping.set_result(drain_s)
 
 
 def _follow_settings(
@@ -210,11 +208,11 @@ def _follow_settings(
 
 
 def _offer_operations(
-    server: ApiServer | AdminServer, settings: SettingsFollower, stopping: Stopping
+    server: ApiServer | AdminServer, settings: SettingsFollower, stopping: Stopping, drain_s: float
 ) -> None:
     def drain(within_s: float | None) -> asyncio.Future[int] | None:
         """As on SIGTERM. A scheduler answers at the end, with the number of streams that it lost."""
-        _stop(stopping, _DRAIN_S[signal.SIGTERM] if within_s is None else max(within_s, _MIN_HAND_OVER_S))
+        stopping.order(drain_s if within_s is None else max(within_s, _MIN_HAND_OVER_S))
         return server.lost_to_drain if isinstance(server, ApiServer) else None
 
     leaving_until_s = 0.0
@@ -230,6 +228,7 @@ def _offer_operations(
     server.offer("published", settings.content)
     server.offer("publish", settings.hear, bytes)
     server.offer("leaving", is_leaving, float | None)
+    server.offer("drain_s", lambda: drain_s)
     server.offer("drain", drain, float | None)
 
 
@@ -254,7 +253,7 @@ def _connection_for_records(setup: Setup, runtime: NodeRuntime) -> RelayedConnec
 
 
 async def _run_scheduler(
-    setup: Setup, runtime: NodeRuntime, pipe: SupervisorPipe, stopping: Stopping
+    setup: Setup, runtime: NodeRuntime, pipe: SupervisorPipe, stopping: Stopping, port: PortHandover
 ) -> None:
     scheduler = setup.cores.scheduler(runtime.io, setup.config)
     site = runtime.site
@@ -264,7 +263,7 @@ async def _run_scheduler(
     records = live_records(scheduler, connection, site.disk)
     server = ApiServer(scheduler, records)
     settings = _follow_settings(setup, runtime, scheduler, server.offer_models_of, stopping)
-    _offer_operations(server, settings, stopping)
+    _offer_operations(server, settings, stopping, setup.drain_s)
     tenants = follower_for(setup, scheduler, runtime.connection)
     TenantService(scheduler, scheduler.tenants, tenants).offer_on(server.offer)
     assert isinstance(runtime.registry, Registrar)
@@ -273,6 +272,8 @@ async def _run_scheduler(
     async def wait_until_connected() -> None:
         await server.wait_until_connected()
         await asyncio.gather(catch_up_on_settings(), tenants.until_current())
+        if port.is_offered():
+            await _until_it_has_pods(scheduler)
 
     async def catch_up_on_settings() -> None:
         settings.ask_peers()
@@ -284,13 +285,46 @@ async def _run_scheduler(
     async with runtime.running(scheduler), recording(scheduler, connection, records, server.offer):
         if not await _unless_stopped(wait_until_connected(), stopping):
             return
-        await server.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
+        ssl = site.tls.for_http if site.tls else None
+        async with port.taking() as listening:
+            await server.start(setup.api_bind_host, site.http_port, ssl, listening)
+            pipe.report("listening")
         tune_garbage_collector()
         async with _in_background(
             settings.follow(), tenants.follow(), _report_ready(runtime, scheduler, pipe)
         ):
-            within_s = await stopping
-        await server.drain(within_s)
+            has_successor = await _serve_until_relieved(server, port, pipe, stopping)
+            stopping.order(stopping.within_s if stopping.done() else setup.drain_s)
+            stopping.on_order = server.shorten_drain
+            log.info("draining", extra={"within_s": stopping.within_s, "has_successor": has_successor})
+            await server.drain(stopping.within_s, has_successor=has_successor)
+            pipe.report("cut", str(server.lost_to_drain.result()))
+
+
+async def _until_it_has_pods(scheduler: Scheduler) -> None:
+    """The port's holder serves meanwhile. The wait has a limit, since that one may have no pods either."""
+    give_up_at_s = monotonic() + 2 * _AWAIT_PEERS_S
+    while not scheduler.has_pods() and monotonic() < give_up_at_s:
+        await asyncio.sleep(0.05)
+    await asyncio.sleep(_HEAR_PODS_S)
+
+
+async def _serve_until_relieved(
+    server: ApiServer, port: PortHandover, pipe: SupervisorPipe, stopping: Stopping
+) -> bool:
+    """Returns once the scheduler should take no more connections, and says whether another process does."""
+
+    async def wait_in_vain() -> None:
+        await asyncio.wait([stopping])
+        if pipe.report("stopping", str(stopping.within_s)):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(stopping.has_no_successor.wait(), _AWAIT_INTERIM_S)
+
+    tasks = [asyncio.create_task(job) for job in (port.offer(server.acceptor.listening), wait_in_vain())]
+    done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    for task in pending:
+        task.cancel()
+    return tasks[0] in done
 
 
 async def _run_behind_admin_server(
@@ -335,7 +369,7 @@ async def _run_behind_admin_server(
     settings = _follow_settings(setup, runtime, node, reconfigure_frontend, stopping)
     if isinstance(node, Pod):
         jobs.append(restart_for_another_model(node, lambda: settings.status().is_saved, stopping.give_up))
-    _offer_operations(server, settings, stopping)
+    _offer_operations(server, settings, stopping, setup.drain_s)
     await settings.load_copy()
     async with (
         runtime.running(node, has_recorder=records.has_recorder),

@@ -22,5 +22,6 @@ def installed(group: str) -> dict[str, EntryPoint]:
 
 def needs_lab(what: str) -> InputError:
     return InputError(
-        f"{what} needs the package lanternfall-lab, which is not installed; `make setup` installs it"
+        f"{what} needs the package lanternfall-lab, which is not installed; "
+        "`pip install ./lab` in the source tree adds it"
     )

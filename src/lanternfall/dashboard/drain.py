@@ -10,7 +10,7 @@ import msgspec
 
 from lanternfall.api.observe.stats import PodStats, StatsQuery, StatsSnapshot
 from lanternfall.cluster.admin import Unreachable
-from lanternfall.cluster.local.supervisor import Fault
+from lanternfall.cluster.local.supervisor import Fault, Progress
 from lanternfall.cluster.manifest import (
     NodeEntry,
 )
@@ -27,7 +27,7 @@ _LEAVING_S = 30.0  # By then the schedulers show that it drains.
 _MAX_ASKED = 32
 _MAX_SCHEDULERS = 48
 Outcome = Literal["ended", "restarted", "stopped"]
-_SCHEDULER_S, _POD_S = 15.0, 30.0  # How long streams have, unless the operator says.
+_POD_S = 30.0  # How long its streams have, unless the operator says.
 
 
 async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
@@ -141,11 +141,13 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None, fo
     comes back.
     """
     is_pod = node.role in POD_ROLES
-    within_s = (_POD_S if is_pod else _SCHEDULER_S) if within_s is None else within_s
+    if node.role == "scheduler":
+        return await _drain_scheduler(poller, node, within_s)
+    within_s = _POD_S if within_s is None else within_s
     give_up_s = time.monotonic() + _RESTART_S + within_s
     while True:
         try:
-            streams_cut = await _begin_drain(poller, node, within_s)
+            await _begin_drain(poller, node, within_s)
             break
         except (Unreachable, NoAnswer) as error:
             if not poller.manifest.is_supervised or time.monotonic() > give_up_s:
@@ -153,8 +155,7 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None, fo
                     error if isinstance(error, NoAnswer) else f"{node.name} does not answer"
                 ) from None
             await asyncio.sleep(_POLL_S)  # `up` starts again whatever has died.
-    if streams_cut is None:
-        raise NoAnswer(f"{node.name} stopped answering, so its streams may have been lost")
+    streams_cut = 0
     while not (outcome := await _outcome(poller, node)):
         if time.monotonic() > give_up_s:
             must_return = poller.manifest.is_supervised and not is_pod
@@ -167,17 +168,50 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float | None, fo
     return Drained(outcome, streams_cut)
 
 
-async def _begin_drain(poller: Poller, node: NodeEntry, within_s: float) -> int | None:
-    """For a scheduler it waits for the number of streams that were lost, which is `None` if no answer comes."""
-    manifest, call, is_pod = poller.manifest, poller.admin.call, node.role in POD_ROLES
-    if node.role == "scheduler":
-        await call(
-            node.url, "leaving", _LEAVING_S
-        )  # After this, silence means that it died while it drained.
+async def _drain_scheduler(poller: Poller, node: NodeEntry, within_s: float | None) -> Drained:
+    """Under `up`, an interim serves its port meanwhile, and is then drained in the same way."""
+    call, give_up_s = poller.admin.call, time.monotonic() + _RESTART_S
+    while True:
         try:
-            return int(await call(node.url, "drain", within_s, int, takes_s=within_s + _RESTART_S))
+            await _await_interim(poller, node)  # It would get the order instead.
+            await call(node.url, "leaving", _LEAVING_S)
+            break
         except Unreachable:
-            return None
+            if not poller.manifest.is_supervised or time.monotonic() > give_up_s:
+                raise NoAnswer(f"{node.name} does not answer") from None
+            await asyncio.sleep(_POLL_S)  # `up` starts again whatever has died.
+    try:
+        takes_s = float(await call(node.url, "drain_s", None, float)) if within_s is None else within_s
+        streams_cut = int(await call(node.url, "drain", within_s, int, takes_s=takes_s + _RESTART_S))
+        give_up_s = time.monotonic() + _RESTART_S
+        while not (outcome := await _outcome(poller, node)):
+            if time.monotonic() > give_up_s:
+                problem = "has not come back" if poller.manifest.is_supervised else "is still listed"
+                raise NoAnswer(f"{node.name} {problem}")
+            await asyncio.sleep(_POLL_S)
+        return Drained(outcome, max(streams_cut, await _await_interim(poller, node)))
+    except Unreachable:
+        raise NoAnswer(f"{node.name} stopped answering, so its streams may have been lost") from None
+
+
+async def progress_of(poller: Poller, node: NodeEntry) -> Progress | None:
+    """Asks the node's supervisor. Returns `None` if it has none."""
+    if not poller.manifest.is_supervised:
+        return None
+    url = poller.manifest.supervisors[node.machine]
+    progress: Progress | None = await poller.admin.call(url, "progress", node.name, Progress | None)
+    return progress
+
+
+async def _await_interim(poller: Poller, node: NodeEntry) -> int:
+    """Returns how many streams the scheduler's latest drain cut, once no interim is left of it."""
+    while (progress := await progress_of(poller, node)) and progress.has_interim:
+        await asyncio.sleep(_POLL_S)
+    return progress.streams_cut if progress else 0
+
+
+async def _begin_drain(poller: Poller, node: NodeEntry, within_s: float) -> None:
+    manifest, call, is_pod = poller.manifest, poller.admin.call, node.role in POD_ROLES
     if is_pod and manifest.is_emulated:
         await poller.tell_emulation("preempt", msgspec.json.encode({"pod": node.name, "notice_s": within_s}))
     elif not manifest.is_supervised:
@@ -187,7 +221,6 @@ async def _begin_drain(poller: Poller, node: NodeEntry, within_s: float) -> int 
         await call(node.url, "drain", within_s)
     else:
         await call(manifest.supervisors[node.machine], "fault", Fault("drain", [node.name], 0))
-    return 0
 
 
 async def _outcome(poller: Poller, node: NodeEntry) -> Outcome | None:
@@ -198,5 +231,12 @@ async def _outcome(poller: Poller, node: NodeEntry) -> Outcome | None:
     if node.role in POD_ROLES:
         return None if now else "ended"
     # A restart is done only once the node answers, so that the next of a rolling restart is safe.
+    if (
+        node.role == "scheduler"
+        and (progress := await progress_of(poller, node))
+        and progress.has_interim
+        and not progress.is_ready
+    ):
+        return None  # Its interim may be the one that answers.
     is_back = now and now.pid != node.pid and node.name not in (await poller.snapshot()).down
     return "restarted" if is_back else None

@@ -32,7 +32,7 @@ from lanternfall.runtime.tls import Tls
 log = logging.getLogger(__name__)
 
 CONTROL_TABLE, MEMBERS_TABLE = "control", "members"
-_MEMBERS_FILE = "members.json"
+MEMBERS_FILE = "members.json"
 _SAVE_MEMBERS_S = 2.0
 _CHECK_S = 1.0
 _LEAVE_S = _INTRODUCE_S = 1.0
@@ -60,7 +60,7 @@ class Site:
 
 def _saved_members(disk: Path) -> list[Member]:
     try:
-        return msgspec.json.decode(read_if_present(disk / _MEMBERS_FILE) or b"[]", type=list[Member])
+        return msgspec.json.decode(read_if_present(disk / MEMBERS_FILE) or b"[]", type=list[Member])
     except msgspec.DecodeError:
         log.warning("the saved membership is damaged, and ignored")
         return []
@@ -78,7 +78,7 @@ def last_port(disk: Path, name: str) -> int:
 class NodeRuntime:
     def __init__(self, site: Site, config: ClusterConfig) -> None:
         self.site, self.config = site, config
-        self._members_file = site.disk / _MEMBERS_FILE
+        self._members_file = site.disk / MEMBERS_FILE
         known = self._last_known()
         # The incarnation must rise. The clock ensures that on an empty disk, and the disk if the clock went back.
         incarnation = max(

@@ -102,10 +102,15 @@ async def listen(
     ssl: SSLContext | None,
     max_unauthenticated: int,
     read_bytes: int = RECORD_BYTES,
+    listening: socket.socket | None = None,
 ) -> tuple["Acceptor", int]:
-    """Returns the acceptor and its port. The host is resolved without a thread, in case the process forks."""
-    family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-    listening = socket.create_server(address, family=family, backlog=_BACKLOG)
+    """Returns the acceptor and its port. The host is resolved without a thread, in case the process forks.
+
+    `listening` is the port's socket, if another process has handed it over.
+    """
+    if not listening:
+        family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+        listening = socket.create_server(address, family=family, backlog=_BACKLOG)
     return Acceptor(listening, accept, ssl, max_unauthenticated, read_bytes), listening.getsockname()[1]
 
 
@@ -129,10 +134,11 @@ class Acceptor:
         read_bytes: int = RECORD_BYTES,
     ) -> None:
         """`limit` is how many connections may be open that have not yet shown a key."""
-        self._listening, self._accept, self._ssl = listening, accept, ssl
+        self.listening, self._accept, self._ssl = listening, accept, ssl
         self._buffer, self._queue = memoryview(bytearray(read_bytes)), HandshakeQueue()
         limit = min(limit, MAX_HANDSHAKES) if ssl else limit
         self._limit = limit
+        self._is_closed = False
         # A connection takes a few turns to show its key, and those accepted meanwhile must not displace it.
         self._max_per_turn = min(max(limit // 4, _MIN_ACCEPTS_PER_TURN), _MAX_ACCEPTS_PER_TURN)
         self._accepted_s = monotonic()
@@ -143,10 +149,22 @@ class Acceptor:
         listening.setblocking(False)
         self._loop.add_reader(listening.fileno(), self._on_connection)
 
+    @property
+    def is_opening(self) -> bool:
+        """Whether a connection has been accepted that its protocol has not heard of yet."""
+        return bool(self._openings)
+
+    def stop_accepting(self) -> None:
+        """Takes what the kernel has queued first, since closing the last copy of the socket would reset that."""
+        if self.listening.fileno() >= 0:
+            if not self._is_closed:
+                self._on_connection()
+            self._loop.remove_reader(self.listening.fileno())
+            self.listening.close()
+
     def close(self) -> None:
-        if self._listening.fileno() >= 0:
-            self._loop.remove_reader(self._listening.fileno())
-            self._listening.close()
+        self._is_closed = True
+        self.stop_accepting()
         for handshake in self._handshakes:
             handshake.settled.set()
 
@@ -155,7 +173,7 @@ class Acceptor:
         count = _MIN_ACCEPTS_PER_TURN + int(_ACCEPTS_PER_S * (self._accepted_s - before_s))
         with suppress(OSError):  # There are no more, or the client has already gone.
             for _ in range(min(count, self._max_per_turn)):
-                self._begin(self._listening.accept()[0])
+                self._begin(self.listening.accept()[0])
 
     def _begin(self, client: socket.socket) -> None:
         opening = self._loop.create_task(self._open(client))
@@ -164,7 +182,7 @@ class Acceptor:
 
     async def _open(self, client: socket.socket) -> None:
         with suppress(OSError):
-            if self._listening.fileno() < 0:
+            if self._is_closed:
                 client.close()
             elif self._ssl:
                 await self._shake_hands(client, self._ssl)

@@ -148,7 +148,7 @@ class Rig:
         self.nodes.clear()
         await self._http.aclose()
         for site in self.sites:
-            site.api_server._server.close()
+            site.api_server.acceptor.close()
             site.api_server.streams.counter.close()
             self._tasks += site.api_server._background_tasks
         for task in self._tasks:

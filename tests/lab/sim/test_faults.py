@@ -1,4 +1,3 @@
-import signal
 from dataclasses import replace
 
 import pytest
@@ -118,5 +117,5 @@ def test_drained_nodes_restart_one_after_another_and_no_stream_suffers(role):
 
 
 def test_a_simulated_drain_keeps_the_times_of_a_real_one():
-    real = roles._DRAIN_S[signal.SIGTERM], roles._MIGRATION_S, roles._LAST_FRAMES_S
-    assert real == (drains.DRAIN_S, drains.MIGRATION_S, drains.LAST_FRAMES_S)
+    real = roles._MIGRATION_S, roles._LAST_FRAMES_S
+    assert real == (drains.MIGRATION_S, drains.LAST_FRAMES_S)

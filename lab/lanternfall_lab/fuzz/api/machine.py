@@ -86,8 +86,8 @@ def virtual_machine(seed: int, outside: LoopHost, dial: Callable[[int, Any], obj
         yield
 
 
-async def _listen_nowhere(*_: Any) -> tuple[Any, int]:
-    return SimpleNamespace(close=lambda: None), 0
+async def _listen_nowhere(*_: Any, **__: Any) -> tuple[Any, int]:
+    return SimpleNamespace(close=lambda: None, stop_accepting=lambda: None, is_opening=False), 0
 
 
 async def _see_the_whole_lease(meter: LeaseMeter) -> None:

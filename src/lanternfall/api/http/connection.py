@@ -30,6 +30,7 @@ from lanternfall.api.http.sockets import (
     CONGESTED_BYTES,
     drop,
     has_hung_up,
+    hold_until_close,
     is_unanswered,
     limit_buffers,
     unsent_bytes,
@@ -164,6 +165,11 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._write(self._head(status, request_id, headers) + (b"" if self._head_only else body))
         self._finish()
 
+    def end_events(self, data: bytes) -> None:
+        if self._listener.draining and self._keep_alive:
+            hold_until_close(self.transport)
+        super().end_events(data)
+
     def refuse(self, error: ApiError, request_id: str = "") -> None:
         if (routed := self._serving) and routed.on_refused and not self.responder:
             error = routed.on_refused(error, not isinstance(routed.serve, ApiError))
@@ -236,7 +242,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         if self.quota.connections:
             self._listener.served.setdefault(self.quota, {})[self] = None
         self.expires_s = time.monotonic() + IDLE_S
-        if not self._keep_alive:
+        if not self._keep_alive or (self._listener.draining and not (self._waiting or self._receiving)):
             self._close()
         elif self._waiting:  # Not at once: the caller may be in the middle of a delivery.
             asyncio.get_running_loop().call_soon(self._serve_next)

@@ -49,6 +49,12 @@ def limit_buffers(transport: asyncio.Transport) -> None:
             set_option(socket.SOL_SOCKET, option, KERNEL_BUFFER_BYTES // 2)
 
 
+def hold_until_close(transport: asyncio.Transport) -> None:
+    """Sends the last bytes together with the close, so that no client can reuse the connection in between."""
+    if sys.platform == "linux" and not transport.is_closing():
+        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+
+
 def drop(transport: asyncio.Transport) -> None:
     """After a mere close the kernel would go on holding what is unread, for a connection that nobody counts."""
     if unsent_bytes(transport):

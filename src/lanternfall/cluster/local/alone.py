@@ -3,6 +3,7 @@
 import dataclasses
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -15,9 +16,10 @@ from lanternfall.cluster.local.layout import (
     Setup,
     Spec,
     bind_host_for,
-    lock,
     saying_why_it_cannot_run,
+    try_lock,
 )
+from lanternfall.cluster.local.replacement import relieving
 from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.cluster.local.up import warn_of_missing_native_modules
 from lanternfall.cluster.manifest import (
@@ -59,11 +61,16 @@ def node(
     engine: str | None,
     model: str,
     starts_engines: bool,
+    drain_s: float,
+    replaces: bool,
     on_starting: Callable[[str], None],
 ) -> None:
     """Runs one core in this process until SIGTERM. The layout comes from the store."""
     allow_many_files()
-    lock(state / f"{name}.lock", f"a node named {name} is running in {state}; choose another --name")
+    is_running = try_lock(state / f"{name}.lock") is None
+    if is_running and not replaces:
+        way_out = ", or add --replace" * (role == "scheduler")
+        raise InputError(f"a node named {name} is running in {state}; choose another --name{way_out}")
     (state / "logs").mkdir(exist_ok=True)
     log_to(state / "logs" / f"{name}.log", name, and_stdout=log_to_stdout)
     with ThreadPoolExecutor(1) as thread:  # So that a store which is away is waited for only once.
@@ -91,10 +98,11 @@ def node(
         text_digest=own_text_digest,
         engine_url=engine or "",
         min_incarnation=incarnation.result(),
+        drain_s=drain_s,
     )
     warn_of_missing_native_modules()
-    on_starting(setup.url_of(spec))
-    with saying_why_it_cannot_run(name):
+    with relieving(setup, spec, free) if is_running else nullcontext(), saying_why_it_cannot_run(name):
+        on_starting(setup.url_of(spec))
         run_core(setup, spec, SupervisorPipe())
 
 

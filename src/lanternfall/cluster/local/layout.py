@@ -27,6 +27,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lanternfall.cluster.stopping import DRAIN_S
 from lanternfall.config.catalog import Catalog
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
@@ -43,6 +44,7 @@ DASHBOARD_NODE = "dashboard"
 
 
 LOOPBACK = "127.0.0.1"
+EVERY_ADDRESS = "0.0.0.0"
 _MIN_SECRET_BYTES = 16
 
 
@@ -110,6 +112,7 @@ class Spec(Struct, frozen=True):
     # Set only for a link emulator (a `wire-` node), which carries both directions between `region` and this one.
     far_region: str | None = None
     model: str = ""  # For a pod that was launched, or restarted, to run that model.
+    relieves: str = ""  # For an interim scheduler: the one whose port it serves for a while.
 
 
 class PodOrder(Struct, frozen=True):
@@ -257,6 +260,34 @@ def lay_out(
     )
 
 
+def with_api_ports(layout: Layout, first: int) -> Layout:
+    """Gives each machine's schedulers the HTTP ports from that one up."""
+    placed: Counter[str] = Counter()
+    nodes = list(layout.nodes)
+    taken = {*layout.supervisor_ports, *(each.port for ports in layout.forwards.values() for each in ports)}
+    taken |= {port for spec in nodes for port in (spec.port, spec.http_port, spec.route_port)}
+    for index, spec in enumerate(nodes):
+        if spec.role == "scheduler":
+            port = first + placed[layout.hosts[spec.machine]]
+            placed[layout.hosts[spec.machine]] += 1
+            if port > 65535 or port in taken:
+                raise InputError(
+                    f"--port {first}: each scheduler needs a port, and {spec.name} cannot have {port}"
+                )
+            nodes[index] = replace(spec, http_port=port)
+    return replace(layout, nodes=tuple(nodes))
+
+
+def check_can_listen(host: str, port: int) -> None:
+    try:
+        socket.create_server((host, port)).close()
+    except (OSError, UnicodeError, TypeError) as error:
+        why = os.strerror(code) if (code := getattr(error, "errno", 0)) > 0 else "No host has that name"
+        raise InputError(
+            f"cannot listen on {host}:{port or 'any port'}: {why}; choose another --host or --port"
+        ) from None
+
+
 def _machines_of(region: str, fleet: Fleet, machines: int) -> list[int]:
     """After one each, regions get machines in proportion to their schedulers, which take most of the CPU."""
     owners = list(fleet.regions)
@@ -299,6 +330,8 @@ class Setup:
     min_incarnation: int = 0  # As in `Site`.
     launched_ms: int = 0  # When `up` started, in Unix time, if it runs the whole fleet on this machine.
     pod_model: str = ""  # As in `ClusterConfig`.
+    drain_s: float = DRAIN_S  # How long streams have after SIGTERM.
+    api_host: str = ""  # Where schedulers listen for clients, if not where they listen for other nodes.
 
     @cached_property
     def config(self) -> ClusterConfig:
@@ -327,11 +360,16 @@ class Setup:
     def bind_host(self) -> str:
         return bind_host_for(self.layout.hosts[self.machine])
 
-    def url(self, machine: int, port: int) -> str:
-        return f"{'https' if self.tls else 'http'}://{self.layout.hosts[machine]}:{port}"
+    @property
+    def api_bind_host(self) -> str:
+        return self.api_host or self.bind_host
+
+    def url(self, machine: int, port: int, host: str = "") -> str:
+        return f"{'https' if self.tls else 'http'}://{host or self.layout.hosts[machine]}:{port}"
 
     def url_of(self, spec: Spec) -> str:
-        return self.url(spec.machine, spec.http_port)
+        has_own_host = spec.role == "scheduler" and self.api_host != EVERY_ADDRESS
+        return self.url(spec.machine, spec.http_port, self.api_host if has_own_host else "")
 
     @property
     def supervisor_urls(self) -> list[str]:
@@ -373,9 +411,9 @@ def with_cluster_key(fleet: Fleet, secret: bytes) -> Fleet:
 def bind_host_for(host: str) -> str:
     """Only a machine that is known to others by a real name or address listens beyond loopback."""
     try:
-        return host if ipaddress.ip_address(host).is_loopback else "0.0.0.0"
+        return host if ipaddress.ip_address(host).is_loopback else EVERY_ADDRESS
     except ValueError:
-        return LOOPBACK if host == "localhost" else "0.0.0.0"
+        return LOOPBACK if host == "localhost" else EVERY_ADDRESS
 
 
 def make_state_directory(state: Path) -> Path:
@@ -387,7 +425,13 @@ def make_state_directory(state: Path) -> Path:
 
 
 def lock(path: Path, if_taken: str) -> int:
-    """Held until this process ends, or closes the descriptor that is returned."""
+    if (descriptor := try_lock(path)) is None:
+        raise InputError(if_taken)
+    return descriptor
+
+
+def try_lock(path: Path) -> int | None:
+    """Held until this process ends, or closes the descriptor that is returned. `None` if another process has it."""
     try:
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
     except OSError as error:
@@ -396,8 +440,9 @@ def lock(path: Path, if_taken: str) -> int:
         fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except OSError as error:
         os.close(descriptor)
-        is_taken = isinstance(error, BlockingIOError)
-        raise InputError(if_taken if is_taken else f"--state {path.parent}: {error.strerror}") from None
+        if isinstance(error, BlockingIOError):
+            return None
+        raise InputError(f"--state {path.parent}: {error.strerror}") from None
     return descriptor
 
 

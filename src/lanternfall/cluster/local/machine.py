@@ -85,7 +85,7 @@ class Machine:
             url for machine, url in enumerate(setup.supervisor_urls) if machine != setup.machine
         }
         self._manifest = ManifestWriter(setup, lambda: self._supervisor.entries(), on_serving)
-        self._supervisor: Supervisor = Supervisor(setup, run, self._manifest.write_soon)
+        self._supervisor: Supervisor = Supervisor(setup, run, self._manifest.write_soon, ports)
 
     async def run(self, until_stdin_closes: bool) -> None:
         setup, loop, stop = self._setup, asyncio.get_running_loop(), asyncio.Event()
@@ -114,6 +114,7 @@ class Machine:
         admin = AdminServer(setup)
         admin.offer("fault", supervisor.inject, Fault)
         admin.offer("retire", supervisor.retire, str)
+        admin.offer("progress", supervisor.progress, str)
         admin.offer("pods", self._run_only, list[PodOrder])
         admin.offer("nodes", self._manifest.on_report, MachineReport)
         admin.offer("model", lambda: (setup.config.model_digest, self._uptime_s()))

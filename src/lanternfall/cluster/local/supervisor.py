@@ -23,6 +23,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
+from itertools import count
 from pathlib import Path
 from time import monotonic
 from typing import Literal, NoReturn
@@ -30,7 +31,8 @@ from typing import Literal, NoReturn
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.cluster.local.layout import Setup, Spec
+from lanternfall.cluster.handover import interim_name
+from lanternfall.cluster.local.layout import CountedPorts, FreePorts, Setup, Spec
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import POD_ROLES
@@ -53,14 +55,39 @@ class SupervisorPipe:
     def __init__(self, sock: socket.socket | None = None) -> None:
         self._sock = sock
 
-    def report(self, kind: str, detail: str = "") -> None:
+    def report(self, kind: str, detail: str = "") -> bool:
+        """Returns whether a supervisor was told."""
         if self._sock:
             with suppress(OSError):
                 self._sock.sendall(f"{kind} {detail}\n".encode())
+                return True
+        return False
 
-    def exit_when_closed(self) -> None:
+    def exit_when_closed(self, on_no_successor: Callable[[], None] = lambda: None) -> None:
+        """All that a supervisor ever says is that no process will take over this one's port."""
+
+        def read(sock: socket.socket) -> None:
+            with suppress(OSError):
+                if sock.recv(64):
+                    return on_no_successor()
+            os._exit(1)
+
         if self._sock:
-            asyncio.get_running_loop().add_reader(self._sock, os._exit, 1)
+            asyncio.get_running_loop().add_reader(self._sock, read, self._sock)
+
+
+def deny_successor(pipe: socket.socket | None) -> None:
+    if pipe:
+        with suppress(OSError):
+            pipe.send(b"-")
+
+
+def read_reports(pipe: socket.socket) -> bytes:
+    """Returns nothing once the child has exited."""
+    try:
+        return pipe.recv(65536)
+    except ConnectionResetError:  # It left our last word unread.
+        return b""
 
 
 def fork(run: Callable[[SupervisorPipe], None], stderr: Path) -> tuple[int, socket.socket]:
@@ -155,17 +182,30 @@ class Fault(Struct, frozen=True):
     for_s: float
 
 
+class Progress(Struct, frozen=True):
+    """How far a node's restart has come."""
+
+    pid: int
+    is_ready: bool
+    has_interim: bool
+    streams_cut: int
+
+
 @dataclass(eq=False)
 class Child:
     spec: Spec
     pid: int = 0
     pipe: socket.socket | None = None  # None while it is down.
     ready: bool = False
+    is_stopping: bool = False
     failure: str | None = None
     wanted: bool = True
     wipe: bool = False
     down_until_s: float = 0.0
     paused_until_s: float = 0.0
+    streams_cut: int = 0  # By a scheduler's latest drain, and by that of its interim.
+    is_dynamic: bool = False  # As in `Setup`.
+    drain_s: float = 0.0  # An interim has as long as the scheduler that it relieved.
     exited: asyncio.Event = field(default_factory=asyncio.Event)
 
     def signal(self, number: int) -> None:
@@ -181,7 +221,9 @@ class Supervisor:
         setup: Setup,
         run_node: Callable[[Setup, Spec, SupervisorPipe], None],
         on_change: Callable[[], None],
+        ports: FreePorts | CountedPorts,
     ) -> None:
+        self._ports = ports
         self.setup, self._run_node, self._on_change = setup, run_node, on_change
         self._loop = asyncio.get_running_loop()
         # By node, over its processes that have exited.
@@ -195,7 +237,21 @@ class Supervisor:
                 spec.name, spec.role, spec.region, child.pid, url, spec.machine, bool(child.pipe)
             )
 
-        return [entry(child) for _, child in sorted(self.children.items()) if child.pid]
+        # An interim is left out, since its URL is listed already.
+        return [
+            entry(child)
+            for _, child in sorted(self.children.items())
+            if child.pid and not child.spec.relieves
+        ]
+
+    def interims_of(self, name: str) -> list[Child]:
+        return [child for child in self.children.values() if child.spec.relieves == name]
+
+    def progress(self, name: str) -> Progress | None:
+        if not (child := self.children.get(name)):
+            return None
+        is_ready = bool(child.pipe) and (child.ready or child.spec.role == "store")
+        return Progress(child.pid, is_ready, bool(self.interims_of(name)), child.streams_cut)
 
     def start(self, spec: Spec) -> None:
         child = self.children[spec.name] = Child(spec)
@@ -246,7 +302,9 @@ class Supervisor:
 
     def _restart(self, child: Child) -> None:
         setup, spec = self.setup, child.spec
-        if not child.pid and len(setup.layout.hosts) == 1:  # We have just started every other node too.
+        if spec.relieves:
+            setup = dataclasses.replace(setup, is_dynamic=child.is_dynamic, drain_s=child.drain_s)
+        elif not child.pid and len(setup.layout.hosts) == 1:  # We have just started every other node too.
             setup = dataclasses.replace(setup, is_founding=spec.role in ("link", "controller", "scheduler"))
 
         def run(pipe: SupervisorPipe) -> None:
@@ -256,6 +314,9 @@ class Supervisor:
             child.wipe = False
             shutil.rmtree(setup.directory("disks", spec.name), ignore_errors=True)
         if not child.wanted:
+            if spec.relieves:
+                del self.children[spec.name]
+                self._ports.give_back(spec.port)
             self._on_change()
             return
         if (wait_s := child.down_until_s - monotonic()) > 0:
@@ -269,23 +330,52 @@ class Supervisor:
                 child.failure = repr(error)
                 self._loop.call_later(_AFTER_FAILURE_S, self._restart, child)
                 return
+            child.ready = child.is_stopping = False
             child.exited.clear()
             self._loop.add_reader(child.pipe, self._on_report, child, child.pipe)
         self._on_change()
 
     def _on_report(self, child: Child, pipe: socket.socket) -> None:
-        reports = pipe.recv(65536)
+        reports = read_reports(pipe)
         if not reports:
             self._reap(child, pipe)
         for report in reports.decode(errors="replace").splitlines():
             match report.split(" ", 1):
                 case ["ready", _]:
                     child.ready = True
+                    if not child.is_stopping:  # One may have been too slow to get the port at all.
+                        for interim in self.interims_of(child.spec.name):
+                            interim.signal(signal.SIGTERM)
+                case ["stopping", within_s]:
+                    child.is_stopping, child.streams_cut = True, 0
+                    if not self._start_interim(child, float(within_s)):
+                        deny_successor(pipe)
+                case ["cut", streams]:
+                    self.children.get(child.spec.relieves, child).streams_cut += int(streams)
                 case ["role", "prefill" | "decode" as role]:
                     child.spec = replace(child.spec, role=role)
                     self._on_change()
                 case ["failed", why]:
                     child.failure = why
+
+    def _start_interim(self, child: Child, drain_s: float) -> bool:
+        """Returns False if the scheduler is not coming back, or the links have no quota for another."""
+        spec, layout = child.spec, self.setup.layout
+        if spec.relieves or not child.wanted:
+            return False
+        # A link's spare quota is for a name that runs twice, which none can where one supervisor runs them all.
+        is_spare_free = len(layout.hosts) == 1 and not any(
+            each.spec.relieves and each.spec.region == spec.region and not each.is_dynamic
+            for each in self.children.values()
+        )
+        is_dynamic = bool(layout.fleet.links) and not is_spare_free
+        if is_dynamic and not layout.fleet.region_named[spec.region].guests:
+            return False
+        name = next(name for n in count(1) if (name := interim_name(spec.name, n)) not in self.children)
+        own = replace(spec, name=name, port=self._ports.take(), relieves=spec.name)
+        self.children[name] = Child(own, is_dynamic=is_dynamic, drain_s=drain_s)
+        self._restart(self.children[name])
+        return True
 
     def _reap(self, child: Child, pipe: socket.socket) -> None:
         self._loop.remove_reader(pipe)
@@ -295,6 +385,8 @@ class Supervisor:
         child.pipe = None
         child.exited.set()
         code = os.waitstatus_to_exitcode(status)
+        for interim in self.interims_of(child.spec.name):
+            interim.wanted = False  # It exits once the next process has taken the port.
         if child.wanted:
             log.warning("a node exited", extra={"target": child.spec.name, "status": code})
         if code > 0:

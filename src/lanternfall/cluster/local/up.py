@@ -26,9 +26,11 @@ from lanternfall.cluster.local.layout import (
     Layout,
     Setup,
     bind_host_for,
+    check_can_listen,
     lay_out,
     lock_for_up,
     own_secret,
+    with_api_ports,
 )
 from lanternfall.cluster.local.machine import Machine, RunDashboard
 from lanternfall.cluster.manifest import (
@@ -84,6 +86,9 @@ def up(
     machine: int,
     wire_machines: int,
     base_port: int | None,
+    api_host: str,
+    api_port: int | None,
+    drain_s: float,
     secret: bytes | None,
     tls: Tls | None,
     run_dashboard: RunDashboard,
@@ -115,6 +120,11 @@ def up(
         raise InputError(f"--machines: no host is named {hosts[machine]}") from None
     ports = FreePorts(bind_host_for(hosts[machine])) if base_port is None else CountedPorts(base_port)
     layout = lay_out(fleet, hosts, ports.take, wire_machines)
+    if api_port:
+        layout = with_api_ports(layout, api_port)
+        for spec in layout.nodes:
+            if spec.role == "scheduler" and spec.machine == machine:
+                check_can_listen(api_host or bind_host_for(hosts[machine]), spec.http_port)
     if isinstance(ports, CountedPorts):
         ports.keep_share(machine, len(hosts))
     for store in layout.stores:
@@ -125,7 +135,9 @@ def up(
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
     launched_ms = time_ns() // 10**6 if len(hosts) == 1 else 0
-    setup = dataclasses.replace(setup, text_digest=text_digest(fleet), launched_ms=launched_ms)
+    setup = dataclasses.replace(
+        setup, text_digest=text_digest(fleet), launched_ms=launched_ms, drain_s=drain_s, api_host=api_host
+    )
     # Only the first machine's file has a date, or a machine that is replaced would drop what was published.
     fleet_file = FleetFile(setup, FileVersion() if machine else file)
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")

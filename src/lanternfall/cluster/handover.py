@@ -1,0 +1,115 @@
+"""Passes a scheduler's listening socket to another process on its machine, so that no connection is refused.
+
+A name owns a recorder's disk, a quota on each link, and the address to which pods send its tokens. So two processes
+never run under one name. An *interim* scheduler, with a name and a disk of its own, serves the port while the old
+process finishes its streams. The new process starts once the old one has exited, and takes the port back.
+
+Whoever has the port offers it on a Unix socket, and every scheduler asks there before it binds. Only Linux has the
+abstract sockets that this uses. Like a port, they vanish with their process.
+"""
+
+import asyncio
+import hmac
+import logging
+import os
+import socket
+import struct
+import sys
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+from lanternfall.cluster.local.layout import Setup, Spec
+from lanternfall.cluster.tenants.copy import SUFFIX
+from lanternfall.runtime.node import MEMBERS_FILE
+from lanternfall.runtime.process import write_atomically
+
+log = logging.getLogger(__name__)
+
+_CREDENTIALS = struct.Struct("iII")  # A pid, a user and a group.
+_POLL_S = 0.01
+_RETRY_S = 1.0
+
+
+def interim_name(name: str, number: int) -> str:
+    """The name keeps its ending, which chooses the cell."""
+    return f"interim{number}-{name}"
+
+
+def copy_what_is_known(setup: Setup, interim: Spec) -> None:
+    """Gives an interim the members, settings and keys of its predecessor, in case the store is away."""
+    for pattern in f"disks/{{}}/{MEMBERS_FILE}", "settings/{}", f"tenants/{{}}{SUFFIX}":
+        source, target = (setup.state / pattern.format(name) for name in (interim.relieves, interim.name))
+        with suppress(OSError):
+            target.parent.mkdir(parents=True, exist_ok=True)
+            write_atomically(target, source.read_bytes())
+
+
+class PortHandover:
+    """Both sides of the exchange, for one scheduler's HTTP port."""
+
+    def __init__(self, setup: Setup, spec: Spec) -> None:
+        port = f"port {spec.relieves or spec.name} {setup.api_bind_host} {spec.http_port}"
+        self._address = f"\0lanternfall-{hmac.new(setup.secret, port.encode(), 'sha256').hexdigest()[:32]}"
+        self._offering: socket.socket | None = None  # It is passed on too, so the offer has no gap.
+
+    def is_offered(self) -> bool:
+        with socket.socket(socket.AF_UNIX) as channel:
+            return self._connect(channel)
+
+    @asynccontextmanager
+    async def taking(self) -> AsyncIterator[socket.socket | None]:
+        """Yields the listening socket, if it is offered. Its holder goes on accepting until this is left."""
+        with socket.socket(socket.AF_UNIX) as channel:
+            if not (self._connect(channel) and (sockets := await _receive_sockets(channel))):
+                yield None
+                return
+            listening, self._offering = sockets
+            yield listening
+            log.info("took over the port")
+            with suppress(OSError):
+                channel.send(b"!")
+
+    async def offer(self, listening: socket.socket) -> None:
+        """Returns once another process is accepting on the socket."""
+        with self._offering or socket.socket(socket.AF_UNIX) as offering:
+            offering.setblocking(False)
+            while True:
+                with suppress(OSError):  # Descriptors may have run out for a while.
+                    if not offering.getsockname():
+                        offering.bind(self._address)
+                        offering.listen()
+                    while not await _is_taken(listening, offering):
+                        pass
+                    return
+                await asyncio.sleep(_RETRY_S)
+
+    def _connect(self, channel: socket.socket) -> bool:
+        channel.setblocking(False)
+        return sys.platform == "linux" and not channel.connect_ex(self._address) and _is_same_user(channel)
+
+
+def _is_same_user(channel: socket.socket) -> bool:
+    credentials = channel.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
+    return bool(_CREDENTIALS.unpack(credentials)[1] == os.geteuid())
+
+
+async def _is_taken(listening: socket.socket, offering: socket.socket) -> bool:
+    """Serves one caller, which may only be asking whether there is an offer."""
+    loop = asyncio.get_running_loop()
+    channel, _ = await loop.sock_accept(offering)
+    with channel, suppress(ConnectionError):
+        if _is_same_user(channel):
+            socket.send_fds(channel, [b"?"], [listening.fileno(), offering.fileno()])
+            return bool(await loop.sock_recv(channel, 1))
+    return False
+
+
+async def _receive_sockets(channel: socket.socket) -> list[socket.socket]:
+    """Returns none if their holder closes them first."""
+    while True:
+        try:
+            return [socket.socket(fileno=each) for each in socket.recv_fds(channel, 1, 2)[1]]
+        except BlockingIOError:
+            await asyncio.sleep(_POLL_S)
+        except ConnectionError:
+            return []
