@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import re
+import socket
 import subprocess
 import sys
 import tomllib
@@ -48,6 +49,15 @@ def test_what_needs_the_lab_says_so_in_one_line(command, tmp_path):
     result = run(tmp_path, *command.split())
     assert (result.returncode, result.stderr.count("\n")) == (2, 1)
     assert "needs the package lanternfall-lab" in result.stderr
+    assert ("`lanternfall up --engine http://" in result.stderr) == (command == "up")
+
+
+def test_up_refuses_a_port_that_is_taken_before_it_times_an_engine(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        port = taken.getsockname()[1]
+        result = run(tmp_path, "up", f"--engine=http://127.0.0.1:{port}", f"--port={port}")
+    assert (result.returncode, result.stderr.count("\n")) == (2, 1)
+    assert f"cannot listen on 127.0.0.1:{port}" in result.stderr
 
 
 def test_a_node_cannot_be_given_a_planted_bug_even_where_the_lab_is_installed(tmp_path):

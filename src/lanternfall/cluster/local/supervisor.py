@@ -90,7 +90,7 @@ def read_reports(pipe: socket.socket) -> bytes:
         return b""
 
 
-def fork(run: Callable[[SupervisorPipe], None], stderr: Path) -> tuple[int, socket.socket]:
+def fork(run: Callable[[SupervisorPipe], object], stderr: Path) -> tuple[int, socket.socket]:
     """The child's pid, and the parent's end of the socket."""
     ours, theirs = socket.socketpair()
     parent = os.getpid()
@@ -108,7 +108,7 @@ def fork(run: Callable[[SupervisorPipe], None], stderr: Path) -> tuple[int, sock
 
 
 def _run_child(
-    run: Callable[[SupervisorPipe], None], end: socket.socket, parent: int, stderr: Path
+    run: Callable[[SupervisorPipe], object], end: socket.socket, parent: int, stderr: Path
 ) -> NoReturn:
     status = 1
     try:

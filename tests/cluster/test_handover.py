@@ -1,0 +1,116 @@
+"""A scheduler is restarted on its own port, and a stock client with no retries notices nothing."""
+
+import json
+import os
+import signal
+from itertools import islice, pairwise
+
+import pytest
+from msgspec.structs import replace
+
+from tests.cluster.bare import API_KEY, BareCluster, hold_ports
+from tests.cluster.live import eventually, named, serves_exactly, small_fleet
+from tests.cluster.stock_load import OPTIONS, reply_to, stock_client, stock_load
+
+pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]
+
+NAME = "us-east-scheduler-0"
+INTERIM = f"interim1-{NAME}"
+
+
+def patient_fleet():
+    """Its objectives are lax, so that a busy machine causes no refusal."""
+    fleet = small_fleet(1)
+    objectives = replace(fleet.objectives, tpot_ms=1000, ttft_base_ms=30_000)
+    return replace(fleet, stores=1, controllers=0, objectives=objectives)
+
+
+def logged(state, name, *messages):
+    lines = (state / "logs" / f"{name}.log").read_text().split("\n")[:-1]
+    return [line["message"] for line in map(json.loads, lines) if line["message"] in messages]
+
+
+class EndlessStream:
+    def __init__(self, url, key):
+        self._client = stock_client(url, key)
+        self._stream = self._client.completions.create(prompt=[7], max_tokens=100_000, stream=True, **OPTIONS)
+        self._tokens = []
+
+    def read_exactly(self, chunks):
+        before = len(self._tokens)
+        self._tokens += [t for chunk in islice(self._stream, chunks) for t in chunk.choices[0].token_ids]
+        assert len(self._tokens) >= before + chunks and self._tokens == reply_to([7], len(self._tokens))
+
+    def close(self):
+        self._stream.close()
+
+
+def test_under_up_sigterm_restarts_the_only_scheduler_with_no_error(start_cluster):
+    cluster = start_cluster(patient_fleet())
+    old = named(cluster, NAME)
+    eventually(lambda: serves_exactly(cluster, old.url))
+    with stock_load([old.url], cluster.api_key) as tally:
+        at_old = EndlessStream(old.url, cluster.api_key)
+        os.kill(old.pid, signal.SIGTERM)
+        eventually(lambda: logged(cluster.state, NAME, "draining"))
+        at_interim = EndlessStream(old.url, cluster.api_key)
+        at_interim.read_exactly(5)
+        at_old.read_exactly(20)
+        assert named(cluster, NAME).pid == old.pid
+        at_old.close()
+        eventually(lambda: logged(cluster.state, INTERIM, "draining"))
+        assert serves_exactly(cluster, old.url) and not logged(cluster.state, INTERIM, "stopped")
+        at_interim.read_exactly(20)
+        at_interim.close()
+        eventually(lambda: logged(cluster.state, INTERIM, "stopped"))
+    assert tally.is_good and not tally.errors
+    assert logged(cluster.state, NAME, "starting", "stopped") == ["starting", "stopped", "starting"]
+
+
+def test_the_port_is_served_again_if_either_process_dies_in_a_handover(start_cluster):
+    cluster = start_cluster(patient_fleet())
+    old = named(cluster, NAME)
+    eventually(lambda: serves_exactly(cluster, old.url))
+    stream = EndlessStream(old.url, cluster.api_key)
+    os.kill(old.pid, signal.SIGTERM)
+    eventually(lambda: logged(cluster.state, NAME, "draining"))
+    cluster._call(cluster._manifest.supervisors[0], "fault", {"act": "kill", "names": [INTERIM], "for_s": 0})
+    eventually(lambda: len(logged(cluster.state, INTERIM, "starting")) > 1)
+    eventually(lambda: serves_exactly(cluster, old.url))
+    stream.read_exactly(5)
+    os.kill(old.pid, signal.SIGKILL)
+    eventually(lambda: logged(cluster.state, INTERIM, "stopped"))
+    assert serves_exactly(cluster, old.url) and named(cluster, NAME).pid != old.pid
+
+
+def test_replace_takes_over_from_a_scheduler_that_was_started_by_hand(tmp_path, request):
+    bare = BareCluster(tmp_path)
+    request.addfinalizer(bare.close)
+    bare.publish(patient_fleet())
+    bare.node("scheduler", NAME, "us-east")
+    bare.node("decode", "us-east-pod-0", "us-east")
+    bare.until_healthy(NAME)
+    again = "node", "scheduler", f"--name={NAME}", "--region=us-east", f"--state={tmp_path}"
+    assert "offers no port" in bare.run(*again, "--replace", f"--http-port={bare.ports.take()}", status=2)
+    with stock_load([bare.urls[NAME]], API_KEY) as tally:
+        stream = EndlessStream(bare.urls[NAME], API_KEY)
+        old = bare.processes["old"] = bare.processes[NAME]
+        bare.node("scheduler", NAME, "us-east", "--replace")
+        eventually(lambda: logged(tmp_path, NAME, "draining"), within_s=90)
+        stream.read_exactly(40)
+        assert old.poll() is None
+        stream.close()
+        assert old.wait(60) == 0
+        eventually(lambda: logged(tmp_path, INTERIM, "stopped"))
+    assert tally.is_good and not tally.errors
+    assert all(one != other for one, other in pairwise(logged(tmp_path, NAME, "starting", "stopped")))
+    assert bare.get(NAME, "/health").is_success
+
+
+def test_up_serves_the_api_at_the_host_and_ports_that_it_is_given(start_cluster):
+    fleet, port = patient_fleet(), hold_ports((0, 1))
+    fleet = replace(fleet, regions=(replace(fleet.regions[0], schedulers=2),))
+    cluster = start_cluster(fleet, options=["--host=127.0.0.2", f"--port={port}"])
+    urls = [node.url for node in cluster.nodes() if "127.0.0.2" in node.url]
+    assert urls == [f"http://127.0.0.2:{port}", f"http://127.0.0.2:{port + 1}"]
+    assert all(eventually(lambda url=url: serves_exactly(cluster, url)) for url in urls)
