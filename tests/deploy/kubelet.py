@@ -16,6 +16,7 @@ from random import choice, randrange
 
 import aiohttp
 
+from lanternfall.cluster.stopping import DRAIN_S
 from tests.deploy.manifests import REGIONS, rendered
 
 # The program, as a release that speaks the given version of the wire protocol.
@@ -52,7 +53,10 @@ class Container:
     async def stop(self) -> None:
         """It must go by itself, cleanly, within its grace period."""
         self.ready = False
-        async with asyncio.timeout(self.pod["spec"]["terminationGracePeriodSeconds"]):
+        grace_s = self.pod["spec"]["terminationGracePeriodSeconds"]
+        if grace_s > DRAIN_S:  # A test that shortens drains gets no more time beyond them.
+            grace_s -= DRAIN_S - float(os.environ.get("LANTERNFALL_DRAIN_SECONDS", DRAIN_S))
+        async with asyncio.timeout(grace_s):
             await asyncio.sleep(
                 self.spec.get("lifecycle", {}).get("preStop", {}).get("sleep", {}).get("seconds", 0)
             )

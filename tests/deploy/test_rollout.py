@@ -128,7 +128,10 @@ async def ask(client: openai.AsyncOpenAI, number: int) -> str:
     return "exact" if text == TOKENIZER.decode(expected(prompt, tokens)) else "wrong"
 
 
-async def test_every_node_is_replaced_by_a_later_release_under_load_and_no_stream_is_lost(tmp_path):
+async def test_every_node_is_replaced_by_a_later_release_under_load_and_no_stream_is_lost(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setenv("LANTERNFALL_DRAIN_SECONDS", "15")
     fleet, secrets = two_regions(), secrets_in(tmp_path)
     async with AsyncExitStack() as stack:
         kubelet = stack.enter_context(closing(Kubelet(tmp_path, secrets)))

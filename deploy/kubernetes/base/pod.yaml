@@ -10,7 +10,7 @@ template:
   spec:
     automountServiceAccountToken: false
     enableServiceLinks: false
-    terminationGracePeriodSeconds: 25 # On SIGTERM it takes up to 15 s to hand its streams over.
+    terminationGracePeriodSeconds: 310 # On SIGTERM its streams have up to 300 s to move or finish.
     securityContext:
       runAsNonRoot: true
       fsGroup: 10001

@@ -13,7 +13,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       # 5 s for load balancers to notice, 15 s for streams to finish, and 3 s to ship their records.
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 315 # Its streams have up to 300 s to finish.
       topologySpreadConstraints:
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1

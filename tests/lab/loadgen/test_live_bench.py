@@ -39,13 +39,14 @@ def test_a_trace_with_faults_leaves_a_history_that_passes_the_check(tmp_path):
     assert [(name, tally["offered"]) for name, tally in result["by_tenant"].items()] == [("0", 20), ("1", 20)]
 
 
-def test_drained_schedulers_restart_one_after_another_and_lose_nothing(tmp_path):
-    write_lines(tmp_path / "trace", [line | {"output_length": 10} for line in trace(120)])
+def test_drained_schedulers_restart_one_after_another_and_lose_nothing(tmp_path, monkeypatch):
+    monkeypatch.setenv("LANTERNFALL_DRAIN_SECONDS", "15")
+    write_lines(tmp_path / "trace", [line | {"output_length": 10} for line in trace(300)])
     drain = {"at_s": 1, "event": "drain", "role": "scheduler", "region": "us-east", "count": 2}
     write_lines(tmp_path / "events", [drain])
     assert start("bench --trace trace --events events --state state --json out", tmp_path).wait() == 0
     result = json.loads((tmp_path / "out").read_text())
-    assert result["completed"] == 120 and result["warm_turns"] and not result["events_without_effect"]
+    assert result["completed"] == 300 and result["warm_turns"] and not result["events_without_effect"]
     lives = []
     for log in (tmp_path / "state" / "logs").glob("*scheduler*.log"):
         lines = [json.loads(line) for line in log.read_text().splitlines()]

@@ -113,7 +113,7 @@ def test_drained_nodes_restart_one_after_another_and_no_stream_suffers(role):
     assert [host for host in before.values() if not host.alive] == picked != []
     assert max(down) == 1 and down[-1] == 0
     assert result.good == result.offered and result.kept_promises
-    assert bool(result.resumes) == (role == "scheduler")
+    assert not result.resumes
 
 
 def test_a_simulated_drain_keeps_the_times_of_a_real_one():

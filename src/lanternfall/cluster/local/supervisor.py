@@ -381,7 +381,7 @@ class Supervisor:
         self._loop.remove_reader(pipe)
         pipe.close()
         _, status, spent = os.wait4(child.pid, 0)
-        self.spent_cpu_s[child.spec.name] += spent.ru_utime + spent.ru_stime
+        self.spent_cpu_s[child.spec.relieves or child.spec.name] += spent.ru_utime + spent.ru_stime
         child.pipe = None
         child.exited.set()
         code = os.waitstatus_to_exitcode(status)
