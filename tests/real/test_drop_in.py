@@ -3,7 +3,6 @@
 import json
 import shutil
 import subprocess
-import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,12 +13,11 @@ import pytest
 
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.engine.vllm.agents import CALL, HISTORY, QUESTION, TOOLS, added_up, events_in
-from tests.real.servers import prompt_of, vllm_servers
+from tests.real.servers import LANTERNFALL, prompt_of, up_with, vllm_servers
 from tests.real.test_vllm_relay import post
 
 pytestmark = pytest.mark.timeout(900)
 
-LANTERNFALL = [sys.executable, "-m", "lanternfall"]
 MAX_NEW_TOKENS = 12
 
 
@@ -54,13 +52,11 @@ def site(request, tools, model, tmp_path_factory) -> Iterator[tuple[str, Cluster
         "--tool-call-parser=hermes",
         "--exclude-tools-when-tool-choice-none",
     ]
-    with vllm_servers(tools, model, folder / "log", flags, flags) as engines:
-        command = [*LANTERNFALL, "up", "--until-stdin-closes", f"--state={folder / 'state'}"]
-        command += [f"--engine={url}" for url in engines]
-        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as up:
-            assert any(line.startswith("Serving") for line in up.stdout)
-            yield next(iter(engines)), Cluster(folder / "state/cluster.json"), folder / "state"
-            up.communicate()
+    with (
+        vllm_servers(tools, model, folder / "log", flags, flags) as engines,
+        up_with(list(engines), folder / "state") as cluster,
+    ):
+        yield next(iter(engines)), cluster, folder / "state"
 
 
 def test_a_first_reply_needs_no_fleet_file(site):

@@ -15,9 +15,7 @@ from threading import Event
 import openai
 import pytest
 
-from lanternfall_lab.emulation.live_cluster import Cluster
-from tests.real.servers import vllm_servers
-from tests.real.test_drop_in import LANTERNFALL
+from tests.real.servers import LANTERNFALL, up_with, vllm_servers
 
 pytestmark = pytest.mark.timeout(1500)
 
@@ -37,19 +35,16 @@ def site(tools, model, tmp_path_factory):
         "{% for each in messages %}Q: {{ each.content }}\n{% endfor %}A:"
     )
     flags = [f"--model={other}", "--served-model-name=other", f"--max-model-len={WINDOWS['other']}"]
-    with vllm_servers(tools, model, folder / "log", [], flags) as engines:
-        command = [*LANTERNFALL, "up", "--until-stdin-closes", f"--state={folder}"]
-        command += [f"--engine={url}" for url in engines]
-        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as up:
-            assert any(line.startswith("Serving") for line in up.stdout)
-            cluster = Cluster(folder / "cluster.json")
-            direct = {name: client_of(url, "none") for name, url in zip(WINDOWS, engines, strict=True)}
-            yield (
-                direct,
-                [client_of(node.url, cluster.api_key) for node in cluster.nodes("scheduler")],
-                folder,
-            )
-            up.communicate()
+    with (
+        vllm_servers(tools, model, folder / "log", [], flags) as engines,
+        up_with(list(engines), folder) as cluster,
+    ):
+        direct = {name: client_of(url, "none") for name, url in zip(WINDOWS, engines, strict=True)}
+        yield (
+            direct,
+            [client_of(node.url, cluster.api_key) for node in cluster.nodes("scheduler")],
+            folder,
+        )
 
 
 def client_of(url, key):

@@ -177,6 +177,13 @@ class FakeVllm:
         self.waiting: int | None = None  # Likewise.
         self.slots, self.made_tokens = asyncio.Semaphore(2**20), 0  # As with `--max-num-seqs`.
         self.logs_stats = True  # If not, its metrics do not count tokens.
+        self.max_queued, self._queued = 2**20, 0  # As with `--max-num-queued-reqs`.
+        self.turned_away, self.is_full_after_200 = 0, False  # It says so in the stream, as after a race.
+        self.is_draining = False  # As after SIGTERM, with `--shutdown-timeout`: it aborts new requests.
+        self.drafts = False  # As with speculative decoding.
+        self.ranks, self._turns = 1, itertools.count()  # Data-parallel. Each has a cache of its own.
+        self.times_calls, self.patches_s = False, 0.0  # Its metrics show how long it has spent on `PATCH`.
+        self.scorings = 0  # The calls of examinations.
         self.can_fetch = self.has_adapter = True
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
         self._cached: set[tuple[int, ...]] = set()
@@ -195,6 +202,7 @@ class FakeVllm:
                 web.post("/v1/completions/render", self._show_defaults),
             ]
         )
+        app.add_routes([web.patch("/{page:.*}", self._patch)])
         self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
         await self.runner.setup()
         await web.TCPSite(self.runner, "127.0.0.1", port).start()
@@ -211,6 +219,10 @@ class FakeVllm:
 
     def _next_quirk(self) -> int:
         return self.quirk if self.repeats_itself else next(_QUIRKS)
+
+    async def _patch(self, _: web.Request) -> web.Response:
+        self.patches_s += 0.001 + next(_QUIRKS) / 1e9
+        return web.Response(status=404)
 
     async def _get(self, http: web.Request) -> web.Response:
         if http.path == self.cut_at:
@@ -247,7 +259,15 @@ class FakeVllm:
             if self.unloads:
                 labels = 'handler="/v1/unload_lora_adapter",method="POST",status="2xx"'
                 counter.append(f"http_requests_total{{{labels}}} {self.unloads}.0")
-            return web.Response(text="\n".join([*lines, *counter]))
+            counter += [
+                f'vllm:kv_cache_usage_perc{{engine="{rank}"}} {self.used}' for rank in range(self.ranks)
+            ]
+            counter += ['vllm:spec_decode_num_drafts_total{engine="0"} 0.0'] * self.drafts
+            for method, spent_s in (("GET", 1.0), ("PATCH", self.patches_s)) if self.times_calls else ():
+                counter.append(f'http_request_duration_seconds_sum{{method="{method}"}} {spent_s}')
+            return web.Response(
+                text="\n".join([*lines, *counter]) if self.started_s or not http.query else ""
+            )
         adapter = {
             "id": "adapter",
             "root": self.adapter_source,
@@ -316,6 +336,24 @@ class FakeVllm:
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
         body = self.defaults | await http.json()
+        places = len(body["prompt"]) if isinstance(body.get("prompt", [0])[0], list) else 1
+        if self._queued + places > self.max_queued:
+            self.turned_away += 1
+            is_late = self.is_full_after_200 and body.get("stream")
+            full = _error("The engine is busy.", code=503)
+            return _one_event(full) if is_late else web.json_response(full, status=503)
+        if self.is_draining:
+            aborted = {"choices": [{"index": 0} | _ABORTED] * places}
+            return _one_event(aborted) if body.get("stream") else web.json_response(aborted)
+        if self.drafts and "logit_bias" in body:
+            return web.json_response(_error("Speculative decoding does not support logit_bias."), status=400)
+        self._queued += places
+        try:
+            return await self._answer(http, body)
+        finally:
+            self._queued -= places
+
+    async def _answer(self, http: web.Request, body: dict[str, Any]) -> web.StreamResponse:
         if body["model"] == "adapter" and not self.has_adapter:
             self.calls.append(body)
             return web.json_response(_error("The model does not exist.", code=404), status=404)
@@ -330,6 +368,7 @@ class FakeVllm:
             return web.Response(status=502, text="Bad Gateway")
         self.is_dead |= "prompt_logprobs" in body and bool(self.running_blocks)  # As with LoRA on a CPU.
         is_examined = "return_tokens_as_token_ids" in body and body["cache_salt"].startswith(b"probe".hex())
+        self.scorings += is_examined
         self.spoils_top_logprobs |= "logprob_token_ids" in body
         if is_examined and isinstance(body["prompt"][0], list):
             scoring_s, self.first_scoring_s = self.first_scoring_s, 0.0
@@ -381,7 +420,10 @@ class FakeVllm:
         prompt, is_probe = body["prompt"], body["prompt"] == [0]
         await self._fetch(body)
         ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
-        cached_tokens = max((end for end in ends if tuple(prompt[:end]) in self._cached), default=0)
+        rank = int(http.headers.get("X-data-parallel-rank", next(self._turns) % self.ranks))
+        if rank >= self.ranks:
+            return web.json_response(_error(f"data_parallel_rank {rank} is out of range"), status=400)
+        cached_tokens = max((end for end in ends if (rank, *prompt[:end]) in self._cached), default=0)
         step_tokens = await self._prefill(len(prompt) - cached_tokens)
         if self.prompt_token_s:
             async with self._lane:
@@ -396,7 +438,7 @@ class FakeVllm:
             return web.json_response(_error("a secret of the operator's"), status=self.fails_with or 500)
         if body.get("top_p") == 0:
             return web.json_response(_error("top_p must be in (0, 1]", "top_p"), status=400)
-        self._cached |= {tuple(prompt[:end]) for end in ends}
+        self._cached |= {(rank, *prompt[:end]) for end in ends}
         usage = {"prompt_tokens_details": {"cached_tokens": cached_tokens} if self.reports_hits else None}
         if body.get("stream"):
             try:
@@ -500,13 +542,16 @@ class FakeVllm:
 def _race_of_two_tokens(body: dict[str, Any]) -> dict[str, Any]:
     """The model likes the first better. Once that has been said, penalties count against it."""
     one, other = body.get("allowed_token_ids", (5, 6))
-    lead = 0.5 + body.get("logit_bias", {}).get(str(one), 0)
-    lead -= body.get("presence_penalty", 0) + body.get("frequency_penalty", 0)
+    lead = 0.5 - body.get("presence_penalty", 0) - body.get("frequency_penalty", 0)
     is_greedy = body.get("temperature") == 0 or body.get("top_k") == 1
     top = {f"token_id:{one}": -1.0, f"token_id:{other}": -1.5}
     second = one if is_greedy and lead > 0 else other
     logprobs = {"token_logprobs": [-1.0, top[f"token_id:{second}"]], "top_logprobs": [top, top]}
     return {"token_ids": [one, second], "logprobs": logprobs}
+
+
+def _one_event(event: object) -> web.Response:
+    return web.Response(text=f"data: {json.dumps(event)}\n\n")
 
 
 def _error(message: str, param: str | None = None, code: int = 400) -> dict[str, Any]:

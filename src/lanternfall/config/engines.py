@@ -6,7 +6,7 @@ from urllib.parse import parse_qs, urlsplit
 
 from lanternfall.config.errors import InputError
 
-_OTHER_SETTINGS = ("device", "step_tokens", "model_dir", "weights")
+_OTHER_SETTINGS = ("rank", "device", "step_tokens", "model_dir", "weights")
 
 
 class EngineEndpoints(NamedTuple):
@@ -23,6 +23,23 @@ def _settings_in(url: str) -> dict[str, str]:
     return {
         name: values[-1] for name, values in parse_qs(urlsplit(url).query, keep_blank_values=True).items()
     }
+
+
+def rank_in(url: str) -> int | None:
+    """From `http://host:8000?rank=1`: which of that server's data-parallel ranks the pod drives, counted from 0."""
+    if (given := _settings_in(url).get("rank")) is not None and not given.isdecimal():
+        raise InputError(f"`rank` of engine {url} must be a number from 0 up")
+    return None if given is None else int(given)
+
+
+def with_setting(url: str, name: str, value: object) -> str:
+    return f"{url}{'&' if '?' in url else '?'}{name}={value}"
+
+
+def check_settings(url: str) -> None:
+    """Raises `InputError` if the URL has a setting that is unknown or malformed."""
+    for read in (endpoints_in, device_in, step_tokens_in, weights_are_fixed):
+        read(url)
 
 
 def device_in(url: str) -> str | None:
@@ -65,18 +82,22 @@ def is_local(url: str) -> bool:
 
 
 def endpoints_in(url: str) -> EngineEndpoints:
-    """From `http://host:8000?kv_events=5557&kv_replay=5558`. Each is a port on that host, or a ZeroMQ address."""
-    parts = urlsplit(url)
+    """From `http://host:8000?kv_events=5557&kv_replay=5657`. Each is a port on that host, or a ZeroMQ address.
+
+    Those are the first rank's. As in vLLM, each further rank has the next TCP port.
+    """
+    parts, rank = urlsplit(url), rank_in(url) or 0
     given = {name: value for name, value in _settings_in(url).items() if name not in _OTHER_SETTINGS}
     host = f"[{parts.hostname}]" if ":" in (parts.hostname or "") else parts.hostname
     for name, value in given.items():
         if name not in ("kv_events", "kv_replay") or "kv_events" not in given:
-            raise InputError(
-                f"engine {url} may have only `kv_events`, `kv_replay` with that, "
-                "`device`, `step_tokens`, `model_dir` and `weights`"
-            )
+            others = ", ".join(f"`{other}`" for other in _OTHER_SETTINGS)
+            raise InputError(f"engine {url} may have only `kv_events`, `kv_replay` with that, {others}")
         if value.isdecimal():
             given[name] = f"tcp://{host}:{value}"
         elif not value.startswith(("tcp://", "ipc://")):
             raise InputError(f"`{name}` of engine {url} must be a port, or start with tcp:// or ipc://")
+        address, _, port = given[name].rpartition(":")
+        if address.startswith("tcp://") and port.isdecimal():
+            given[name] = f"{address}:{int(port) + rank}"
     return EngineEndpoints(given.get("kv_events"), given.get("kv_replay"))

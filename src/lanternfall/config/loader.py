@@ -17,7 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfall.config.catalog import regions_profiles
-from lanternfall.config.engines import device_in, endpoints_in, step_tokens_in, weights_are_fixed
+from lanternfall.config.engines import check_settings
 from lanternfall.config.errors import InputError
 from lanternfall.config.files import read_settings_file
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, STORE_COUNTS, Fleet
@@ -234,10 +234,7 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
             yield f"`regions[{index}].engines` must list a server for each of its {region.pods} pods"
         for url in region.engines:
             try:
-                endpoints_in(url)
-                device_in(url)
-                step_tokens_in(url)
-                weights_are_fixed(url)
+                check_settings(url)
             except InputError as error:
                 yield f"`regions[{index}].engines`: {error}"
     if fleet.rents_engines and not fleet.controllers:

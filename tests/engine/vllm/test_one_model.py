@@ -60,7 +60,7 @@ async def test_a_pod_that_starts_on_another_model_gets_no_work_from_any_schedule
     for site in rig.sites:
         seen = site.core.pool.cluster_state.pods
         await eventually(lambda seen=seen: seen["us-east-pod-0"].usable and not seen["us-east-pod-1"].usable)
-        assert "started with maker/other" in seen["us-east-pod-1"].load.fault
+        await eventually(lambda seen=seen: "started with maker/other" in seen["us-east-pod-1"].load.fault)
         replies = await asyncio.gather(*[site.run(GREEDY) for _ in range(6)])
         assert list(map(outcome, replies)) == [reply_to(GREEDY)] * 6
 

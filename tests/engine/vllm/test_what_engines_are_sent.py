@@ -66,7 +66,7 @@ async def test_an_engines_tokenizer_remembers_no_word_of_any_tenant_even_after_a
         assert all(heard.ending for heard in await asyncio.gather(*map(site.run, bodies)))
         assert not any("secret" in cache for cache in engine.word_caches)
         engine.word_caches, engine.started_s = [set(), set()], engine.started_s + 1
-        await eventually(lambda: pod.engine._health._started_s == engine.started_s)
+        await eventually(lambda: pod.engine._health._mark == engine.started_s)
 
 
 @pytest.mark.xfail(

@@ -15,6 +15,7 @@ from functools import partial
 from hashlib import sha256
 from itertools import cycle
 from typing import Any, TypeVar, cast
+from urllib.parse import urlsplit
 
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.prompt.tokenizer import load_tokenizer
@@ -163,7 +164,7 @@ class World:
         self._hosts.append(host)
         url = engine_urls(self.fleet).get(host.me.name)
         if url:
-            config = replace(config, pod_model=self.engines[int(url.rpartition(":")[2]) - 1].served_name)
+            config = replace(config, pod_model=self.engines[(urlsplit(url).port or 0) - 1].served_name)
         build = cast(Build, partial(VllmPod, url=url) if url else Cores().for_role(role))
         node: Node = host.enter(build, io, config)
         records = self.records[host.me.name] = host.enter(self._records_of, host, node)

@@ -29,6 +29,14 @@ class Stats(NamedTuple):
     running: float | None = None
     waiting: float | None = None
     made_tokens: float | None = None  # Since it started.
+    may_draft: bool = True  # False once it is known not to use speculative decoding.
+
+
+class Start(NamedTuple):
+    """One start of an engine. Whatever the engine does not show is `None`."""
+
+    mark: float | None = None  # Any value that stays the same until it restarts, and that no other start has.
+    started_s: float | None = None  # In Unix time.
 
 
 class BackendParts(NamedTuple):
@@ -52,9 +60,9 @@ class Backend(ABC):
 
     # Its process.
 
-    async def started_s(self) -> float | None:
-        """Returns when its process started, in Unix time. This is asked after every answer, so it must be cheap."""
-        return None
+    async def start(self) -> Start:
+        """Says which start of the engine is answering. This is asked after every answer, so it must be cheap."""
+        return Start()
 
     async def ready_s(self) -> float | None:
         """Returns a Unix time by which it had loaded its model."""

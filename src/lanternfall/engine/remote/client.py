@@ -13,6 +13,7 @@ import aiohttp
 
 from lanternfall.engine.remote.errors import EngineAway, EngineError, EngineUnreached, error_from
 from lanternfall.engine.remote.leases import Handoff, Leases
+from lanternfall.engine.remote.overflow import Overflow
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.sampling import Passthrough, Sampling
 from lanternfall.protocol.tokens import GOES_ON
@@ -91,6 +92,7 @@ class EngineClient(ABC):
         self.last_token_s = -inf  # On the monotonic clock.
         self.answered_posts = 0  # Of the model itself. They show that an examination is getting on.
         self.open_calls: set[object] = set()  # For completions.
+        self.overflow = Overflow()
         self._aborting: set[asyncio.Task[None]] = set()
         self._session = aiohttp.ClientSession(
             # Behind a proxy, a connection that was kept may lead to another engine than a new one does.
@@ -205,7 +207,7 @@ class EngineClient(ABC):
             self.leases.begin(call, handoff)
         self.open_calls.add(call)
         try:
-            async with self._call("POST", path, data=body, headers=JSON_HEADERS) as response:
+            async with self._call("POST", path, queues=True, data=body, headers=JSON_HEADERS) as response:
                 if salt != PROBE_SALT:
                     await self.on_answer(adapter)
                 yield response, check_cache
@@ -223,11 +225,20 @@ class EngineClient(ABC):
             self.leases.finish(fetch, era)
 
     @asynccontextmanager
-    async def _call(self, method: str, path: str, **options: Any) -> AsyncIterator[aiohttp.ClientResponse]:
+    async def _call(
+        self, method: str, path: str, *, queues: bool = False, **options: Any
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """A call that `queues` waits for room in an engine that is full."""
+
+        async def send() -> aiohttp.ClientResponse:
+            response = await self._session.request(method, self.url + path, **options)
+            if response.status == 200:
+                return response
+            async with response:
+                raise error_from(path, response.status, await response.content.read(_MAX_ERROR_BYTES))
+
         try:
-            async with self._session.request(method, self.url + path, **options) as response:
-                if response.status != 200:
-                    raise error_from(path, response.status, await response.content.read(_MAX_ERROR_BYTES))
+            async with await (self.overflow.send(send) if queues else send()) as response:
                 yield response
         except (aiohttp.ClientError, OSError) as error:
             kind = EngineUnreached if isinstance(error, aiohttp.ClientConnectorError) else EngineAway

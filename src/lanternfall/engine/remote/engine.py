@@ -191,6 +191,9 @@ class RemoteEngine(Engine[RemoteSequence]):
     def queued_s(self) -> float:
         return sum(self._batches_s.values())
 
+    def step_s(self) -> float:
+        return self._steps.step_s
+
     def on_restart(self) -> None:
         self._cache_index.clear()
         self._backend.forget()
@@ -231,6 +234,8 @@ class RemoteEngine(Engine[RemoteSequence]):
         self, sequence: RemoteSequence, end_block: int, max_fraction: float, *, receives: bool
     ) -> bool:
         offer = sequence.offer
+        if self._client.overflow.waiting and offer.urgency >= Urgency.NEW:
+            return False
         # The engine finds a block that another request is computing, but not one that another is fetching.
         shared_blocks = sequence.cached_blocks if receives else reusable_blocks(offer.context_tokens)
         if offer.reply:
@@ -406,10 +411,11 @@ class RemoteEngine(Engine[RemoteSequence]):
         rows = defaultdict[int, list[bytes]](list)
         ended: list[tuple[RemoteSequence, int]] = []
         news: list[tuple[RemoteSequence, News]] = []
+        is_working = self._health.finishes_replies
         for sequence in only or self._decoding:
             if sequence.end != GOES_ON or sequence.has_given_up:
                 ended.append((sequence, sequence.end))
-            news += [(sequence, message) for message in sequence.take_news(is_engine_well=not self.fault)]
+            news += [(sequence, message) for message in sequence.take_news(is_engine_well=is_working)]
             # Schedulers judge a pod's health by its token rows, so a passthrough reply sends them too, except for
             # its ending.
             if (packed := sequence.take_rows(sequence.end)) and not (

@@ -13,6 +13,7 @@ from lanternfall.protocol.reply import DIVERGED, EngineFailure
 
 _REQUEST_AT_FAULT = (400, 413, 422)
 _FROM_A_PROXY = (502, 503, 504)  # Unless the body is in OpenAI's form.
+_FULL = (429, 503)
 _MAX_MESSAGE_CHARACTERS = 500
 _FAILED = EngineFailure(502, "engine_error", "The engines failed this request. The pods' logs say why.")
 OTHER_ADAPTER = EngineFailure(
@@ -44,6 +45,14 @@ class EngineFailed(EngineError):
     """It answered 500, as it does when it cannot fetch a hand-off."""
 
 
+class EngineFull(EngineError):
+    """Its queue is bounded and had no room, so it never ran the request. The engine is well."""
+
+
+class EngineAborted(EngineError):
+    """It ended the request unfinished. An engine that is draining does that to every new request."""
+
+
 class Refused(EngineError):
     """The engine is well, but must not be used: it may not be serving the fleet's model."""
 
@@ -68,6 +77,8 @@ def error_from(path: str, status: int | None, body: bytes) -> EngineError:
         complaint = _Complaint(body.decode(errors="replace"))
     code, message = status or complaint.code, complaint.message[:_MAX_MESSAGE_CHARACTERS]
     detail = f"{path} answered {code}: {message}"
+    if code in _FULL:
+        return EngineFull(detail, status=status)
     if code not in _REQUEST_AT_FAULT:
         return (EngineFailed if code == 500 else EngineError)(detail, status=status)
     return EngineError(detail, EngineFailure(400, "engine_rejected", message, complaint.param))

@@ -4,8 +4,8 @@ An engine's `/health` shows only that its HTTP server is up. So the proof that i
 made lately for anybody, or else one that it is asked for now. After each start it is also *examined*: for a KV
 connector, whatever the fleet file claims, and for its model (see `identity`).
 
-Behind a proxy an engine can be replaced without one failed call. So no answer is used until the engine's start
-time, read after that answer came, shows that it has not been. If it shows none, its fingerprint is taken again.
+Behind a proxy an engine can be replaced without one failed call. So no answer is used until the engine's `Start`,
+read after that answer came, shows that it has not been. If it shows none, its fingerprint is taken again.
 """
 
 import asyncio
@@ -16,8 +16,8 @@ from contextlib import suppress
 from math import inf
 from typing import Protocol
 
-from lanternfall.engine.remote.backend import Backend, Stats
-from lanternfall.engine.remote.errors import EngineAway, EngineError, Refused
+from lanternfall.engine.remote.backend import Backend, Start, Stats
+from lanternfall.engine.remote.errors import EngineAborted, EngineAway, EngineError, Refused
 from lanternfall.engine.remote.identity import IdentityCheck, Unrecorded
 from lanternfall.engine.remote.identity_records import BASE
 from lanternfall.engine.remote.lease_meter import SHORTEST_S, LeaseMeter
@@ -33,6 +33,8 @@ QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
 _COUNT_S = 2.0  # The time allowed after that to read its own count of tokens.
 _LEAST_STEPS = 8  # That count must show this many, since about when the token was asked for.
+_LEAST_WORK_S = 2.0  # Or as many as take this long by its profile, if that is fewer.
+_DRAINING = "its engine is draining: it aborts new requests"
 LONG_PROMPT_S = 60.0  # The time allowed for each long prompt of an examination, whatever the profile says.
 _SHORT_SCRAPES = 3  # In a row. A call that has just been sent, or answered, is not counted either.
 _NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to hand over its work"
@@ -52,6 +54,9 @@ class Listener(Protocol):
 
     def queued_s(self) -> float:
         """Returns the modelled time of the prefills that are in the engine."""
+
+    def step_s(self) -> float:
+        """Returns the modelled time of a decode step."""
 
     def on_restart(self) -> None:
         """The engine may have restarted."""
@@ -91,9 +96,9 @@ class EngineHealth:
         self._is_examined = False
         self._doubt: EngineError | None = None  # Why it may have another model than was examined.
         # The engine's process.
-        self._started_s: float | None = None  # In Unix time, if it shows that.
+        self._mark: float | None = None  # As in `Start`.
         self._start_seen_s = inf  # When this pod first saw the present process.
-        self._process: object = None  # Its start time, its model's name, and the sources of its weights.
+        self._process: object = None  # Its mark, its model's name, and the sources of its weights.
         self._reading_process = asyncio.Lock()
         self._process_read_s = -inf
         self._examining = asyncio.Lock()
@@ -108,6 +113,11 @@ class EngineHealth:
         self._away_since_s: float | None = None
         self._answered_s = -inf  # When it last answered a check. The examination after that is no absence.
         self._reached_s = 0.0  # For how long it answered other calls while the latest check waited.
+
+    @property
+    def finishes_replies(self) -> bool:
+        """Whether the requests that it already has can be expected to end well."""
+        return not self.fault or (self.fault == _DRAINING and not self._doubt)
 
     # After each answer.
 
@@ -129,7 +139,7 @@ class EngineHealth:
             raise EngineError("it was replaced while it was being examined")
         if failure := self._identity.adapter_failure(adapter):
             raise EngineError(f"it cannot serve the adapter {adapter}", failure)
-        if self._started_s is None:
+        if self._mark is None:
             for name in dict.fromkeys((BASE, adapter)):
                 await self._examine_again(name)
 
@@ -150,16 +160,16 @@ class EngineHealth:
         async with self._reading_process:
             if self._process_read_s > asked_s:
                 return
-            began_s, started_s = time.monotonic(), await self._backend.started_s()
-            if started_s is None:
+            began_s, start = time.monotonic(), await self._backend.start()
+            if start.mark is None:
                 await client.check()
-            if started_s != self._started_s or self._start_seen_s == inf:
-                if self._started_s:
+            if start.mark != self._mark or self._start_seen_s == inf:
+                if self._mark:
                     self._listener.on_restart()
                     self._note_away(began_s)
-                self._on_start(started_s, began_s)
+                self._on_start(start, began_s)
             process = (
-                started_s,
+                start.mark,
                 client.model,
                 client.model_source,
                 [client.adapters.get(name) for name in self._identity.adapter_names],
@@ -168,10 +178,10 @@ class EngineHealth:
                 self._raise_doubt(EngineError("it may have another model"))
             self._process, self._process_read_s = process, began_s
 
-    def _on_start(self, started_s: float | None, seen_s: float) -> None:
-        self._started_s = started_s
+    def _on_start(self, start: Start, seen_s: float) -> None:
+        self._mark = start.mark
         self._start_seen_s = seen_s
-        self._identity.on_start(started_s or time.time())
+        self._identity.on_start(start.started_s or time.time())
         self.lease.stop()
         self.lease = LeaseMeter(self._backend)
 
@@ -182,7 +192,7 @@ class EngineHealth:
     def may_be_working_on(self, sent_s: float) -> bool:
         """Whether it is the process that was there then, has requests under way, and misses none of ours."""
         has_all = bool(self._stats.used) and self._short_scrapes < _SHORT_SCRAPES
-        return self._started_s is not None and self._start_seen_s < sent_s and has_all
+        return self._mark is not None and self._start_seen_s < sent_s and has_all
 
     def _note_away(self, since_s: float) -> None:
         self._away_since_s = min(self._away_since_s or inf, since_s)
@@ -216,15 +226,18 @@ class EngineHealth:
             await asyncio.sleep(CHECK_INTERVAL_S)
 
     def _on_failed_check(self, error: EngineError, began_s: float) -> None:
-        # Its start time would show a restart, and a doubt would keep answers waiting for a free slot.
-        is_same = isinstance(error, _NoToken) and self._started_s is not None and not self._doubt
+        # Its mark would show a restart, and a doubt would hold answers for an examination that it cannot take.
+        is_same = isinstance(error, _NoToken | EngineAborted) and self._mark is not None and not self._doubt
         self._is_examined = False
         self._doubt = None if is_same else error
         self.is_starting &= isinstance(error, _NoToken)
         if isinstance(error, EngineAway):
             self._note_away(began_s + self._reached_s)
-            if self._started_s is None:
+            if self._mark is None:
                 self._start_seen_s = inf  # Whatever answers next counts as a new process.
+        if isinstance(error, EngineAborted):
+            self._set_fault(_DRAINING)
+            return
         self._listener.on_restart()  # It has probably restarted by the time that it answers again.
         self._set_fault(
             f"its engine is {'refused' if isinstance(error, Refused) else 'not serving'}: {error}"
@@ -277,7 +290,7 @@ class EngineHealth:
         elif time.monotonic() - self._client.last_token_s > QUIET_S:
             await self._in_time(self._client.probe(ask_for_handoff=False))
         if self._is_examined:
-            await self._identity.judge()
+            await self._identity.judge(may_draft=self._stats.may_draft)
         if self._is_examined:  # Nothing has failed meanwhile.
             self._doubt = None
         if not is_examined:
@@ -288,7 +301,9 @@ class EngineHealth:
         stats = self._stats = await self._backend.stats(is_new=is_new)
         self._listener.on_stats(stats)
         counts = [count for count in (stats.running, stats.waiting) if count is not None]
-        is_short = counts and sum(counts) < len(calls & self._client.open_calls)
+        is_short = (
+            counts and sum(counts) < len(calls & self._client.open_calls) - self._client.overflow.waiting
+        )
         self._short_scrapes = self._short_scrapes + 1 if is_short else 0
         # A stream that it has preempted is silent too, and is counted as waiting.
         if is_short and self._short_scrapes % _SHORT_SCRAPES == 0 and not stats.waiting:
@@ -317,7 +332,7 @@ class EngineHealth:
         self._has_connector = offers_handoff and self._expects_handoff
         if self._has_connector:
             self.lease.start()
-        is_new = bool(self._doubt) and self._started_s is None
+        is_new = bool(self._doubt) and self._mark is None
         await self._identity.examine(self._stats.sliding_window, on_long_prompts, is_new=is_new)
 
     async def _in_time(self, probe: Awaitable[object]) -> None:
@@ -346,8 +361,10 @@ class EngineHealth:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_COUNT_S):
                     now = await self._backend.progress()
-                least_tokens = made_tokens + _LEAST_STEPS * max(now.running or 0, 1)
-                return now.waiting != 0 and (now.made_tokens or 0) >= least_tokens
+                steps = min(_LEAST_STEPS, max(_LEAST_WORK_S // self._listener.step_s(), 1))
+                least_tokens = made_tokens + steps * max(now.running or 0, 1)
+                has_queue = now.waiting != 0 or self._client.overflow.waiting > 0
+                return has_queue and (now.made_tokens or 0) >= least_tokens
         return False
 
     def _set_fault(self, fault: str) -> None:

@@ -177,7 +177,7 @@ class IdentityCheck:
         self._digests.pop(folder, None)
         return True
 
-    async def judge(self) -> None:
+    async def judge(self, *, may_draft: bool) -> None:
         """Compares what was shown with the records, and updates `served`. Raises unless the base model passes."""
         self._check_served_name(self._client.model)
         shown = self._shown[BASE]
@@ -200,9 +200,9 @@ class IdentityCheck:
             self._client.leases.start_era()
         evidence = record.evidence
         defaults = SamplingDefaults() if evidence.samples_plainly else evidence.defaults
-        self.served = ServedModel(
-            self._spec.name, record.identity, evidence.repeats_itself, defaults, adapters
-        )
+        # Drafts use up random numbers, so one seed gives several replies, however exact the arithmetic is.
+        repeats_itself = evidence.repeats_itself and not may_draft
+        self.served = ServedModel(self._spec.name, record.identity, repeats_itself, defaults, adapters)
 
     async def _record_for(self, name: str, shown: Evidence) -> IdentityRecord | None:
         """Returns the record, after making it or adding digests to it if it needs that."""

@@ -14,6 +14,7 @@ from lanternfall.engine.remote.errors import (
     EngineAway,
     EngineError,
     EngineFailed,
+    EngineFull,
     EngineUnreached,
 )
 from lanternfall.engine.remote.health import EngineHealth
@@ -39,6 +40,7 @@ from lanternfall.protocol.tokens import (
 log = logging.getLogger(__name__)
 
 AHEAD_TOKENS = 64  # The engine may be this far ahead of the tokens that the pod has read.
+_LOST_RACE_S = 0.02
 _QUICK_COMPILE_S = 0.1  # A grammar that takes longer gives its lane up.
 
 
@@ -67,7 +69,7 @@ class EngineRequests:
         try:
             await work()
         except EngineError as error:
-            if error.failure.is_permanent:
+            if error.failure.is_permanent or isinstance(error, EngineFull):
                 raise
             self._health.note_failure(error)
             if not isinstance(error, EngineUnreached) and await self._client.has_died():
@@ -107,13 +109,23 @@ class EngineRequests:
 
     async def generate(self, sequence: RemoteSequence) -> None:
         try:
-            await self._ask_for_reply(sequence)
+            await self._ask_until_taken(sequence)
         except EngineFailed as error:
             if sequence.outputs or not sequence.inbound:
                 raise
             await self._go_without_fetch(error)
             sequence.inbound, sequence.went_without_hand_off = None, True
-            await self._ask_for_reply(sequence)
+            await self._ask_until_taken(sequence)
+
+    async def _ask_until_taken(self, sequence: RemoteSequence) -> None:
+        """When requests race for an engine's last place, the losers are turned away only after their `200`."""
+        while True:
+            try:
+                return await self._ask_for_reply(sequence)
+            except EngineFull:
+                if sequence.outputs:
+                    raise
+            await asyncio.sleep(_LOST_RACE_S)
 
     async def _ask_for_reply(self, sequence: RemoteSequence) -> None:
         offer, reply, export = sequence.offer, sequence.offer.reply, sequence.inbound

@@ -1,7 +1,7 @@
 """vLLM as a `Backend`."""
 
 from lanternfall.config.engines import endpoints_in
-from lanternfall.engine.remote.backend import Backend, BackendParts, Stats
+from lanternfall.engine.remote.backend import Backend, BackendParts, Start, Stats
 from lanternfall.engine.remote.evidence import Evidence
 from lanternfall.engine.vllm import fingerprint
 from lanternfall.engine.vllm.client import VllmClient
@@ -25,9 +25,15 @@ class VllmBackend(Backend):
     async def render(self, ask: Render) -> RenderedPrompt:
         return await self._renderer.render(ask)
 
-    async def started_s(self) -> float | None:
-        """An engine with several API servers shows none."""
-        return (await self.client.some_metrics(STARTED)).total(STARTED)
+    async def start(self) -> Start:
+        """An engine with several API servers, as data parallelism has by default, shows no start time."""
+        metrics = await self.client.some_metrics(STARTED)
+        if started_s := metrics.total(STARTED):
+            return Start(started_s, started_s)
+        if metrics.mark is None and metrics.times_calls:
+            await self.client.leave_mark()
+            metrics = await self.client.some_metrics(STARTED)
+        return Start(metrics.mark)
 
     async def ready_s(self) -> float | None:
         return (await self.client.metrics()).total(READY)

@@ -20,7 +20,7 @@ import msgspec
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from lanternfall.config.engines import device_in, step_tokens_in
+from lanternfall.config.engines import device_in, rank_in, step_tokens_in
 from lanternfall.engine.remote.client import (
     JSON_HEADERS,
     MAX_REPLY_BYTES,
@@ -33,7 +33,7 @@ from lanternfall.engine.remote.client import (
 from lanternfall.engine.remote.errors import EngineAway, EngineError
 from lanternfall.engine.remote.leases import Handoff
 from lanternfall.engine.vllm.cpu import PrefillGuard, check_spare_slot, looks_like_cpu
-from lanternfall.engine.vllm.metrics import SLOT_METRICS, Metrics
+from lanternfall.engine.vllm.metrics import MARK_METHOD, SLOT_METRICS, Metrics
 from lanternfall.engine.vllm.wire import (
     CHAT_COMPLETIONS,
     COMPLETIONS,
@@ -63,6 +63,7 @@ TOO_LARGE = EngineFailure(
 )
 KEY_VARIABLE = "VLLM_API_KEY"
 _OFFLOAD_LIMIT = "max_offload_tokens"  # vLLM's OffloadingConnector reads it, and NIXL ignores it.
+_MARK_S = 1.0
 _ONE_GREEDY_TOKEN = {"max_tokens": 1, "temperature": 0}
 _ASK_FOR_HANDOFF = {
     "do_remote_decode": True,
@@ -93,6 +94,10 @@ class VllmClient(EngineClient):
 
     def __init__(self, url: str, *args: Any, **options: Any) -> None:
         super().__init__(url, *args, **options)
+        # Each data-parallel rank has its own cache. Unless told, vLLM spreads a prompt's chunks over them.
+        self._named_rank = rank_in(url)
+        self.rank = self._named_rank or 0
+        self._session.headers["X-data-parallel-rank"] = str(self.rank)
         self._max_reply_tokens = 0  # It is looked up when first needed.
         self._named_device = device_in(url)
         self._step_tokens = step_tokens_in(url)
@@ -116,21 +121,40 @@ class VllmClient(EngineClient):
     async def metrics(self) -> Metrics:
         """Scrapes the whole page. An engine that serves none has no samples."""
         with suppress(EngineError):
-            return Metrics(await self.get("/metrics"))
+            return Metrics(await self.get("/metrics"), self.rank)
         return Metrics(b"")
 
     async def some_metrics(self, *names: str) -> Metrics:
-        """Scrapes at least those. The last slash leads to a handler that takes a tenth of the time."""
-        try:
-            return Metrics(await self.get("/metrics/?" + urlencode([("name[]", name) for name in names])))
-        except EngineAway:
-            raise
-        except EngineError:
-            return await self.metrics()
+        """Scrapes at least those. The last slash leads to a handler that takes a tenth of the time.
+
+        With several API servers that handler finds no metric by name, so the whole page is read.
+        """
+        for path in ("/metrics/?" + urlencode([("name[]", name) for name in names]), "/metrics"):
+            try:
+                if page := await self.get(path):
+                    return Metrics(page, self.rank)
+            except EngineAway:
+                raise
+            except EngineError:
+                continue
+        return Metrics(b"")
+
+    async def leave_mark(self) -> None:
+        """Makes the call whose duration becomes `Metrics.mark`. It has no route, so it gets `404`."""
+        with suppress(EngineError):
+            async with self._call(MARK_METHOD, "/lanternfall", timeout=aiohttp.ClientTimeout(total=_MARK_S)):
+                pass
 
     def learn_device(self, metrics: Metrics) -> None:
         """Finds out whether the engine runs on a CPU. Needed once for each start of the engine."""
         self._max_reply_tokens = 0
+        if metrics.ranks > 1 and self._named_rank is None:
+            self._named_rank = 0
+            log.warning(
+                "%s has %d data-parallel ranks, and this pod drives the first. Give each a pod, with `?rank=N`",
+                self.url,
+                metrics.ranks,
+            )
         if self._named_device:
             is_cpu = self._named_device == "cpu"
         else:  # A scrape that failed shows nothing new.
@@ -154,11 +178,17 @@ class VllmClient(EngineClient):
         options = {"kv_transfer_params": _ASK_FOR_HANDOFF} if ask_for_handoff else {}
         return bool((await self._one_token(bytes(TOKEN_BYTES), PROBE_SALT, options)).transfer_params)
 
-    async def post(self, path: str, body: dict[str, Any], kind: type[T], *, prefill_tokens: int = 0) -> T:
-        """A call whose answer is not streamed, to the base model unless it names another."""
+    async def post(
+        self, path: str, body: dict[str, Any], kind: type[T], *, prefill_tokens: int = 0, waits: bool = True
+    ) -> T:
+        """A call whose answer is not streamed, to the base model unless it names another.
+
+        Unless it `waits` for room, it raises `EngineFull` if the engine has none.
+        """
+        queues = waits and path in (COMPLETIONS, CHAT_COMPLETIONS)
         data = msgspec.json.encode({"model": self.model} | body)
         turn = self._turn(prefill_tokens) if prefill_tokens else nullcontext()
-        async with turn, self._call("POST", path, data=data, headers=JSON_HEADERS) as response:
+        async with turn, self._call("POST", path, queues=queues, data=data, headers=JSON_HEADERS) as response:
             self.answered_posts += path == COMPLETIONS
             return msgspec.json.decode(await response.read(), type=kind)
 
@@ -402,7 +432,7 @@ class VllmClient(EngineClient):
             response,
             check_cache,
         ):
-            answer = msgspec.json.decode(await response.read(), type=Answer)
+            answer = checked_answer(await response.read())
             check_cache()
         if not answer.choices:
             raise EngineError(f"{COMPLETIONS} answered with no choice")

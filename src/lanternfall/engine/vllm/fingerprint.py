@@ -20,7 +20,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.engine.remote.client import PROBE_SALT
-from lanternfall.engine.remote.errors import EngineError, Refused
+from lanternfall.engine.remote.errors import EngineAborted, EngineError, EngineFull, Refused
 from lanternfall.engine.remote.evidence import MOST_NOISE, Evidence
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.wire import COMPLETIONS
@@ -29,7 +29,8 @@ from lanternfall.protocol.sampling import SamplingDefaults
 
 T = TypeVar("T")
 
-_PROMPT_TOKENS, _TOP_LOGPROBS, _SURE_BIAS = 32, 5, 100.0
+_PROMPT_TOKENS, _TOP_LOGPROBS = 32, 5
+_MOST_PENALTY = 1.9  # vLLM takes up to 2, and a margin may be added.
 _HALF_PRECISION_GRID, _HALF_PRECISION_NOISE = 2**-12, 0.015
 _PREFIXES, _PREFIX_TOKENS, _ENDINGS, _ENDING_TOKENS = 4, 1024, 3, 8
 _NUDGED_TOKENS, _LEAST_LONG_NOISE = slice(100, None, 256), 1e-3
@@ -49,6 +50,7 @@ class _Drawn(Struct):
 class _Choice(Struct):
     token_ids: list[int] | None = None
     logprobs: _Drawn | None = None
+    finish_reason: str | None = None
 
     @property
     def drawn(self) -> _Drawn:
@@ -143,14 +145,22 @@ async def samples_plainly(client: VllmClient, alphabet: Tokens) -> bool:
     steps = zip(drawn.token_logprobs, drawn.top_logprobs, strict=False)
     if not any(own < max(top.values(), default=own) for own, top in steps):
         return False
-    # A token that has been said once races one that has not, and a bias makes that very close. Any penalty would
-    # then turn a narrow win into a loss, or the reverse. The winner's logprob shows that rounding did not.
-    win, loss = [await _race(client, prompt, bias, _NO_PENALTIES) for bias in (_SURE_BIAS, -_SURE_BIAS)]
-    if not (win and loss and win.has_won and not loss.has_won):
+    # A token that has been said once races one that has not, and one penalty is set to make that very close. A
+    # default for the other would then turn a narrow win into a loss, or the reverse. The winner's logprob shows
+    # that rounding did not. `logit_bias` would be simpler, but an engine with speculative decoding refuses it.
+    for pair in pairwise(sorted(set(prompt))):
+        win, loss = [
+            await _race(client, prompt, pair, presence_penalty=penalty, frequency_penalty=0)
+            for penalty in (-_MOST_PENALTY, _MOST_PENALTY)
+        ]
+        if not (win and loss):
+            return False
+        if win.has_won and not loss.has_won:  # The two are close enough for a penalty to decide.
+            break
+    else:
         return False
-    for left_out, (margin, due) in product(_NO_PENALTIES, [(_LEAST_PENALTY, win), (-_LEAST_PENALTY, loss)]):
-        stated = {name: 0 for name in _NO_PENALTIES if name != left_out}
-        raced = await _race(client, prompt, margin + loss.logprob - win.logprob, stated)
+    for stated, (margin, due) in product(_NO_PENALTIES, [(_LEAST_PENALTY, win), (-_LEAST_PENALTY, loss)]):
+        raced = await _race(client, prompt, pair, **{stated: win.logprob - loss.logprob - margin})
         if not (
             raced and raced.has_won == due.has_won and abs(raced.logprob - due.logprob) < abs(margin) / 4
         ):
@@ -160,19 +170,19 @@ async def samples_plainly(client: VllmClient, alphabet: Tokens) -> bool:
 
 class _Race(NamedTuple):
     has_won: bool  # Of the token that was said before.
-    logprob: float  # The winner's, before any bias or penalty.
+    logprob: float  # The winner's, before any penalty.
 
 
 async def _race(
-    client: VllmClient, prompt: list[int], bias: float, penalties: dict[str, int]
+    client: VllmClient, prompt: list[int], pair: tuple[int, int], **penalties: float
 ) -> _Race | None:
-    said, other = pair = sorted(set(prompt))[:2]
-    options = {"allowed_token_ids": pair, "logprobs": 0, "logit_bias": {said: bias}}
+    said, other = pair
+    options = {"allowed_token_ids": pair, "logprobs": 0}
     options |= {"max_tokens": 2, "min_tokens": 1, "stop_token_ids": [other], "temperature": 0}
     choice = await _draw(client, prompt, **options, **penalties)
-    if choice.token_ids not in ([said, said], pair) or not choice.drawn.token_logprobs:
+    if choice.token_ids not in ([said, said], [said, other]) or not choice.drawn.token_logprobs:
         return None
-    return _Race(choice.token_ids != pair, choice.drawn.token_logprobs[-1])
+    return _Race(choice.token_ids == [said, said], choice.drawn.token_logprobs[-1])
 
 
 def _prompt_in(alphabet: Tokens) -> list[int]:
@@ -192,7 +202,15 @@ async def _score(
 ) -> list[_Choice]:
     """After each prompt, the likeliest of those tokens and its logprob. Nothing if any is missing."""
     greedy = {"allowed_token_ids": sorted(set(tokens)), "logprobs": 0, "max_tokens": 1, "temperature": 0}
-    choices = await _draw_each(client, prompts, **greedy | _NO_PENALTIES | options)
+    choices, start, at_once = list[_Choice](), 0, len(prompts)
+    while some := prompts[start : start + at_once]:
+        try:
+            choices += await _draw_each(
+                client, some, waits=len(some) == 1, **greedy | _NO_PENALTIES | options
+            )
+            start += len(some)
+        except EngineFull:  # Each prompt takes a place in its queue, which may never have that many.
+            at_once = len(some) // 2
     return choices if [bool(each.drawn.token_logprobs) for each in choices] == [True] * len(prompts) else []
 
 
@@ -201,12 +219,15 @@ async def _draw(client: VllmClient, prompt: list[int], **options: Any) -> _Choic
 
 
 async def _draw_each(
-    client: VllmClient, prompt: list[int] | list[list[int]], **options: Any
+    client: VllmClient, prompt: list[int] | list[list[int]], *, waits: bool = True, **options: Any
 ) -> list[_Choice]:
     body = {"prompt": prompt, "cache_salt": _new_salt(), "repetition_penalty": 1}
     body |= {"return_token_ids": True, "return_tokens_as_token_ids": True} | options
-    scored = await _if_offered(client, COMPLETIONS, body, _Scored)
-    return scored.choices if scored else []
+    scored = await _if_offered(client, COMPLETIONS, body, _Scored, waits=waits)
+    choices = scored.choices if scored else []
+    if any(choice.finish_reason == "abort" for choice in choices):  # Or it would seem to give no logprobs.
+        raise EngineAborted("it aborted a request")
+    return choices
 
 
 def _new_salt() -> str:
@@ -214,9 +235,11 @@ def _new_salt() -> str:
     return (PROBE_SALT + os.urandom(8)).hex()
 
 
-async def _if_offered(client: VllmClient, path: str, body: dict[str, Any], kind: type[T]) -> T | None:
+async def _if_offered(
+    client: VllmClient, path: str, body: dict[str, Any], kind: type[T], *, waits: bool = True
+) -> T | None:
     try:
-        return await client.post(path, body, kind)
+        return await client.post(path, body, kind, waits=waits)
     except EngineError as error:
         if error.failure.is_permanent or error.status in (403, 404, 405):
             return None

@@ -18,27 +18,59 @@ _RUNNING = "vllm:num_requests_running"
 _WAITING = "vllm:num_requests_waiting"
 _ADAPTERS = "vllm:lora_requests_info"
 _HTTP_REQUESTS = "http_requests_total"
+_HTTP_SECONDS = "http_request_duration_seconds_sum"
+MARK_METHOD = "PATCH"  # No route of vLLM's takes it, so no other client has a reason to send it.
+_DRAFTS = "vllm:spec_decode_num_drafts_total"
 SLOT_METRICS = _ADAPTERS, _HTTP_REQUESTS
 PROGRESS_METRICS = _MADE, _RUNNING, _WAITING
-_WANTED = (STARTED, READY, EXPIRED_EXPORTS, _CACHE_CONFIG, _CACHE_USED, *SLOT_METRICS, *PROGRESS_METRICS)
+_WANTED = (
+    STARTED,
+    READY,
+    EXPIRED_EXPORTS,
+    _CACHE_CONFIG,
+    _CACHE_USED,
+    _HTTP_SECONDS,
+    _DRAFTS,
+    *SLOT_METRICS,
+    *PROGRESS_METRICS,
+)
 
 
 class Metrics:
-    """One scrape. A page has hundreds of lines, so only those that matter are parsed."""
+    """One scrape, as it concerns one data-parallel rank. Of a page's hundreds of lines, only a few are parsed."""
 
-    def __init__(self, page: bytes) -> None:
-        self._samples = defaultdict[str, list[Sample]](list)
+    def __init__(self, page: bytes, rank: int = 0) -> None:
+        samples: list[Sample] = []
         for line in page.decode(errors="replace").splitlines():
             if line.startswith(_WANTED):
                 with suppress(ValueError):
                     for family in text_string_to_metric_families(line):
-                        for sample in family.samples:
-                            self._samples[sample.name].append(sample)
+                        samples += family.samples
+        # A server that has only some of a deployment's ranks labels them by their numbers in the whole.
+        labels = {sample.labels["engine"] for sample in samples if "engine" in sample.labels}
+        own = sorted(labels, key=lambda label: (len(label), label))[rank : rank + 1]
+        self.ranks = max(len(labels), 1)
+        self._samples = defaultdict[str, list[Sample]](list)
+        for sample in samples:
+            if sample.labels.get("engine") in (None, *own):
+                self._samples[sample.name].append(sample)
 
     def total(self, name: str) -> float | None:
         """Returns the sum of a metric's samples, or `None` if it has none."""
         samples = self._samples[name]
         return sum([sample.value for sample in samples]) if samples else None
+
+    @property
+    def times_calls(self) -> bool:
+        return bool(self._samples[_HTTP_SECONDS])
+
+    @property
+    def mark(self) -> float | None:
+        """How long the server took over `leave_mark`. That is timed to the nanosecond, so no two servers agree."""
+        marks = [
+            each.value for each in self._samples[_HTTP_SECONDS] if each.labels.get("method") == MARK_METHOD
+        ]
+        return sum(marks) or None
 
     @property
     def cache_config(self) -> dict[str, str]:
@@ -71,6 +103,7 @@ class Metrics:
             running=self.total(_RUNNING),
             waiting=self.total(_WAITING),
             made_tokens=self.total(_MADE),
+            may_draft=self.total(_DRAFTS) is not None or self.total(_MADE) is None,
         )
 
 

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Raw, Struct
 
 from lanternfall.engine.remote.client import Generation
-from lanternfall.engine.remote.errors import EngineError, error_from
+from lanternfall.engine.remote.errors import EngineAborted, EngineError, error_from
 from lanternfall.protocol.reply import Delta
 from lanternfall.protocol.sampling import Passthrough
 from lanternfall.protocol.tokens import AT_LENGTH, GOES_ON, STOPPED
@@ -92,7 +92,8 @@ def checked_answer(data: bytes) -> Answer:
     if answer.error:
         raise error_from(COMPLETIONS, None, data)
     if odd := [choice.finish_reason for choice in answer.choices if choice.finish_reason not in ENDS]:
-        raise EngineError(f"a reply ended with the finish_reason {odd[0]!r}")
+        kind = EngineAborted if odd[0] == "abort" else EngineError
+        raise kind(f"a reply ended with the finish_reason {odd[0]!r}")
     return answer
 
 

@@ -32,7 +32,10 @@ class ServedModels:
             for name, identity in model.adapters.items()
             if identity.rank >= known.adapters.get(name, identity).rank
         }
-        self.named[model.name] = replace(known, adapters=adapters)
+        repeats_itself = (
+            known.repeats_itself and model.repeats_itself
+        )  # Any of its engines may have made a reply.
+        self.named[model.name] = replace(known, adapters=adapters, repeats_itself=repeats_itself)
         own = {
             name: identity for name, identity in model.adapters.items() if identity.id == adapters[name].id
         }

@@ -1,0 +1,202 @@
+"""vLLM with data-parallel ranks, a bounded queue, `--shutdown-timeout`, speculative decoding, or a hybrid model."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import httpx2
+import psutil
+import pytest
+
+from lanternfall_lab.studies.peers.processes import kill, program
+from tests.cluster.live import eventually, health
+from tests.engine.vllm.rig import Reply, ask, await_engines, counted, plan_of, wrapping
+from tests.real.servers import CPU_ENGINE, prompt_of, up_with, vllm_servers
+
+pytestmark = pytest.mark.timeout(900)
+
+COMPUTED = {"name": "vllm:prompt_tokens_by_source_total", "source": "local_compute"}
+EVENTS_PORT, REPLAY_PORT = 19557, 19657  # Each rank takes the next, and other tests choose from 20,000 up.
+
+
+def through(cluster, prompt, max_tokens=2, **more):
+    return ask(cluster.nodes("scheduler")[0].url, cluster.api_key, prompt, max_tokens, **more)
+
+
+def events_flag(events, replay):
+    config = {"enable_kv_cache_events": True, "endpoint": events, "replay_endpoint": replay}
+    return f"--kv-events-config={json.dumps(config)}"
+
+
+def times_out_of_service(cluster):
+    return sum(
+        log.read_text().count("this pod cannot serve") for log in (cluster.state / "logs").glob("*.log")
+    )
+
+
+@pytest.fixture(scope="module")
+def ranks(tools, model, tmp_path_factory):
+    """Two ranks and two API servers, as `vllm serve` starts them, behind `up --engine`."""
+    folder = tmp_path_factory.mktemp("ranks")
+    flags = ["--data-parallel-size=2", "--data-parallel-address=127.0.0.1", "--api-server-count=2"]
+    flags += [
+        events_flag(f"tcp://*:{EVENTS_PORT}", f"tcp://*:{REPLAY_PORT}"),
+        "--enable-prompt-tokens-details",
+    ]
+    query = f"?kv_events={EVENTS_PORT}&kv_replay={REPLAY_PORT}"
+    with (
+        vllm_servers(tools, model, folder / "log", flags) as (engine,),
+        up_with([engine + query], folder) as cluster,
+    ):
+        yield engine, cluster
+
+
+def test_each_rank_gets_a_pod_and_a_long_prompt_is_computed_once(ranks):
+    engine, cluster = ranks
+    assert len(cluster.nodes("decode")) == 2
+    before = counted([engine], **COMPUTED)
+    reply = through(cluster, prompt_of(0, 8000), 8)
+    print(f"\ncomputed {(computed := counted([engine], **COMPUTED) - before)} tokens for a prompt of 8,000")
+    assert computed < 8400 and reply.tokens == ask(engine, "", prompt_of(0, 8000), 8).tokens
+
+
+def test_conversations_use_both_ranks_and_each_stays_on_its_own(ranks):
+    def conversation(seed):
+        """Sampled, since a long seeded prefill on the wrong rank would kill a CPU engine."""
+        through(cluster, prompt_of(seed, 3000), 30, temperature=1)
+        return through(cluster, prompt_of(seed, 3000) + prompt_of(99, 300), 30, temperature=1).cached_tokens
+
+    engine, cluster = ranks
+    before = [counted([engine], **COMPUTED, engine=rank) for rank in "01"]
+    with ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(conversation, range(10, 18))) == [2944] * 8
+    assert all(counted([engine], **COMPUTED, engine=rank) > before[int(rank)] + 3000 for rank in "01")
+
+
+def test_each_ranks_pod_learns_its_cache_from_its_own_events(ranks):
+    _, cluster = ranks
+    for pod in (pods := cluster.nodes("decode")):
+        psutil.Process(pod.pid).kill()
+    eventually(lambda: not {pod.pid for pod in pods} & {pod.pid for pod in cluster.nodes("decode")})
+    await_engines(cluster)
+    time.sleep(3)  # For the replay, and the pods' reports.
+    replies = [through(cluster, prompt_of(seed, 3000)) for seed in range(10, 18)]
+    hits = [(plan_of(cluster, each)["plan"]["expected_tokens"], each.cached_tokens) for each in replies]
+    assert hits == [(2944, 2944)] * 8
+
+
+@pytest.fixture(scope="module")
+def bounded(tools, model, tmp_path_factory):
+    flags = ["--max-num-queued-reqs=4", "--shutdown-timeout=120"]
+    with vllm_servers(tools, model, tmp_path_factory.mktemp("bounded") / "log", flags, flags) as pids:
+        yield pids
+
+
+def test_an_engine_with_a_short_queue_serves_a_burst_and_stays_in_service(bounded, start_cluster):
+    engine = next(iter(bounded))
+    await_engines(cluster := start_cluster(wrapping([engine], CPU_ENGINE)))
+    eventually(lambda: through(cluster, [5]))
+    times_out, refusals = times_out_of_service(cluster), counted([engine], "vllm:admission_rejections_total")
+    prompts = [prompt_of(seed, 200) for seed in range(40)]
+    with ThreadPoolExecutor(len(prompts)) as pool:
+        replies = list(pool.map(lambda prompt: through(cluster, prompt, 40).tokens, prompts))
+    assert counted([engine], "vllm:admission_rejections_total") > refusals
+    assert times_out_of_service(cluster) == times_out
+    assert replies == [ask(engine, "", prompt, 40).tokens for prompt in prompts]
+
+
+def test_an_engine_that_drains_finishes_its_replies_and_gets_no_more(bounded, start_cluster):
+    def whole(prompt):
+        body = {"prompt": prompt, "max_tokens": 500, "temperature": 0, "ignore_eos": True, "logprobs": 0}
+        url, headers = cluster.nodes("scheduler")[0].url, {"Authorization": f"Bearer {cluster.api_key}"}
+        answer = httpx2.post(
+            f"{url}/v1/completions", json=body | {"return_token_ids": True}, headers=headers, timeout=200
+        )
+        return answer.json()["choices"][0]["token_ids"]
+
+    leaving, staying = bounded
+    await_engines(cluster := start_cluster(wrapping([leaving, staying], CPU_ENGINE)))
+    eventually(lambda: through(cluster, [5]))
+    prompts = [prompt_of(seed, 200) for seed in range(50, 54)]
+    with ThreadPoolExecutor(4) as pool:
+        streams = pool.map(lambda prompt: through(cluster, prompt, 500).tokens, prompts[:2])
+        wholes = pool.map(whole, prompts[2:])
+        eventually(
+            lambda: (
+                counted([leaving], "vllm:num_requests_running")
+                and counted(list(bounded), "vllm:num_requests_running") == 4
+            )
+        )
+        os.kill(bounded[leaving], signal.SIGTERM)
+        faults = set()
+        for seed in range(60, 80):
+            assert len(through(cluster, prompt_of(seed, 200), 4).tokens) == 4
+            faults.add(health(cluster, cluster.nodes("decode")[0].name).get("fault"))
+        print(f"\n{faults}")
+        assert [*streams, *wholes] == [ask(staying, "", prompt, 500).tokens for prompt in prompts]
+
+
+def test_an_unseeded_stream_outlives_an_engine_that_drafts(tools, model, tmp_path, start_cluster):
+    drafts = {"method": "ngram", "num_speculative_tokens": 4, "prompt_lookup_max": 3, "prompt_lookup_min": 1}
+    flags = [f"--speculative-config={json.dumps(drafts)}"]
+    with vllm_servers(tools, model, tmp_path / "log", flags, flags) as pids:
+        cluster = start_cluster(wrapping(list(pids), CPU_ENGINE))
+        for pod in cluster.nodes("decode"):
+            eventually(lambda name=pod.name: health(cluster, name)["open"], 200)
+        prompt = prompt_of(1, 50) * 4
+        assert (
+            eventually(lambda: through(cluster, prompt, 60)).tokens
+            == ask(next(iter(pids)), "", prompt, 60).tokens
+        )
+        (record,) = {path.read_text() for path in cluster.state.rglob("identities.json")}
+        assert '"samples_plainly":true' in record
+        reply, url = Reply(), cluster.nodes("scheduler")[0].url
+        stream = reply.follow(url, cluster.api_key, prompt, 600, temperature=None)
+        next(count for count in stream if count >= 50)
+        kill(pids[max(pids, key=lambda engine: counted([engine], "vllm:num_requests_running"))])
+        assert list(stream)[-1] == 600 and reply.finish_reason == "length"
+
+
+SHAPES = {
+    "sliding window": {"model_type": "gemma2", "head_dim": 64, "sliding_window": 256}
+    | dict.fromkeys(("attn_logit_softcapping", "final_logit_softcapping")),
+    "mamba": {"model_type": "lfm2", "layer_types": ["conv", "full_attention"]},
+}
+
+
+@pytest.mark.parametrize("shape", SHAPES.values(), ids=SHAPES)
+def test_a_hybrid_model_is_exact_computed_once_and_followed(
+    tools, model, tmp_path_factory, start_cluster, shape
+):
+    def expected_and_real_hit(prompt):
+        time.sleep(1)  # For the pod's report.
+        reply = through(cluster, prompt)
+        return plan_of(cluster, reply)["plan"]["expected_tokens"], reply.cached_tokens
+
+    folder = tmp_path_factory.mktemp("hybrid")
+    model = shutil.copytree(model, folder / "model")
+    script = Path(__file__).with_name("hybrid_model.py")
+    subprocess.run([program(tools, "vllm"), script, model, json.dumps(shape)], check=True)
+    events, replay = f"ipc://{folder}/events", f"ipc://{folder}/replay"
+    flags = [events_flag(events, replay), "--num-gpu-blocks-override=200", "--enable-prompt-tokens-details"]
+    with vllm_servers(tools, model, folder / "log", flags) as (engine,):
+        cluster = start_cluster(wrapping([f"{engine}?kv_events={events}&kv_replay={replay}"], CPU_ENGINE))
+        await_engines(cluster)
+        eventually(lambda: through(cluster, [5]))
+        before = counted([engine], **COMPUTED)
+        reply = through(cluster, long := prompt_of(0, 7000), 20)
+        print(
+            f"\ncomputed {(computed := counted([engine], **COMPUTED) - before)} tokens for a prompt of 7,000"
+        )
+        assert computed < 7700 and reply.tokens == ask(engine, "", long, 20).tokens
+        assert expected_and_real_hit(long + reply.tokens + prompt_of(9, 300)) == (6912, 6912)
+        for length in (5000, 5120):  # Each must be cached before its seeded request, or the engine would die.
+            assert len(through(cluster, prompt_of(length, length), 20, temperature=1, seed=3).tokens) == 20
+        for seed in range(1, 9):
+            ask(engine, "", prompt_of(seed, 7000), 1)
+        assert expected_and_real_hit(long) == (0, 0)
