@@ -187,6 +187,8 @@ class FakeVllm:
         self.can_fetch = self.has_adapter = True
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
         self._cached: set[tuple[int, ...]] = set()
+        self._decoded: set[tuple[int, ...]] = set()  # Those of them that a reply has run on.
+        self.caches_replies = True  # A model with sliding windows keeps few of those blocks.
 
     async def start(self, port: int = 0) -> str:
         app = web.Application(client_max_size=2**23)
@@ -449,6 +451,8 @@ class FakeVllm:
             return await self._whole(body, usage)
         hands_off = self.has_connector and body.get("kv_transfer_params", {}).get("do_remote_decode")
         params: dict[str, float] | None = {"prompt_tokens": len(prompt)} if hands_off else None
+        if params and tuple(prompt[:cached_tokens]) in self._decoded and cached_tokens + 1 == len(prompt):
+            params["is_a_replys_own"] = True  # vLLM does not say so. It lets a checker tell a true move.
         if params and self.lease_s < 30:
             params["until_s"] = time.monotonic() + self.lease_s
             self._unfetched_until_s += [params["until_s"]] * is_probe
@@ -501,6 +505,13 @@ class FakeVllm:
         choice = whole_choice_for(body, made, self.whole_tool) | ({} if made == tokens else _ABORTED)
         return web.json_response({"choices": [choice], "usage": usage, "prompt_token_ids": body["prompt"]})
 
+    def _cache_reply(self, prompt: list[int], tokens: list[int], start: int, end: int) -> None:
+        """A block is cached once the token after it has been made."""
+        for made in range(start, end):
+            if (len(prompt) + made) % BLOCK_TOKENS == 0 and self.caches_replies:
+                self._cached.add(context := (*prompt, *tokens[:made]))
+                self._decoded.add(context)
+
     async def _stream(self, http: web.Request, body: dict[str, Any], usage: Any) -> web.StreamResponse:
         async def send(event: Any) -> None:
             await response.write(b"data: %b\n\n" % json.dumps(event).encode())
@@ -523,6 +534,7 @@ class FakeVllm:
                 count = min(start + step, len(tokens))
                 await self._take_time(self.token_s)
                 self.made_tokens += count - start
+                self._cache_reply(body["prompt"], tokens, start, count)
                 self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
                 self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
                 await send({"choices": [choice_for(body, tokens, start, count, self.spelling)]})

@@ -1,6 +1,7 @@
-"""Builds a pod around a real engine, chooses any pod's model, and says whether a pod can serve."""
+"""Builds a pod around a real engine, chooses any pod's model, drains a pod, and says whether a pod can serve."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 from dataclasses import replace
@@ -25,7 +26,10 @@ from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.process import read_if_present, write_if_room
 
+log = logging.getLogger(__name__)
+
 _ASK_ENGINE_S = 3.0
+_LAST_FRAMES_S = 0.3
 _CHECK_MODEL_S = 1.0
 
 
@@ -108,6 +112,15 @@ async def restart_for_another_model(
         if wanted != pod.model.name and wanted in pod.config.fleet.model_named and is_saved():
             stop(f"this pod is to run {wanted}; a restart takes that up")
             return
+
+
+async def drain_pod(pod: Pod, within_s: float) -> None:
+    """Returns once the pod's streams have all moved or finished, or that time is up."""
+    pod.stop_within(within_s)
+    while pod.jobs_now and pod.io.now_s() < pod.gone_s - _LAST_FRAMES_S:
+        await asyncio.sleep(0.05)
+    log.info("drained", extra={"jobs_left": pod.jobs_now})
+    await asyncio.sleep(_LAST_FRAMES_S)
 
 
 def pod_health(pod: Pod) -> dict[str, Any]:

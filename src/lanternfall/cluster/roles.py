@@ -26,7 +26,13 @@ from lanternfall.cluster.handover import PortHandover, copy_what_is_known
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.local.supervisor import HURRY, Supervisor, SupervisorPipe
 from lanternfall.cluster.manifest import BootstrapConfig, keep_published
-from lanternfall.cluster.pods import VllmPod, pod_health, restart_for_another_model, starting_config
+from lanternfall.cluster.pods import (
+    VllmPod,
+    drain_pod,
+    pod_health,
+    restart_for_another_model,
+    starting_config,
+)
 from lanternfall.cluster.settings.follower import Reconfigure, SettingsFollower
 from lanternfall.cluster.stopping import Stopping
 from lanternfall.cluster.store.server import client_greeting, store_site
@@ -56,8 +62,6 @@ log = logging.getLogger(__name__)
 BackgroundJob = Coroutine[None, None, None]  # It runs beside a node's core, until it is cancelled.
 
 
-_MIGRATION_S = 8.0  # The rest of a pod's drain time is for the migrations that need a second try.
-_LAST_FRAMES_S = 0.3
 _MIN_HAND_OVER_S = 3.0  # With less, a pod is stopping with its whole cluster, and just goes.
 _AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
 _AWAIT_INTERIM_S = 30.0  # It may be waiting for a quota lease, from a store that is away.
@@ -384,17 +388,8 @@ async def _run_behind_admin_server(
             tune_garbage_collector()
             within_s = await stopping
             if isinstance(node, Pod) and within_s >= _MIN_HAND_OVER_S:
-                await _hand_over(node, within_s)
-
-
-async def _hand_over(pod: Pod, within_s: float) -> None:
-    """Drains as on a short preemption notice: the pod takes no new work, and has its streams migrated."""
-    give_up_at_s = monotonic() + within_s - _LAST_FRAMES_S
-    pod.on_message(CLOUD_NODE, Drain(term=0, within_s=min(within_s, _MIGRATION_S)))
-    while pod.jobs_now and monotonic() < give_up_at_s:
-        await asyncio.sleep(0.05)
-    log.info("drained", extra={"jobs_left": pod.jobs_now})
-    await asyncio.sleep(_LAST_FRAMES_S)
+                stopping.on_order = node.stop_within
+                await drain_pod(node, within_s)
 
 
 async def _report_ready(runtime: NodeRuntime, node: Node, pipe: SupervisorPipe) -> None:

@@ -251,7 +251,10 @@ class Engine(ABC, Generic[S]):
 
     @abstractmethod
     def hand_over(self, running: S, successor: S) -> tuple[bytes, bytes] | None:
-        """Stops a reply, for `successor` to export. Gives the tokens beyond its context, and their KV cache."""
+        """Lets `successor` export a running reply. Gives the tokens beyond its context, and their KV cache.
+
+        The reply stops, unless its model's attempts may differ. It then runs on until it is cancelled.
+        """
 
     @abstractmethod
     def stop_decoding(self, sequence: S, *, finished: bool, export: bool) -> Keep | None:

@@ -49,6 +49,7 @@ from lanternfall.protocol.serving import (
     ReplicaWanted,
 )
 from lanternfall.protocol.sizing import (
+    CLOUD_NODE,
     NOTICE_DRAIN_S,
     NOTICE_MIGRATIONS_S,
     Drain,
@@ -61,6 +62,7 @@ USAGE_INTERVAL_S = 1.0
 _SMOOTHING, _FABRIC_SMOOTHING = 0.2, 0.15
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
 _REFIT_RETRY_S = 0.1
+_MIGRATION_S = 8.0  # A pod that is told to stop spreads its migrations over this long.
 
 
 class StatusReporter:
@@ -326,6 +328,8 @@ class Pod(PodNode):
         self._term = max(self._term, drain.term)
         self._next_role, self._leaving = drain.then_role, drain.then_role is None
         self.empty_by_s = self.io.now_s() + drain.within_s
+        if drain.term == 0:  # A controller waits for streams that cannot leave.
+            self.gone_s = min(self.gone_s, self.empty_by_s)
         works_for_s = prefills_for_s(drain.within_s) if drain.term == 0 else 0.0
         if works_for_s:
             self.io.call_at(self.io.now_s() + works_for_s, self._close)
@@ -338,6 +342,12 @@ class Pod(PodNode):
         # Most streams end within a notice. Migrating them sooner would only load pods that are already short.
         keeps_for_s = max(drain.within_s - NOTICE_MIGRATIONS_S, 0.0) if drain.term == 0 else 0.0
         self.migrations_from_s = min(self.migrations_from_s, self.io.now_s() + keeps_for_s)
+
+    def stop_within(self, seconds: float) -> None:
+        """Drains as on a short preemption notice, but streams that cannot leave have all that time to finish."""
+        gone_s = min(self.gone_s, self.io.now_s() + seconds)
+        self.on_message(CLOUD_NODE, Drain(term=0, within_s=min(seconds, _MIGRATION_S)))
+        self.gone_s = gone_s
 
     def _could_serve_as(self, role: PodRole) -> bool:
         if not self.engine.capabilities.changes_role:

@@ -16,6 +16,7 @@ from lanternfall.engine.interface import Progress, Sequence
 from lanternfall.pod.admission import OUTPUT_AHEAD_TOKENS
 from lanternfall.pod.frames import EarlyFrames, OwningSchedulers
 from lanternfall.pod.kv_replication import Replicas
+from lanternfall.pod.moves import ask_for_moves
 from lanternfall.pod.replay import ReplayBuffer, ReplaySender, StoppedReply, replay_of
 from lanternfall.pod.state import DecodeStream, Job, PodNode
 from lanternfall.protocol.attempts import AttemptName
@@ -124,7 +125,7 @@ class DecodeStreams:
         if (stream := self.by_attempt.get(attempt)) is None:
             return None
         reply = self._engine.reply_of(stream.sequence)
-        if handed := self._engine.hand_over(stream.sequence, successor):
+        if (handed := self._engine.hand_over(stream.sequence, successor)) and stream.can_migrate:
             self._forget(stream, reply, GOES_ON)
             self._prefills.on_decode_changed()
         return handed
@@ -180,6 +181,7 @@ class DecodeStreams:
             self._end_a_deadlock(progress.starved)
             self._prefills.on_decode_changed()
             self._ask_to_migrate(self.by_attempt.values(), self._surplus())
+            ask_for_moves(self._pod, self.by_attempt.values())
             if self.replicas:
                 self.replicas.on_polled()
             self._prefills.measure_slowdown()

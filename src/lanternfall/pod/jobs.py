@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from lanternfall.pod.admission import Admission, InFlightPrefixes, grant_fits, is_well_formed
 from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.kv_transfer import KvSender
+from lanternfall.pod.moves import would_be_stranded
 from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.pod.replay import StoppedReply
 from lanternfall.pod.state import Job, Phase, PodNode, RemoteTransfer
@@ -147,7 +148,7 @@ class Jobs:
         if self._engine.fault or not (capabilities.transfers or (offer.reply and len(offer.route) == 1)):
             return False
         if offer.reply:
-            return pod.open and pod.decodes
+            return pod.open and pod.decodes and not would_be_stranded(pod, offer)
         is_in_reach = capabilities.crosses_links or pod.region_of(downstream) == self._io.me.region
         return is_in_reach and (pod.open or not offer.route[0].computes)
 

@@ -142,6 +142,7 @@ class DecodeStream:
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
     asked_to_migrate_s: float = float("-inf")
+    whole_blocks: int | None = None  # Of its context, when a draining pod last looked.
     resumed_s: float = float("-inf")  # About when the resume that last claimed it reached its scheduler.
     replica_holder: str = ""
     replica: int = 0  # The id by which its replica holder knows it.
@@ -153,7 +154,7 @@ class DecodeStream:
 
     @property
     def can_migrate(self) -> bool:
-        """A reply that would have to start again stays for as long as it can."""
+        """Whether any pod is sure to go on with it. Otherwise it leaves only as `moves` describes."""
         return self.reply.recovery is Recovery.CONTINUE
 
 
@@ -211,6 +212,7 @@ class PodNode(Node):
         self.open = True  # Whether it takes new work.
         self.winding_down = False  # It is about to go, so it takes no new streams even while it is open.
         self.empty_by_s = 0.0  # When its streams must have gone, once it is not open.
+        self.gone_s = float("inf")  # When it will be stopped, with whatever streams it still has.
         self.migrations_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
         self.turned_away_s = 0.0  # Prefill work declined since the last report.
         self.starvation = Starvation(io, self.objectives)

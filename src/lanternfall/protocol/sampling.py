@@ -45,13 +45,22 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
     def is_plain(self, defaults: "SamplingDefaults | None") -> bool:
         """Whether each token is known to be drawn at random from its context alone, wherever the prompt ended."""
         settings: list[Any] = [
-            getattr(defaults, name, None) if getattr(self, name) is None else getattr(self, name)
+            self._setting(name, defaults)
             for name in ("temperature", "top_p", "top_k", "min_p", "presence_penalty", "frequency_penalty")
         ]
         temperature, top_p, top_k, min_p, presence, frequency = settings
         if self.passthrough or None in settings or presence or frequency:
             return False
         return top_k != 1 and bool(min(temperature, top_p, 1 - min_p) > _NEARLY_GREEDY)
+
+    def is_plainly_greedy(self, defaults: "SamplingDefaults | None") -> bool:
+        """Whether each token is known to be the likeliest after its context, wherever the prompt ended."""
+        names = ("temperature", "presence_penalty", "frequency_penalty")
+        return not self.passthrough and all(self._setting(name, defaults) == 0 for name in names)
+
+    def _setting(self, name: str, defaults: "SamplingDefaults | None") -> Any:
+        own = getattr(self, name)
+        return getattr(defaults, name, None) if own is None else own
 
 
 class SamplingDefaults(Struct, frozen=True, gc=False):

@@ -68,6 +68,14 @@ class Stay(IntEnum):
     AWAY = 2  # It announces nothing, so that the next turn goes back to the conversation's home.
 
 
+class Mobility(IntEnum):
+    """Where another real engine could take a reply up, without making it again from its start."""
+
+    NOWHERE = 0  # Its engine has state that cannot leave: of a seed, a grammar, a parser or a penalty.
+    AT_BLOCKS = 1  # It is greedy, so it needs its own KV cache, of which only whole blocks can leave.
+    AT_ANY_TOKEN = 2  # It is plain sampling with no seed.
+
+
 class Hop(Struct, frozen=True, array_like=True, gc=False):
     pod: str
     computes: bool  # Whether the prefill runs here.
@@ -83,7 +91,7 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     """What the decode pod is to make. Counts include `so_far`."""
 
     request_id: str
-    so_far: bytes  # What earlier attempts delivered. It ends the context, unless the reply `starts_again`.
+    so_far: bytes  # What earlier attempts delivered. See `given`.
     max_tokens: TokenCount
     ignore_eos: bool
     sim_output_tokens: Amount
@@ -103,6 +111,9 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     tenant: str = ""  # Only in a fleet that has several.
     recovery: Recovery = Recovery.CONTINUE
     attempt_number: Id | None = None  # See `lanternfall.protocol.attempts`.
+    mobility: Mobility = Mobility.NOWHERE
+    # For a move `AT_BLOCKS`: this many tokens of `so_far` end the context, and the rest check the new attempt.
+    moved_tokens: TokenCount = 0
 
     @property
     def names(self) -> list[AttemptName]:
@@ -110,9 +121,11 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
         return [(self.request_id, number) for number in dict.fromkeys((None, self.attempt_number))]
 
     @property
-    def starts_again(self) -> bool:
-        """Whether it is made from its first token, and `so_far` only checks it, as is usual on a real engine."""
-        return self.recovery is Recovery.REGENERATE and not self.continues
+    def given(self) -> bytes:
+        """The part of `so_far` that ends the context. A real engine makes the rest again, and must match it."""
+        if self.recovery is Recovery.CONTINUE or self.continues:
+            return self.so_far
+        return self.so_far[: self.moved_tokens * TOKEN_BYTES]
 
 
 class Offer(Message, tag="Offer"):
@@ -307,6 +320,7 @@ class Migrate(Message, tag="Migrate"):
     """These streams would be better off elsewhere. They keep running until they are taken over."""
 
     attempts: list[Id]
+    is_last_chance: bool = False  # Their pod is about to go, so any pause is better than staying.
 
 
 # With one more delta, a message is still within the smallest burst that a pod may have on a link.

@@ -96,7 +96,10 @@ class Dispatcher:
         return failure is not None
 
     def fail_over(self, stream: Stream, blame: str | None) -> None:
-        """Gives up whatever the stream has, and tries again."""
+        """Gives up whatever the stream has, and tries again. One that was moving goes on where it was."""
+        if stream.hedge and stream.is_moving:
+            self._lifecycle.return_to_hedge(stream, stream.hedge)
+            return
         stream.failovers += stream.accepted
         self._counters.failovers += stream.accepted
         self._lifecycle.abandon(stream)

@@ -67,6 +67,7 @@ from lanternfall.scheduler.state.sync import StateSync
 from lanternfall.scheduler.streams.failover import PodLosses
 from lanternfall.scheduler.streams.hedging import Hedging
 from lanternfall.scheduler.streams.lifecycle import Lifecycle
+from lanternfall.scheduler.streams.moves import Moves
 from lanternfall.scheduler.streams.redirects import Isolation, PartitionDetector, SchedulerHealth
 from lanternfall.scheduler.streams.replies import Replies
 from lanternfall.scheduler.streams.resumes import Resumes
@@ -117,6 +118,7 @@ class Scheduler(Node):
         )
         self.dispatcher = dispatcher = self.dispatcher_kind(shared)
         self.hedging = Hedging(shared, dispatcher)
+        self.moves = Moves(shared)
         self.resumes = Resumes(shared, dispatcher)
         self.replies = Replies(shared, dispatcher, self.hedging, self.resumes)
         self.frame_batcher = FrameBatcher(io, self.replies.release)
@@ -141,7 +143,7 @@ class Scheduler(Node):
             CacheHit: self.replies.on_cache_hit,
             Recomputed: self.replies.on_recomputed,
             Claimed: self.resumes.on_claimed,
-            Migrate: self.dispatcher.on_migrate,
+            Migrate: self._on_migrate,
             # From pods, gates and the controller, about themselves.
             Status: self.state_sync.on_status,
             AllKeys: self.state_sync.on_all_keys,
@@ -318,6 +320,13 @@ class Scheduler(Node):
         if (stream := self.sequencer.find(declined.attempt)) and stream.hedge:
             self.hedging.on_declined(stream, stream.hedge, declined)
         self.dispatcher.on_declined(sender, declined)
+
+    def _on_migrate(self, sender: str, migrate: Migrate) -> None:
+        if self.pool.rules.attempts_may_differ:
+            self.frame_batcher.flush(sender)
+            self.moves.on_migrate(sender, migrate)
+        else:
+            self.dispatcher.on_migrate(sender, migrate)
 
     def _on_working(self, sender: str, news: Working) -> None:
         self.partitions.token_senders.add(sender)

@@ -14,7 +14,8 @@ from lanternfall.records.answers import answer_of
 from lanternfall.records.settler import Settler
 from lanternfall.records.verdicts import Due
 from lanternfall.records.writer import Writer
-from lanternfall_lab.fuzz.api.run import CALM_EVERY, ENGINES, SEEDS_OF_OVERLOAD, run_api_seed
+from lanternfall.scheduler.streams import recovery
+from lanternfall_lab.fuzz.api.run import CALM_EVERY, ENGINES, SEEDS_OF_MOVES, SEEDS_OF_OVERLOAD, run_api_seed
 from lanternfall_lab.fuzz.run import SEEDS_OF_CELLS
 
 RARE = ("final cancelled", "final unknown in doubt", "waived", *ENGINES)
@@ -39,6 +40,12 @@ def test_every_promise_is_kept_when_schedulers_are_flooded_too():
     reports = [run_api_seed(seed) for seed in SEEDS_OF_OVERLOAD[:4]]
     assert {report.seed: report.breaches for report in reports if report.breaches} == {}
     assert all(any("overloads" in fault for fault in report.faults) for report in reports)
+
+
+def test_every_promise_is_kept_while_streams_move_off_draining_pods():
+    reports = [run_api_seed(seed) for seed in SEEDS_OF_MOVES[:6]]
+    assert {report.seed: report.breaches for report in reports if report.breaches} == {}
+    assert sum(report.seen["moves"] for report in reports)
 
 
 def test_a_seed_repeats_exactly():
@@ -73,6 +80,13 @@ def spoil_resumes(self, tokens, end, take=ResponseStream.take):
 
 PLANTED = {
     "a resume is sent other tokens": ("wrong", CALM, ResponseStream, "take", spoil_resumes),
+    "a greedy reply moves as if sampled": (
+        "wrong",
+        SEEDS_OF_MOVES[2:200:4],
+        recovery,
+        "_continues",
+        lambda stream, _: stream.is_moving,
+    ),
     "an ending is never sent": ("lost", CALM, ResponseStream, "_on_recorded", lambda _: None),
     "no resume is served": ("failed", SIMULATED, Writer, "save", never_save),
     "every answer is called final": ("changed", SIMULATED, lookups, "answer_of", call_all_final),

@@ -52,7 +52,8 @@ def replies_to(client: Client) -> list[list[int]]:
         else world.fleet.aliases.get(asked, [asked])
     )
     if world.engines:
-        return [text[len(prompt) :] for text in world.texts[prompt[0]] if world.model_of_text[*text] in names]
+        texts = [text for text in world.texts[prompt[0]] if world.model_of_text[*text] in names]
+        return [text[len(prompt) :] for text in texts if _may_start_at(client, world.starts_of_text[*text])]
     reply = partial(
         reference.reply,
         prompt,
@@ -61,6 +62,13 @@ def replies_to(client: Client) -> list[list[int]]:
         sim_output_tokens=client.body["sim_output_tokens"],
     )
     return [reply(salt=world.fleet.model_named[name].salt)[0] for name in names]
+
+
+def _may_start_at(client: Client, starts: set[int]) -> bool:
+    """Plain sampling may go on from any token, and a greedy reply from its own KV cache. No other may go on."""
+    if len(client.body["prompt"]) in starts:
+        return True
+    return not client.body.keys() & {"seed", "logprobs"} and ("temperature" not in client.body or 0 in starts)
 
 
 def judge(client: Client, trouble: Trouble, *, is_late: bool = False) -> list[str]:

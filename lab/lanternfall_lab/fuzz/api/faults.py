@@ -41,6 +41,7 @@ class Faults:
         kinds += [self._stall_disk, self._drain]
         kinds += [self._lose_cell] * 2 * (self._world.fleet.cells_in("r0") > 1)
         kinds += [self._move_aliases] * 4 * bool(self._world.fleet.aliases)
+        kinds += [self._drain_pod] * 12 * self._world.fleet.regions[0].engines_hand_off
         return kinds + [self._partition] * 2 * bool(self._world.fleet.links)
 
     async def run(self, seconds: float) -> None:
@@ -197,6 +198,16 @@ class Faults:
             self._note_restart(names[0])
             if world.host(names[0]) is host:
                 await world.restart(names[0])
+
+    async def _drain_pod(self, for_s: float) -> None:
+        """Now and then an engine cannot fetch, or has not kept its replies' blocks."""
+        world, engine = self._world, self._rng.choice(self._world.engines)
+        for name in self._pick("decode")[:1]:
+            engine.can_fetch, engine.caches_replies = (self._rng.random() < 0.8 for _ in range(2))
+            self._note(f"drains {name}; {engine.can_fetch=}, {engine.caches_replies=}", for_s)
+            if await world.stop_pod(name, for_s):
+                await world.restart(name)
+            engine.can_fetch = engine.caches_replies = True
 
     async def _pause(self, for_s: float) -> None:
         names = self._pick("scheduler", "link", "controller", "decode")

@@ -28,6 +28,8 @@ from lanternfall_lab.fuzz.run import HUNG_CPU_S, SEEDS_OF_CELLS, SeedReport, cpu
 ENGINES = ("simulated", "vLLM that repeats itself", "vLLM that does not", "vLLM that does not")
 _CLIENTS = 16
 SEEDS_OF_OVERLOAD = range(6_000_000, 7_000_000)  # Beside their other faults, schedulers are flooded.
+SEEDS_OF_MOVES = range(12_000_000, 13_000_000)  # Engines hand KV cache off, and their pods are drained.
+_SHORT_OF_A_BLOCK = 104  # Added to those seeds' prompts, so that each reply fills a block.
 _FLOODS = 2
 _TOKEN_S = 0.25
 _MAX_TOKENS = 40
@@ -87,7 +89,9 @@ def draw_fleet(rng: Random, *, has_real_engines: bool, has_cells: bool = False) 
 
 def draw_client(world: World, rng: Random, number: int, pace: Pace, *, is_calm: bool) -> Client:
     """Its prompt's first token and its prompt's length are its own, so each names it."""
-    body = {"prompt": [int(world.alphabet[number])] * (number + 1), "max_tokens": _MAX_TOKENS}
+    has_moves = world.fleet.regions[0].engines_hand_off
+    length = number + 1 + _SHORT_OF_A_BLOCK * has_moves
+    body = {"prompt": [int(world.alphabet[number])] * length, "max_tokens": _MAX_TOKENS}
     habit = rng.choice([*Habit, Habit.OURS, Habit.OURS, Habit.OURS])
     if habit is Habit.LIES and not is_calm:  # A tenant cannot cause a fault, so it cannot count on one.
         habit = Habit.OURS
@@ -95,7 +99,8 @@ def draw_client(world: World, rng: Random, number: int, pace: Pace, *, is_calm: 
     if habit is not Habit.WHOLE:
         options["stream_options"] = {"include_usage": True}
     if world.engines:
-        options |= rng.choice([{}, {}, {}, {}, {"seed": 7}, {"temperature": 0}, {"logprobs": 1}])
+        greedy = [{"temperature": 0}] * (5 if has_moves else 1)
+        options |= rng.choice([{}, {}, {}, {}, {"seed": 7}, *greedy, {"logprobs": 1}])
     else:
         options["sim_output_tokens"] = rng.randrange(3, _MAX_TOKENS + 10)
     if aliases := list(world.fleet.aliases):
@@ -111,10 +116,12 @@ def draw_client(world: World, rng: Random, number: int, pace: Pace, *, is_calm: 
 
 
 def run_api_seed(seed: int) -> SeedReport:
-    engines = ENGINES[seed % len(ENGINES)]
+    engines = ENGINES[max(seed % len(ENGINES), seed in SEEDS_OF_MOVES)]
     fleet = draw_fleet(
         Random(f"fleet {seed}"), has_real_engines=engines != ENGINES[0], has_cells=seed in SEEDS_OF_CELLS
     )
+    if seed in SEEDS_OF_MOVES:
+        fleet = replace(fleet, regions=tuple(replace(each, engines_hand_off=True) for each in fleet.regions))
     if has_several_models(seed):
         models = Model(name="old"), Model(name="new")
         fleet = replace(fleet, models=models, aliases={"either": {"old": 1.0, "new": 1.0}})
@@ -162,6 +169,9 @@ async def _story(report: SeedReport, world: World) -> None:
         _note(report, client, checks.judge(client, faults.trouble, is_late=client in late))
     report.breaches += [*await _check_usage(world, finals), *checks.calls(clients, finals, faults.trouble)]
     report.seen["completions that a crash left unsaved"] += len(faults.trouble.unsaved)
+    if report.seed in SEEDS_OF_MOVES:
+        reasons = [step.get("reason") or "" for final in finals for step in final["timeline"]]
+        report.seen["moves"] += sum("handed the stream over" in reason for reason in reasons)
     report.seen["waived"] += sum(bool(final.get("waived")) for final in finals)
     if over := world.emulation.limit_violations:
         report.breaches.append(f"over: a memory or link limit, {over} times")

@@ -13,15 +13,17 @@ from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
 from hashlib import sha256
-from itertools import cycle
+from itertools import cycle, takewhile
 from typing import Any, TypeVar, cast
 from urllib.parse import urlsplit
+
+from msgspec import structs
 
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.api.resume.kept import CompletedReplies
 from lanternfall.api.server import ApiServer
-from lanternfall.cluster.pods import VllmPod
+from lanternfall.cluster.pods import VllmPod, drain_pod
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Region
 from lanternfall.config.tenants import Tenant
@@ -51,15 +53,17 @@ T = TypeVar("T")
 STORE = "store"  # Its name in a partition.
 TENANTS = tuple(Tenant(name=name, key_sha256=(sha256(name.encode()).hexdigest(),)) for name in ("ada", "bob"))
 _READY_S = 5.0
+_TIMES_LEASE_S = 5.0
 _AUDIT_S = 5.0
 _STORE_TIMEOUT_S = 1.0
 _DRAIN_RECORDS_S = 2.0
 
 
-def fleet_of_engines(profile: Profile | None = None) -> Fleet:
+def fleet_of_engines(profile: Profile | None = None, *, hands_off: bool = False) -> Fleet:
     """Returns one region of three schedulers, and three pods that wrap fake vLLMs."""
     engines = tuple(engine_url(number) for number in range(3))
     region = Region(name="here", cloud="any", prefill_pods=0, decode_pods=3, schedulers=3, engines=engines)
+    region = structs.replace(region, engines_hand_off=hands_off)
     profiles = {DEFAULT_PROFILE: profile or Profile()}
     return Fleet(name="world", regions=(region,), profiles=profiles, stores=1, controllers=0, tenants=TENANTS)
 
@@ -93,6 +97,9 @@ class World:
         # Each prompt with the whole reply that an engine set out to make, by its first token.
         self.texts: dict[int, list[list[int]]] = defaultdict(list)
         self.model_of_text: dict[tuple[int, ...], str] = {}
+        # For each text, the lengths of the prompts from which it was made. A move with its KV cache counts as 0.
+        self.starts_of_text: dict[tuple[int, ...], set[int]] = defaultdict(set)
+        self.repeated_share = 0.9  # The chance that an engine with a reply's KV cache repeats its next token.
         self.errors: list[str] = []  # Exceptions that a node survived.
         self.store = MemoryStore()
         self.records: dict[str, Records] = {}
@@ -110,6 +117,7 @@ class World:
             engine.served_name = model
             engine.repeats_itself = repeats
             engine.reply_to = self._reply
+            engine.has_connector = fleet.regions[0].engines_hand_off
 
     @property
     def nodes(self) -> dict[str, Any]:
@@ -135,7 +143,7 @@ class World:
         async def tell() -> T:
             for engine in self.engines:
                 await engine.start()
-            await asyncio.sleep(_READY_S)
+            await asyncio.sleep(_READY_S + _TIMES_LEASE_S * self.fleet.regions[0].engines_hand_off)
             return await story(self)
 
         with ExitStack() as stack:
@@ -211,15 +219,22 @@ class World:
         self.servers[host.me.name] = server
 
     def _reply(self, body: dict[str, Any], quirk: int = 0) -> list[int]:
+        has_moved = "is_a_replys_own" in body.get("kv_transfer_params", ())
         if self.repeats:
             weights = list(self.fleet.model_named).index(body["model"])
             reply = fake_vllm.reply_to({"seed": random.random(), "weights": weights} | body, quirk)
         else:  # It has other tokens each time, and mostly another length.
             tokens = [random.randrange(1000, 6000) for _ in range(random.randrange(5, 90))]
-            reply = [*tokens, fake_vllm.EOS][: body["max_tokens"]]
+            repeated = self._repeated_after(body["prompt"]) if has_moved else []
+            reply = [*repeated, *tokens, fake_vllm.EOS][: body["max_tokens"]]
         self.texts[body["prompt"][0]].append(body["prompt"] + reply)
         self.model_of_text[*body["prompt"], *reply] = body["model"]
+        self.starts_of_text[*body["prompt"], *reply].add(0 if has_moved else len(body["prompt"]))
         return reply
+
+    def _repeated_after(self, context: list[int]) -> list[int]:
+        earlier = next(text for text in self.texts[context[0]] if text[: len(context)] == context)
+        return list(takewhile(lambda _: random.random() < self.repeated_share, earlier[len(context) : -1]))
 
     def _dial_engine(self, port: int, protocol: Any) -> None:
         server = self.engines[port - 1].runner.server
@@ -294,6 +309,18 @@ class World:
         stopping.add_done_callback(asyncio.Task.result)
         while host.alive and not stopping.done():
             await asyncio.sleep(0.05)
+
+    async def stop_pod(self, name: str, within_s: float) -> bool:
+        """Stops a pod's agent as SIGTERM does. Returns False if something else ended it first."""
+        host = self.host(name)
+        stopping = host.loop.create_task(drain_pod(cast(Pod, host.node), within_s))
+        while host.alive and not stopping.done():
+            await asyncio.sleep(0.05)
+        if not host.alive:
+            return False
+        stopping.result()
+        self.kill(name)
+        return True
 
     async def restart(self, name: str) -> None:
         """Starts a node that was killed. For a scheduler, it returns once that serves."""

@@ -37,7 +37,6 @@ from lanternfall.engine.remote.sequence import (
     News,
     RemoteSequence,
     StepCounter,
-    given_in_context,
     sampling_of,
     window_failure,
 )
@@ -255,7 +254,7 @@ class RemoteEngine(Engine[RemoteSequence]):
         """
         passthrough, given_tokens = (
             sampling_of(reply).passthrough,
-            len(given_in_context(reply)) // TOKEN_BYTES,
+            len(reply.given) // TOKEN_BYTES,
         )
         longest_tokens = passthrough.max_tokens if passthrough else reply.max_tokens
         if self._engine_may_preempt:
@@ -434,8 +433,14 @@ class RemoteEngine(Engine[RemoteSequence]):
         sequence.attempt, sequence.owner = attempt, owner
 
     def hand_over(self, running: RemoteSequence, successor: RemoteSequence) -> tuple[bytes, bytes] | None:
-        """Never: the next engine would take the reply for a prompt. See `Continuation`."""
-        return None
+        """The reply runs on, which keeps its blocks in the prefix cache for the export to find."""
+        offer = successor.offer
+        context = running.with_reply[: offer.context_tokens * TOKEN_BYTES]
+        if len(context) < offer.context_tokens * TOKEN_BYTES:
+            return None
+        successor.prefix = context
+        successor.cached_blocks = reusable_blocks(offer.context_tokens)
+        return b"", b""
 
     def stop_decoding(self, sequence: RemoteSequence, *, finished: bool, export: bool) -> Keep | None:
         sequence.abort()

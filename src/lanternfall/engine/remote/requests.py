@@ -24,7 +24,6 @@ from lanternfall.engine.remote.sequence import (
     Export,
     RemoteSequence,
     StepCounter,
-    given_in_context,
     sampling_of,
 )
 from lanternfall.protocol.node import NodeIO
@@ -142,8 +141,10 @@ class EngineRequests:
             sequence.is_whole and not self._client.caches_prefixes
         ):
             export, sequence.inbound, sequence.went_without_hand_off = None, None, True
+        if reply.moved_tokens and not (export and export.was_all_cached):
+            raise EngineError("a greedy reply cannot move, since its own KV cache did not come with it")
         # The engine would count its own cap from here, and not from the reply's start.
-        if given_in_context(reply):
+        if reply.given:
             reply = replace(reply, max_tokens=min(reply.max_tokens, await self._client.max_reply_tokens()))
         continuation = Continuation(reply, sequence.prompt, offer.root, self._window_tokens())
         generation = continuation.generation._replace(

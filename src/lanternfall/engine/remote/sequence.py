@@ -31,7 +31,15 @@ from lanternfall.protocol.serving import (
     Working,
     passthrough_messages,
 )
-from lanternfall.protocol.tokens import BLOCK_BYTES, GOES_ON, ROW_TOKENS, TOKEN_BYTES, pack_row
+from lanternfall.protocol.tokens import (
+    BLOCK_BYTES,
+    BLOCK_TOKENS,
+    GOES_ON,
+    ROW_TOKENS,
+    TOKEN_BYTES,
+    pack_row,
+    reusable_blocks,
+)
 
 _RUN_BYTES = ROW_TOKENS * TOKEN_BYTES
 
@@ -47,6 +55,11 @@ class Export(Struct, frozen=True, array_like=True):
     hit_tokens: int | None  # How many of `end_tokens` no engine had to compute, if they all said.
     waited_s: float = 0.0  # From its pod's taking the offer to the request that made it.
     lease_s: float = 0.0  # Its engine keeps it for at least this long.
+
+    @property
+    def was_all_cached(self) -> bool:
+        """Whether its engine is known to have computed no whole block of it again."""
+        return (self.hit_tokens or 0) >= reusable_blocks(self.end_tokens) * BLOCK_TOKENS
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -95,6 +108,11 @@ class RemoteSequence(Sequence):
         return bool(reply and reply.sampling and reply.sampling.is_whole)
 
     @property
+    def takes_over(self) -> bool:
+        """Whether it is either end of a running reply's move."""
+        return bool(self.offer.route[-1].takes_over)
+
+    @property
     def length(self) -> int:
         """In tokens, with those that it has made here."""
         reply = self.offer.reply
@@ -102,12 +120,18 @@ class RemoteSequence(Sequence):
         return self.offer.context_tokens + max(made_bytes, 0) // TOKEN_BYTES
 
     @property
+    def with_reply(self) -> bytes:
+        """The prompt, and as much of the reply as has left this pod."""
+        reply = self.offer.reply
+        return self.tokens + self.sent[len(reply.given) if reply else 0 :]
+
+    @property
     def computed(self) -> bytes:
         """The tokens whose KV cache it has left in the engine. A reply's last token has none."""
         reply = self.offer.reply
         if reply is None or not self.outputs or sampling_of(reply).choices > 1:
             return self.tokens[: self.cached_blocks * BLOCK_BYTES]
-        return self.tokens + self.sent[len(given_in_context(reply)) : -TOKEN_BYTES]
+        return self.tokens + self.sent[len(reply.given) : -TOKEN_BYTES]
 
     def handoff_of(self, export: Export) -> Handoff:
         """The pod that made it had its offer from this one, so no clocks need agree."""
@@ -144,7 +168,8 @@ class RemoteSequence(Sequence):
         if self.went_without_hand_off and (not self.polled_outputs or has_ended):
             news.append(Recomputed(self.attempt))
         if has_ended or self.has_given_up:
-            hit_tokens = self.hit_tokens(len(self.prompt) // TOKEN_BYTES)
+            # A reply that moved here hit its own KV cache, which says nothing of what its prompt had found.
+            hit_tokens = None if self.takes_over else self.hit_tokens(len(self.prompt) // TOKEN_BYTES)
             news += [CacheHit(self.attempt, hit_tokens)] if has_ended and hit_tokens is not None else []
         elif self.is_compiling:
             news += [Working(self.attempt, has_started=False)] if is_engine_well else []
@@ -196,11 +221,6 @@ def sampling_of(reply: Reply) -> Sampling:
     return reply.sampling or _GREEDY
 
 
-def given_in_context(reply: Reply) -> bytes:
-    """The part of the reply with which the offer's context ends."""
-    return b"" if reply.starts_again else reply.so_far
-
-
 def window_failure(context_tokens: int, window_tokens: int) -> EngineFailure | None:
     """Schedulers check this too, but one that has only just started may not have heard of the window yet."""
     if context_tokens < window_tokens:
@@ -218,11 +238,12 @@ class Continuation:
     made again from its start, and each token is checked against what was delivered. Nothing new is released until
     all have matched, so the client gets the reply that one undisturbed engine would have made, or an error.
 
-    The exception is plain sampling with no seed, which its scheduler may have continued once that has failed.
+    There are two exceptions, for which the scheduler gives tokens as context: plain sampling with no seed, and a
+    greedy reply that moves with its KV cache. See `Mobility`.
     """
 
     def __init__(self, reply: Reply, context: bytes, salt: bytes, window_tokens: int) -> None:
-        given, sampling = given_in_context(reply), sampling_of(reply)
+        given, sampling = reply.given, sampling_of(reply)
         self._unverified, given_tokens = reply.so_far[len(given) :], len(given) // TOKEN_BYTES
         max_tokens = min(reply.max_tokens - given_tokens, window_tokens - len(context) // TOKEN_BYTES)
         self._left_tokens, self._resumed, self._so_far, self._held = (

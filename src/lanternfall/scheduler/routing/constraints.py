@@ -26,8 +26,7 @@ class Context:
     """What an attempt starts from."""
 
     so_far: bytes  # The reply's tokens that this scheduler has.
-    continues: bool  # Whether those follow the prompt. Otherwise they only check a reply that is made again.
-    tokens: int
+    tokens: int  # The prompt, and as much of `so_far` as is given.
     hashes: bytes
 
 

@@ -65,10 +65,9 @@ class Offers:
     def _context(self, stream: Stream) -> Context:
         request = stream.request
         so_far = self._sequencer.reply(stream) if stream.accepted else b""
-        continues = stream.rules.continues(stream, len(so_far) // TOKEN_BYTES)
-        given = so_far if continues else b""
+        given = so_far[: stream.rules.given_tokens(stream, len(so_far) // TOKEN_BYTES) * TOKEN_BYTES]
         hashes = self.hashes_with(request, given) if given else request.hashes
-        return Context(so_far, continues, (len(request.tokens) + len(given)) // TOKEN_BYTES, hashes)
+        return Context(so_far, (len(request.tokens) + len(given)) // TOKEN_BYTES, hashes)
 
     def _plan(self, stream: Stream, routing: RoutingRequest, plans: Plans) -> Plan | None:
         plan = plans(routing)
@@ -118,7 +117,7 @@ class Offers:
             pending.urgency,
             pending.due_s - now_s - rtt_s - 2 * objectives.step_target_s,
             self._lifecycle.timeout_s(stream),
-            stream.rules.adapt(stream, reply, self._io.rng, continues=context.continues),
+            stream.rules.adapt(stream, reply, self._io.rng),
             alternates=plan.alternates,
             adapter=request.adapter,
             needed_in_s=_needed_in_s(request, objectives.tpot_s, now_s),

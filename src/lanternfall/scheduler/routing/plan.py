@@ -73,6 +73,9 @@ class Planner:
         return self.rng.sample(region.decode_pool, min(len(region.decode_pool), _POOL_DRAWS))
 
     def plan_migration(self, routing: RoutingRequest, leaving: PodState, attempt: int) -> Plan | None:
+        return self.plan_handover(routing, leaving, attempt) or self.plan(routing)
+
+    def plan_handover(self, routing: RoutingRequest, leaving: PodState, attempt: int) -> Plan | None:
         """Hands a running stream, cache and all, to another pod of its region."""
         region = leaving.region
         pool = region.decoders
@@ -87,7 +90,7 @@ class Planner:
         targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]
         targets = [pod for pod in targets if not pod.is_cut_from(leaving, routing.now_s)]
         if not (targets and leaving.load.transfers):
-            return self.plan(routing)
+            return None
         target = min(targets, key=lambda pod: pod.decode_usd_per_s * pod.load.slowdown)
         target.add_stream(routing.context_tokens)
         route = Hop(target.name, False), Hop(leaving.name, False, takes_over=attempt)

@@ -17,7 +17,7 @@ from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.pool import Shared
 from lanternfall.scheduler.routing.plan import NEAR_DEADLINE_S
 from lanternfall.scheduler.streams.recovery import may_continue
-from lanternfall.scheduler.streams.stream import Hedge, PendingOffer, Stream, StreamState
+from lanternfall.scheduler.streams.stream import Hedge, PendingOffer, Stream
 
 _FIRST_ASKING_INTERVAL_S = 0.7
 _MAX_ASKING_INTERVAL_S = 4.0
@@ -66,7 +66,7 @@ class Hedging:
 
     def race(self, stream: Stream, suspect: str | None) -> None:
         """Starts another attempt. It replaces any second one, and never the first."""
-        if stream.state in (StreamState.RUNNING, StreamState.MIGRATING):
+        if stream.accepted and stream.live and not stream.hedge:
             self._keep_first(stream)
         self._dispatcher.fail_over(stream, suspect)
 
@@ -121,12 +121,13 @@ class Hedging:
             return
         if attempt == stream.live:
             self._lifecycle.drop_hedge(stream, hedge)
-        elif attempt == hedge.attempt:
+        elif attempt == hedge.attempt and (end != GOES_ON or not hedge.is_held):
             self.on_false_alarm(stream, hedge)
 
     def on_false_alarm(self, stream: Stream, hedge: Hedge) -> None:
-        stream.failovers -= 1
-        self._counters.false_alarms += 1
+        if not hedge.is_held:
+            stream.failovers -= 1
+            self._counters.false_alarms += 1
         self._lifecycle.return_to_hedge(stream, hedge)
 
     def on_replay(self, stream: Stream, hedge: Hedge, replay: Replay) -> None:
@@ -140,6 +141,8 @@ class Hedging:
         """Called before the dispatcher is told, since it would end the request at a successor's failure."""
         if declined.attempt == hedge.attempt:
             self._lifecycle.drop_hedge(stream, hedge)
+        elif hedge.is_held and stream.has_attempt(declined.attempt):
+            self._lifecycle.return_to_hedge(stream, hedge)
         elif declined.failure and declined.attempt == (
             stream.pending.attempt if stream.pending else stream.live
         ):

@@ -110,6 +110,13 @@ class Lifecycle:
         stream.live = 0
         return stream.hedge
 
+    def hold(self, stream: Stream) -> Hedge:
+        """Lets the live attempt run on, but releases none of its tokens while a successor takes the stream up."""
+        held = self.start_hedge(stream)
+        held.is_held = True
+        self.abandon(stream)
+        return held
+
     def return_to_hedge(self, stream: Stream, hedge: Hedge) -> None:
         self.abandon(stream)
         stream.live = hedge.attempt

@@ -12,8 +12,10 @@ from msgspec.structs import replace
 from lanternfall.config.models import Recovery
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.serving import (
+    Mobility,
     Reply,
 )
+from lanternfall.protocol.tokens import BLOCK_TOKENS, TOKEN_BYTES, reusable_blocks
 from lanternfall.scheduler.streams.stream import Stream
 
 
@@ -31,11 +33,11 @@ class RecoveryRules:
         """Whether its client could go on with the reply at another scheduler."""
         return True
 
-    def continues(self, stream: Stream, position: int) -> bool:
-        """Whether the next attempt is given the delivered tokens as its context."""
-        return True
+    def given_tokens(self, stream: Stream, position: int) -> int:
+        """How many of the delivered tokens the next attempt is given as its context."""
+        return position
 
-    def adapt(self, stream: Stream, reply: Reply, rng: Random, *, continues: bool) -> Reply:
+    def adapt(self, stream: Stream, reply: Reply, rng: Random) -> Reply:
         """Adds to an offer what its pod needs to carry on from an earlier attempt."""
         return reply
 
@@ -56,18 +58,46 @@ class RegenerateRules(RecoveryRules):
     def can_move(self, request: Request) -> bool:
         return request.may_resume
 
-    def continues(self, stream: Stream, position: int) -> bool:
-        return stream.accepted and stream.running.continues_at == position and not stream.hedge
+    def given_tokens(self, stream: Stream, position: int) -> int:
+        """A greedy move is given its whole blocks and one more token, which an engine computes as a decode step."""
+        if _continues(stream, position):
+            return position
+        if not stream.is_moving:
+            return 0
+        prompt_tokens = len(stream.request.tokens) // TOKEN_BYTES
+        return max(reusable_blocks(prompt_tokens + position) * BLOCK_TOKENS + 1 - prompt_tokens, 0)
 
-    def adapt(self, stream: Stream, reply: Reply, rng: Random, *, continues: bool) -> Reply:
-        if continues and reply.sampling:  # The old seed would draw the reply's first random numbers again.
+    def adapt(self, stream: Stream, reply: Reply, rng: Random) -> Reply:
+        position = len(reply.so_far) // TOKEN_BYTES
+        reply = replace(reply, mobility=mobility_of(stream))
+        if _continues(stream, position) and reply.sampling:
+            # The old seed would draw the reply's first random numbers again.
             return replace(reply, continues=True, sampling=replace(reply.sampling, seed=rng.getrandbits(56)))
         if (resume := stream.request.resume) and stream.silent_until:
             return replace(reply, resumed=(*resume.furthest, resume.digest_key))
-        return reply
+        return replace(reply, moved_tokens=self.given_tokens(stream, position))
 
 
 RECOVERY_RULES = {Recovery.CONTINUE: RecoveryRules(), Recovery.REGENERATE: RegenerateRules()}
+
+
+def _continues(stream: Stream, position: int) -> bool:
+    """Whether the next attempt draws a new sample after the delivered tokens."""
+    if stream.hedge:
+        return stream.is_moving and mobility_of(stream) is Mobility.AT_ANY_TOKEN
+    return stream.accepted and stream.running.continues_at == position
+
+
+def mobility_of(stream: Stream) -> Mobility:
+    request = stream.request
+    model = stream.pool.cluster_state.models.named.get(request.model)
+    if not (model and request.sampling) or may_contradict(stream):
+        return Mobility.NOWHERE
+    if request.sampling.is_plainly_greedy(model.defaults):
+        return Mobility.AT_BLOCKS
+    # Where engines repeat themselves, a resume takes every attempt for the same sample.
+    has_one_sample = model.repeats_itself and request.may_resume
+    return Mobility.AT_ANY_TOKEN if may_continue(stream) and not has_one_sample else Mobility.NOWHERE
 
 
 def may_contradict(stream: Stream) -> bool:

@@ -77,7 +77,10 @@ class Resumes:
         more, and one that its client has left does not. Where attempts may differ, a resume has already ended all
         others.
         """
-        if not (stream := self._sequencer.find(claimed.attempt)) or stream.live != claimed.attempt:
+        stream = self._sequencer.find(claimed.attempt)
+        if stream and stream.hedge and stream.is_moving and stream.hedge.attempt == claimed.attempt:
+            self._lifecycle.return_to_hedge(stream, stream.hedge)
+        if not stream or stream.live != claimed.attempt:
             return
         request = stream.request
         now_s = self._io.now_s()

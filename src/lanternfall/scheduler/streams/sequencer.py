@@ -270,6 +270,13 @@ class FrameBatcher:
         else:
             self._plan_turn()
 
+    def flush(self, sender: str) -> None:
+        """Releases that pod's frames now, for a message of its that must not overtake them."""
+        for _, table in list(self._tables):
+            if rows := table.get(sender):
+                table[sender] = b""
+                self._release({sender: rows})
+
     @property
     def behind_s(self) -> float:
         """How long the oldest frame has waited for CPU time, or 0 while there is enough."""

@@ -39,7 +39,7 @@ class PendingOffer:
 
 @dataclass(slots=True, eq=False)
 class Hedge:
-    """An attempt whose pod has gone quiet, and which races the stream's next one. Its fields were the stream's."""
+    """An attempt whose pod is quiet or draining, and which runs beside the next. Its fields were the stream's."""
 
     attempt: int
     pods: tuple[str, ...]
@@ -48,6 +48,7 @@ class Hedge:
     attempt_number: int | None
     placement: Placement | None = None  # The second attempt's. It is reported only if that wins.
     cached_tokens: int | None = None  # The second attempt's too.
+    is_held: bool = False  # The stream is moving, so this attempt's tokens count only if the move fails.
 
 
 @dataclass(slots=True, frozen=True)
@@ -203,10 +204,15 @@ class Stream:
         if not self.accepted:
             return StreamState.OFFERED if self.pending else StreamState.QUEUED
         if self.hedge:
-            return StreamState.HEDGED
+            return StreamState.MIGRATING if self.is_moving else StreamState.HEDGED
         if not self.live:
             return StreamState.RECOVERING
         return StreamState.MIGRATING if self.pending else StreamState.RUNNING
+
+    @property
+    def is_moving(self) -> bool:
+        """As `moves` describes."""
+        return self.hedge is not None and self.hedge.is_held
 
     @property
     def route(self) -> tuple[str, ...]:
