@@ -46,7 +46,7 @@ class Stream:
     id: str = ""
     ending: str = ""
     was_drained: bool = False  # It began on an agent that was then stopped.
-    moves: int = 0
+    has_moved: bool = False
 
     @property
     def longest_gap_s(self) -> float:
@@ -105,8 +105,7 @@ def restart_an_agent_under(cluster: Cluster, streams: list[Stream], max_tokens: 
         for read in reads:
             read.result()
     for stream in streams:
-        reasons = [step.get("reason") or "" for step in record_of(stream)["timeline"]]
-        stream.moves = sum("handed the stream over" in reason for reason in reasons)
+        stream.has_moved = "handed the stream over" in record_of(stream)["plan"]["reason"]
         pods = [step["decode_pod"] for step in record_of(stream)["timeline"] if step.get("decode_pod")]
         stream.was_drained = pods[0] == name
     return took_s
@@ -154,7 +153,7 @@ def _report(what: str, streams: list[Stream]) -> None:
     if gaps_s := [stream.longest_gap_s for stream in streams]:
         endings = dict(Counter(stream.ending for stream in streams))
         gaps = f"longest gap {median(gaps_s):.2f} s for the median stream and {max(gaps_s):.2f} s at worst"
-        print(f"{what}: {endings}, {sum(bool(each.moves) for each in streams)} moved, {gaps}", flush=True)
+        print(f"{what}: {endings}, {sum(each.has_moved for each in streams)} moved, {gaps}", flush=True)
 
 
 if __name__ == "__main__":

@@ -170,7 +170,7 @@ async def _story(report: SeedReport, world: World) -> None:
     report.breaches += [*await _check_usage(world, finals), *checks.calls(clients, finals, faults.trouble)]
     report.seen["completions that a crash left unsaved"] += len(faults.trouble.unsaved)
     if report.seed in SEEDS_OF_MOVES:
-        reasons = [step.get("reason") or "" for final in finals for step in final["timeline"]]
+        reasons = [final["plan"]["reason"] or "" for final in finals if final.get("plan")]
         report.seen["moves"] += sum("handed the stream over" in reason for reason in reasons)
     report.seen["waived"] += sum(bool(final.get("waived")) for final in finals)
     if over := world.emulation.limit_violations:
