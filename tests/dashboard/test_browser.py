@@ -46,6 +46,12 @@ def link_to(cluster) -> str:
     return link
 
 
+def show(page, snapshot, age_s=0):
+    extras = {"history": [history_point(snapshot)], "changes": [], "unlocked": True, "age_s": age_s}
+    body = msgspec.json.encode(picture_of(snapshot) | extras)
+    page.route("**/api/picture", lambda route: route.fulfill(body=body))
+
+
 def test_a_reply_streams_exactly_through_a_degraded_link_a_preemption_and_dead_schedulers(
     start_cluster, page
 ):
@@ -64,6 +70,7 @@ def test_a_reply_streams_exactly_through_a_degraded_link_a_preemption_and_dead_s
     expect(page.locator(".timeline")).to_contain_text(re.compile("resumed.*completed", re.DOTALL))
     expect(page.locator("#link-actions")).to_contain_text(re.compile(r"estimated 0\.\d+, true 0\.38"))
     expect(page.locator("#controller")).to_contain_text("launch")
+    expect(page.locator("#changes")).to_contain_text(re.compile(r"restarted\s+us-east-scheduler"))
     expect(page.locator("#pools .pod.booting")).to_have_count(1)
     expect(page.locator(".figure").first).to_have_text(re.compile(r"^[1-9]"))
 
@@ -82,10 +89,44 @@ def test_without_the_key_it_is_read_only_until_the_operators_is_pasted(cluster, 
     page.locator("#key").fill(read_manifest(cluster.path).operator_key)
     page.get_by_role("button", name="Unlock").click()
     expect(page.get_by_role("button", name="Cut", exact=True)).to_be_enabled()
-    expect(page.locator("#tenants tbody tr")).to_contain_text("default")
+    page.get_by_label("Find a tenant").fill("default")
+    expect(page.locator("#tenants tbody tr")).to_contain_text(re.compile(r"default\s+\d"))
 
     page.route("**/api/picture", lambda route: route.abort())
     expect(page.locator("#health")).to_contain_text("No answer")
+
+
+def test_a_chat_is_stopped_or_replaced_and_is_found_again_and_counted(cluster, page):
+    link = link_to(cluster)
+    page.goto(link.partition("#")[0])
+    page.locator("#key").fill(link)
+    page.get_by_role("button", name="Unlock").click()
+    for chats in 1, 2:
+        expect(page.get_by_label("Message")).to_be_enabled()
+        page.get_by_label("Message").press("Enter")
+        expect(page.locator("#chats button")).to_have_count(chats)
+    page.get_by_label("Message").fill("")
+    page.get_by_role("button", name="Stop").click()
+    expect(page.locator("#chat-result")).to_contain_text("Stopped")
+    page.get_by_label("Filter requests").fill("cancelled")
+    expect(page.locator("#requests")).to_contain_text(re.compile("default.*cancelled", re.DOTALL))
+    page.get_by_label("Filter requests").fill("no such tenant")
+    expect(page.locator("#requests")).to_contain_text("None has been seen")
+
+
+def test_a_fleet_that_is_mostly_booting_or_was_last_seen_long_ago_is_not_called_healthy(cluster, page):
+    answers = answers_of(load_fleet("laptop"))
+    rented = answers.listing.instances
+    rented += [
+        replace(each, order=replace(each.order, name=f"{each.order.name}0"), state="booting")
+        for each in rented
+    ]
+    snapshot = SnapshotBuilder(load_fleet("laptop")).build(answers)
+    show(page, snapshot)
+    page.goto(link_to(cluster))
+    expect(page.locator("#health")).to_have_text("● 9 of 18 pods serving")
+    show(page, snapshot, age_s=40)
+    expect(page.locator("#health")).to_have_text("● The cluster was last seen 40 s ago")
 
 
 def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page):
@@ -97,10 +138,7 @@ def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page):
         controller=Snapshot("c", {}, {}, decisions),
         models=[ModelFigures(name, 1, 0, 0, 0, None, None) for name in ("<i>a</i>", "b")],
     )
-    body = msgspec.json.encode(
-        picture_of(snapshot) | {"history": [history_point(snapshot)], "unlocked": True}
-    )
-    page.route("**/api/picture", lambda route: route.fulfill(body=body))
+    show(page, snapshot)
     page.goto(link_to(cluster))
     expect(page.locator("#pools .pod")).to_have_count(480)
     expect(page.locator("#health")).to_contain_text("Cannot serve: us-east-pod-0")

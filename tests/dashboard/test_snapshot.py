@@ -4,8 +4,10 @@ from msgspec.structs import replace
 
 from lanternfall.api.observe.stats import RequestStats
 from lanternfall.config.loader import load_fleet
+from lanternfall.dashboard.changes import Change, Changes
 from lanternfall.dashboard.picture import picture_of
 from lanternfall.dashboard.rates import RateWindow, figures, quantile_ms
+from lanternfall.dashboard.recent import RecentRequests
 from lanternfall.dashboard.snapshot import Answers, SnapshotBuilder
 from lanternfall.dashboard.text import print_status
 from lanternfall.protocol.links import Reading
@@ -122,7 +124,37 @@ def test_when_nothing_answers_nothing_old_is_shown(capsys):
     )
     assert (snapshot.figures.refused_per_s, snapshot.figures.streams) == (None, None)
     print_status(snapshot)
-    assert "Not answering: eu-west-pod-0" in capsys.readouterr().out
+    said = capsys.readouterr().out
+    assert "Not answering: eu-west-scheduler-0" in said and "pod-0" not in said and "3 unknown" in said
+
+
+def test_a_restart_between_two_polls_and_a_failing_pod_are_listed_once():
+    builder, changes = SnapshotBuilder(LAPTOP), Changes()
+    for at_s in range(3):
+        answers = answers_of(LAPTOP, at_s)
+        if at_s:
+            answers.nodes = [replace(n, pid=2) if n.name == "us-east-pod-2" else n for n in answers.nodes]
+            with_a_failing_pod(answers)
+        changes.note(builder.build(answers), answers.nodes)
+    assert list(changes.newest_first) == [
+        Change(1, "us-east-pod-0", "failing"),
+        Change(1, "us-east-pod-2", "restarted"),
+    ]
+
+
+def test_a_request_stays_listed_when_its_scheduler_goes_but_not_as_running():
+    def row(scheduler, status):
+        return RequestStats("one", 0, scheduler, status, 3, 0, "reuse", False, "acme")
+
+    recent = RecentRequests()
+    for listed, status in (
+        ([row("east", "running")], "running"),
+        ([], None),
+        ([row("west", "completed")], "completed"),
+        ([row("east", "cancelled")], "completed"),
+    ):
+        recent.note(listed)
+        assert (recent.newest("acme"), recent.newest("other")) == ([row("east", status)], [])
 
 
 def test_a_pod_whose_engine_cannot_serve_is_failing_and_says_why(capsys):

@@ -11,7 +11,7 @@ from msgspec.structs import asdict
 from lanternfall.dashboard.snapshot import ClusterSnapshot, PodSnapshot, PodState, RegionSnapshot
 
 MAX_DRAWN_PODS = 150  # In each region.
-_WORST_FIRST: tuple[PodState, ...] = ("failing", "silent", "slow", "leaving", "booting", "serving")
+_WORST_FIRST: tuple[PodState, ...] = ("failing", "silent", "unknown", "slow", "leaving", "booting", "serving")
 
 
 class PodTotals(Struct, frozen=True):

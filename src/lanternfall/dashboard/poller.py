@@ -16,7 +16,7 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from lanternfall.api.observe.stats import StatsQuery, StatsSnapshot
+from lanternfall.api.observe.stats import RequestStats, StatsQuery, StatsSnapshot
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.manifest import (
     ClusterManifest,
@@ -108,6 +108,9 @@ class Poller:
                 describes[node.name].append(region)
         await asyncio.gather(*map(ask, stand_ins.values()))
         return self._snapshot_builder.build(answers)
+
+    def recent_requests(self, containing: str) -> list[RequestStats]:
+        return self._snapshot_builder.requests.newest(containing)
 
     async def look_up(self, request_id: str) -> dict[str, Any]:
         """The record of any tenant's request, from whichever scheduler answers first."""

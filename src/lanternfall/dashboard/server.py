@@ -34,11 +34,13 @@ from lanternfall.cluster.local.supervisor import SupervisorPipe
 from lanternfall.cluster.manifest import MANIFEST_FILE, StoreAccess, fetch
 from lanternfall.config.cost_model import DEFAULT_CONTEXT_TOKENS
 from lanternfall.config.errors import InputError
+from lanternfall.dashboard.changes import Changes
 from lanternfall.dashboard.picture import picture_of
 from lanternfall.dashboard.poller import NoAnswer, Poller, Where, open_poller
 from lanternfall.dashboard.snapshot import ClusterSnapshot
 from lanternfall.protocol import reference
 from lanternfall.protocol.reference import Tokens
+from lanternfall.records.usage import Query
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.process import log_to, tune_garbage_collector
 from lanternfall.runtime.tls import key_for
@@ -47,6 +49,7 @@ PAGE = Path(__file__).parent / "page"
 HISTORY_S = 180.0
 _WATCHED_POLL_S, _UNWATCHED_POLL_S = 1.0, 5.0
 _WATCHED_FOR_S = 30.0
+_DAY_S = 86_400
 _MAX_POLLING_CORES = 0.25  # So a very large fleet is polled less often.
 _HEADERS = {
     "Content-Security-Policy": "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'",
@@ -266,6 +269,7 @@ class Dashboard:
         self._hosts = {host.lower() for host in (*setup.layout.hosts, LOOPBACK, "localhost")}
         self._picture: dict[str, Any] = {}
         self._history: deque[dict[str, Any]] = deque()
+        self._changes = Changes()
         self._watched_s = float("-inf")
         app.on_response_prepare.append(_add_headers)
         app.add_routes(
@@ -274,6 +278,7 @@ class Dashboard:
                 web.static("/page", PAGE),
                 web.get("/api/picture", self._guarded(self._show_snapshot, needs_key=False)),
                 web.get("/api/requests/{id}", self._guarded(self._show_request)),
+                web.get("/api/today/{tenant}", self._guarded(self._show_today)),
                 web.post("/api/{order:event|preempt}", self._guarded(self._tell_emulation)),
                 web.post("/api/traffic", self._guarded(self._switch_traffic)),
                 web.post("/api/chat", self._guarded(self._chat)),
@@ -300,6 +305,7 @@ class Dashboard:
 
     def _keep(self, snapshot: ClusterSnapshot) -> None:
         self._picture = picture_of(snapshot)
+        self._changes.note(snapshot, self._poller.manifest.nodes)
         self._history.append(history_point(snapshot))
         while self._history[0]["at_s"] < snapshot.at_s - HISTORY_S:
             self._history.popleft()
@@ -326,9 +332,21 @@ class Dashboard:
 
     async def _show_snapshot(self, request: web.Request) -> web.Response:
         self._watched_s, unlocked = time.monotonic(), self._has_key(request)
-        picture = self._picture if unlocked else self._picture | {"requests": [], "tenants": []}
-        extras = {"history": list(self._history), "traffic": self._traffic.on, "unlocked": unlocked}
-        return json_response(picture | extras)
+        extras = {
+            "age_s": time.time() - self._picture["at_s"],
+            "history": list(self._history),
+            "changes": list(self._changes.newest_first),
+            "traffic": self._traffic.on,
+            "unlocked": unlocked,
+            "requests": self._poller.recent_requests(request.query.get("requests", "")) if unlocked else [],
+            "tenants": self._picture["tenants"] if unlocked else [],
+        }
+        return json_response(self._picture | extras)
+
+    async def _show_today(self, request: web.Request) -> web.Response:
+        rows = await self._poller.usage(Query(request.match_info["tenant"], time.time() // _DAY_S * _DAY_S))
+        tokens = sum(row.prompt_tokens + row.completion_tokens for row in rows)
+        return json_response({"requests": sum(row.requests for row in rows), "tokens": tokens})
 
     async def _show_request(self, request: web.Request) -> web.Response:
         return json_response(await self._poller.look_up(request.match_info["id"]))

@@ -25,6 +25,7 @@ from lanternfall.dashboard.rates import (
     model_figures,
     tenant_figures,
 )
+from lanternfall.dashboard.recent import RecentRequests
 from lanternfall.protocol.links import Reading
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall.protocol.sizing import Instance, Listing
@@ -33,10 +34,10 @@ from lanternfall.records.settling import SettlerStatus
 
 _STALLED_S = 60.0  # A settler saves a checkpoint at least twice as often.
 
-_LISTED_REQUESTS = 12
 _SLOW = 1.5  # Times what its profile says, as for the alert `PodSlow`.
 
-PodState = Literal["serving", "slow", "booting", "leaving", "failing", "silent"]
+# A pod is unknown while no scheduler that could say answers.
+PodState = Literal["serving", "slow", "booting", "leaving", "failing", "silent", "unknown"]
 # A pod that may do both jobs decodes if it holds streams at this moment, whatever its role.
 Activity = Literal["decode", "prefill", "idle"]
 
@@ -121,11 +122,13 @@ class ClusterSnapshot(Struct, frozen=True):
     nodes: dict[str, str]  # Each one's URL.
     settlers: dict[str, list[SettlerStatus]] = {}  # By the node that runs them.
     models: list[ModelFigures] = []
+    waiting_stores: list[str] = []  # `storage_troubles` says what each waits for.
 
 
 class SnapshotBuilder:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
+        self.requests = RecentRequests()
         self._windows: dict[str, RateWindow] = {}
         # Kept, so that the total does not fall while a link emulator is silent.
         self._egress_usd: dict[tuple[str, str], float] = {}
@@ -143,10 +146,7 @@ class SnapshotBuilder:
         overall = figures(windows)
         spent_usd, usd_per_s = self._spend(answers)
         good_per_s = overall.good_per_s
-        listed = [request for stats in answers.snapshots.values() for request in stats.requests]
-        # A resumed request is listed by several schedulers. The one that knows most comes last, and wins.
-        listed.sort(key=lambda request: (request.status == "completed", request.status == "running"))
-        requests = {request.id: request for request in listed}
+        self.requests.note(request for stats in answers.snapshots.values() for request in stats.requests)
         return ClusterSnapshot(
             fleet=self._fleet.name,
             at_s=answers.at_s,
@@ -164,7 +164,8 @@ class SnapshotBuilder:
             down=sorted(answers.silent | {node.name for node in answers.nodes if not node.running}),
             storage_troubles=_storage_troubles(answers) + _records_troubles(answers.records),
             settlers={name: each.settlers for name, each in answers.records.items() if each.settlers},
-            requests=sorted(requests.values(), key=lambda request: -request.at_s)[:_LISTED_REQUESTS],
+            requests=self.requests.newest(),
+            waiting_stores=sorted(answers.waiting_stores),
             tenants=tenant_figures(windows),
             models=model_figures(windows, (pod for region in seen.values() for pod in region.pods)),
             settings_troubles=_settings_troubles(answers.settings) + _model_troubles(answers.nodes),
@@ -190,7 +191,11 @@ class SnapshotBuilder:
         # Schedulers remember a pod for a while after it has gone, and know of some that were started by hand.
         names = {*rented, *(node.name for node in here if node.role in POD_ROLES)}
         names |= {pod.name for pod in heard.values() if pod.answering}
-        pods = [_pod(name, rented.get(name), heard.get(name)) for name in sorted(names, key=_in_number_order)]
+        unheard: PodState = "silent" if region_stats else "unknown"
+        pods = [
+            _pod(name, rented.get(name), heard.get(name), unheard)
+            for name in sorted(names, key=_in_number_order)
+        ]
         quote = listing.quotes.get(region.name) if listing else None
         return RegionSnapshot(
             region.name,
@@ -257,13 +262,13 @@ def _stats_by_region(answers: Answers) -> dict[str, RegionStats]:
     }
 
 
-def _pod(name: str, rented: Instance | None, heard: PodStats | None) -> PodSnapshot:
+def _pod(name: str, rented: Instance | None, heard: PodStats | None, unheard: PodState) -> PodSnapshot:
     on_demand = bool(rented and not rented.order.spot)
     role = ("decode" if heard.decodes else "prefill") if heard else rented.order.role if rented else "decode"
     is_booting = rented is not None and rented.state == "booting"
     # A pod may join before its engine is up.
     if not (heard and heard.answering) or (is_booting and heard.fault):
-        return PodSnapshot(name, role, "booting" if is_booting else "silent", on_demand)
+        return PodSnapshot(name, role, "booting" if is_booting else unheard, on_demand)
     if heard.fault:
         return PodSnapshot(name, role, "failing", on_demand, streams=heard.streams, fault=heard.fault)
     state: PodState = "leaving" if not heard.open or (rented and rented.state == "noticed") else "serving"

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
 
+from lanternfall.api.errors import HUNG_UP, SUPERSEDED
 from lanternfall.api.observe.metrics import Metrics, ModelMetrics
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.tenants.accounts import Account, Keyring, TenantTotals
@@ -54,11 +55,13 @@ class RequestStats(Struct, frozen=True, gc=False):
     id: str
     at_s: float
     scheduler: str
-    status: Ending | Literal["running"]  # Of its connection to this scheduler.
+    # Of its connection to this scheduler. The dashboard clears it once a running one is no longer listed.
+    status: Ending | Literal["running"] | None
     prompt_tokens: int
     cached_tokens: int | None
     transport: ReportedTransport | None
     moved: bool  # Whether it changed pod or scheduler after it was accepted.
+    tenant: str = ""
 
 
 class TenantStats(Struct, frozen=True, gc=False):
@@ -108,7 +111,7 @@ def stats(
         "late": scheduler.sequencer.late,
         "output_tokens": scheduler.sequencer.output_tokens,
         "completed": totals.completed.total(),
-        "unfinished": totals.unfinished.total(),
+        "unfinished": _failed(totals),
     }
     regions = {
         name: RegionStats(
@@ -147,10 +150,16 @@ def _model_counts(pool: Pool, metrics: ModelMetrics) -> dict[str, float]:
         "refused": pool.refused,
         "late": pool.late,
         "completed": metrics.completed.total(),
-        "unfinished": metrics.unfinished.total(),
+        "unfinished": _failed(metrics),
         "prompt_tokens": metrics.cache_queries,
         "cached_tokens": metrics.cache_hits,
     }
+
+
+def _failed(metrics: ModelMetrics) -> int:
+    """Leaves out the requests that their clients ended, or took to another connection."""
+    unfinished = metrics.unfinished
+    return unfinished.total() - unfinished[HUNG_UP.code] - unfinished[SUPERSEDED.code]
 
 
 def _tenant(account: Account, started_s: float) -> TenantStats:
@@ -183,11 +192,12 @@ def _request(outcome: Outcome) -> RequestStats:
     leg = outcome.leg
     return RequestStats(
         leg.request.id,
-        leg.opened_ms / 1000,
+        leg.request.arrived_ms / 1000,
         leg.scheduler,
         outcome.ending or "running",
         outcome.prompt_tokens,
         outcome.cached_tokens,
         outcome.plans[0][1].transport if outcome.plans else None,
         bool(leg.leg) or len(outcome.plans) > 1,
+        leg.tenant,
     )

@@ -6,7 +6,8 @@ const TIMEOUT_MS = 10_000;
 const TOAST_MS = 4000;
 let toastTimer;
 
-export const setKey = (key) => sessionStorage.setItem("key", key.replace(/[^\w-]/g, ""));
+/** Takes a key, or a whole link that ends in one. */
+export const setKey = (key) => sessionStorage.setItem("key", key.split("#key=").at(-1).replace(/[^\w-]/g, ""));
 
 export function takeKeyFromLink() {
   const key = new URLSearchParams(location.hash.slice(1)).get("key");

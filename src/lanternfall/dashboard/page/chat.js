@@ -7,7 +7,15 @@ const REPLY_TOKENS = 800; // About twenty seconds: time enough to break somethin
 
 export const chat = { stop: null, id: null, pod: null, region: null };
 
-export async function converse(onChange) {
+let lastReply = Promise.resolve();
+
+/** Sends the message, after stopping any reply that is under way. */
+export function send(onChange) {
+  chat.stop?.();
+  lastReply = lastReply.then(() => converse(onChange));
+}
+
+async function converse(onChange) {
   const stopper = new AbortController();
   const messages = [{ role: "user", content: byId("message").value }];
   Object.assign(chat, { stop: () => stopper.abort(), id: null, pod: null, region: byId("origin").value });
@@ -39,7 +47,7 @@ export function markFault(text) {
 }
 
 export function drawChat() {
-  byId("send").textContent = chat.stop ? "Stop" : "Send";
+  byId("stop").disabled = !chat.stop;
   draw("chat-actions", html`
     <button class="danger" data-preempt="${chat.pod}" data-notice="0" ${!chat.pod && "disabled"}>Preempt its pod</button>
     <button class="danger" data-kill="${chat.region}" ${!chat.pod && "disabled"}>Kill its region's schedulers</button>`);

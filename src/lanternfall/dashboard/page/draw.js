@@ -50,5 +50,6 @@ export const number = orDash((value) => fixed(value, value === 0 || value >= 100
 export const percent = orDash((share) => `${fixed(100 * share, (share > 0.99 && share < 1) || (share > 0 && share < 0.01) ? 1 : 0)}%`);
 export const dollars = orDash((usd) => `$${fixed(usd, usd >= 100 ? 0 : usd < 0.1 ? 4 : 2)}`);
 export const duration = orDash((s) => (s < 1 ? `${fixed(1000 * s, 0)} ms` : `${fixed(s, s < 10 ? 2 : 1)} s`));
+export const timeOfDay = (at_s) => new Date(1000 * at_s).toLocaleTimeString("en-GB");
 export const sum = (values) => values.reduce((total, value) => total + value, 0);
 export const count = (many, thing) => `${whole(many)} ${thing}${many === 1 ? "" : "s"}`;

@@ -1,32 +1,37 @@
 // Polls the snapshot, keeps what the operator has picked, and turns clicks into orders.
 
 import { get, order, setKey, takeKeyFromLink, toast } from "./api.js";
-import { chat, converse, drawChat, markFault } from "./chat.js";
-import { byId, count, draw, html, number, sum } from "./draw.js";
+import { chat, drawChat, markFault, send } from "./chat.js";
+import { byId, count, draw, html, number, sum, timeOfDay, whole } from "./draw.js";
 import { drawFigures } from "./figures.js";
+import { drawChanges, drawHealth } from "./health.js";
 import { drawLinks } from "./links.js";
 import { drawController, drawPools, podsIn } from "./pools.js";
 import { drawNoRequest, drawRequest, drawRequests } from "./requests.js";
-import { drawEngines, drawModels, drawTenants } from "./tables.js";
+import { drawEngines, drawModels, drawTenants, refreshToday } from "./tables.js";
 
 const POLL_MS = 1000;
 const KILLED_FOR_S = 5;
-const MAX_NAMED_DOWN = 3;
-const MIN_GOOD = 0.95;
+const STALE_S = 15;
+const LISTED_CHATS = 5;
 
 const picked = { pod: null, link: null, request: null };
+const chats = []; // This tab's own, which the sample of recent requests may miss.
 let snapshot = null;
+let isPointingAtRequests = false;
 let switchedAtMs = -Infinity; // A snapshot asked for before then must not flip the traffic switch back.
 let settled = null; // The request whose record has been drawn, and can no longer change.
 
 function redraw() {
   drawChat();
-  if (!snapshot) return;
+  if (!snapshot || document.body.classList.contains("stale")) return;
   const { regions, figures, unlocked } = snapshot;
-  const pods = regions.flatMap((region) => region.pods);
   draw("fleet", `${snapshot.fleet} fleet · ${count(regions.length, "region")} · ${count(podsIn(regions), "pod")} ·
     ${count(sum(regions.map((region) => region.schedulers)), "scheduler")}`);
-  drawHealth(snapshot, pods);
+  drawHealth(snapshot);
+  drawChanges(snapshot);
+  draw("chats", chats.length > 0 && html`Your chats: ${chats.slice(-LISTED_CHATS).map(({ id, at_s }) =>
+    html`<button type="button" data-request="${id}">${timeOfDay(at_s)}</button>`)}`);
   document.body.classList.toggle("real-links", !snapshot.is_emulated);
   document.body.classList.toggle("real-engines", snapshot.has_real_engines);
   byId("links-card").hidden = !snapshot.links.length;
@@ -43,41 +48,27 @@ function redraw() {
   drawLinks(snapshot, picked.link);
   drawController(snapshot);
   // The list holds still under the pointer, or nobody could hit a row of it.
-  if (!byId("requests").querySelector("tbody:hover")) drawRequests(snapshot, picked.request);
+  if (!isPointingAtRequests) drawRequests(snapshot, picked.request);
 }
 
-function drawHealth(snapshot, pods) {
-  const down = [...new Set([...snapshot.down, ...pods.filter((pod) => pod.state === "silent").map((pod) => pod.name)])];
-  const cut = snapshot.links.filter((link) => link.estimated_gbps === 0).length;
-  const who = down.length > MAX_NAMED_DOWN ? count(snapshot.not_answering, "node") : down.join(", ");
-  const failing = pods.filter((pod) => pod.state === "failing");
-  const troubles = [
-    down.length && `Not answering: ${who}`,
-    failing.length && `Cannot serve: ${failing.length > MAX_NAMED_DOWN ? count(podsIn(snapshot.regions, "failing"), "pod") : failing.map((pod) => pod.name).join(", ")}`,
-    !podsIn(snapshot.regions, "serving", "slow") && "No pod is serving",
-    ...snapshot.storage_troubles,
-    ...snapshot.settings_troubles.slice(0, 1),
-    ...snapshot.provider_troubles,
-    cut && `${count(cut, "link")} cut`,
-    (snapshot.figures.good_fraction ?? 1) < MIN_GOOD && "Requests are refused, late or unfinished",
-  ].filter(Boolean);
-  draw("health", html`<span class="pill ${troubles.length ? "bad" : "good"}" title="${[...down, ...failing.map((pod) => `${pod.name}: ${pod.fault}`)].join("\n")}">
-    ● ${troubles.join(" · ") || "Healthy"}</span>
-    ${snapshot.needs_restart.length > 0 && html`<span class="pill warn" title="${snapshot.needs_restart.join("\n")}">
-      ${count(snapshot.needs_restart.length, "node")} to restart for the published fleet</span>`}`);
+function markStale(why, tone = "bad") {
+  document.body.classList.add("stale");
+  draw("health", html`<span class="pill ${tone}">● ${why}</span>`);
 }
 
+/** Returns the error, if there was no snapshot to be had. */
 async function refreshSnapshot() {
   try {
-    snapshot = await get("picture");
+    const requests = byId("request-filter").value.trim();
+    snapshot = await get(requests ? `picture?${new URLSearchParams({ requests })}` : "picture");
   } catch (error) {
-    document.body.classList.add("stale");
-    draw("health", html`<span class="pill ${error.status === 503 ? "warn" : "bad"}">● ${error.status ? error.message : "No answer from the dashboard's process"}</span>`);
+    markStale(error.status ? error.message : "No answer from the dashboard's process", error.status === 503 ? "warn" : "bad");
     if (error.status === 401) byId("unlock").hidden = false;
-    return;
+    return error;
   }
   document.body.classList.remove("stale");
   redraw();
+  if (snapshot.age_s > STALE_S) markStale(`The cluster was last seen ${whole(snapshot.age_s)} s ago`);
 }
 
 async function refreshRequests() {
@@ -90,9 +81,9 @@ async function refreshRequests() {
       drawRequest(record);
       if (record.final) settled = id;
     } catch (error) {
-      if (id !== picked.request || error.status !== 400) continue; // It is asked for again.
-      drawNoRequest("No accepted request has that id.");
-      settled = id;
+      if (id !== picked.request) continue;
+      if (error.status === 400) settled = id;
+      drawNoRequest(error.status === 400 ? `Not found: ${error.message}.` : "No scheduler can look it up just now. Trying again…");
     }
   }
   drawChat();
@@ -139,14 +130,25 @@ byId("traffic").addEventListener("change", ({ target: { checked } }) => {
   order("traffic", checked, checked ? "Background traffic is on, for 15 minutes" : "Background traffic is off");
 });
 
+byId("stop").addEventListener("click", () => chat.stop?.());
+byId("requests").addEventListener("pointerenter", () => (isPointingAtRequests = true));
+byId("requests").addEventListener("pointerleave", () => (isPointingAtRequests = false));
+
+function noteChat(id) {
+  if (!id) return redraw();
+  chats.push({ id, at_s: Date.now() / 1000 });
+  pickRequest(id);
+}
+
 const SUBMITS = {
-  chat: () => (chat.stop ? chat.stop() : converse((id) => (id ? pickRequest(id) : redraw()))),
+  chat: () => send(noteChat),
   find: () => byId("request-id").value.trim() && pickRequest(byId("request-id").value.trim()),
   async unlock() {
     setKey(byId("key").value);
     byId("key").value = "";
-    await refreshSnapshot();
-    if (!snapshot?.unlocked) toast("That is not this cluster's operator key.", "bad");
+    const error = await refreshSnapshot();
+    if (error && error.status !== 401) toast("The key cannot be checked just now. It will be tried again.", "warn");
+    else if (error || !snapshot.unlocked) toast("That is not this cluster's operator key.", "bad");
   },
 };
 
@@ -168,3 +170,4 @@ drawNoRequest("Send a chat message or pick a recent request, to see its timeline
 drawChat();
 keepDoing(refreshSnapshot);
 keepDoing(refreshRequests);
+keepDoing(() => snapshot?.unlocked && refreshToday(snapshot));

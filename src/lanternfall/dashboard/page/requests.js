@@ -1,20 +1,20 @@
 // The latest requests, and one request's record: what happened when, the plan that won, and those that lost.
 
-import { count, dollars, draw, duration, html, percent, whole } from "./draw.js";
+import { count, dollars, draw, duration, html, percent, timeOfDay, whole } from "./draw.js";
 
 const TONES = { completed: "good", failed: "bad", cancelled: "dim", unknown: "warn", moved: "warn", resumed: "warn" };
 
 export function drawRequests({ requests, unlocked }, picked) {
   const row = (request) => html`<tr data-request="${request.id}" class="${request.id === picked && "picked"}">
-    <td><button>${new Date(1000 * request.at_s).toLocaleTimeString("en-GB")}</button>
+    <td><button>${timeOfDay(request.at_s)}</button><td class="left">${request.tenant}
     <td class="left">${request.scheduler.replace(/-scheduler-.*/, "")}
     <td>${whole(request.prompt_tokens)}<td>${request.cached_tokens === null ? "unknown" : percent(request.cached_tokens / request.prompt_tokens)}
     <td class="left"><i class="${request.transport}"></i>${request.transport}
-    <td class="${TONES[request.status]}">${request.moved && html`<span class="warn">moved, </span>`}${request.status}`;
+    <td class="${TONES[request.status]}">${request.moved && html`<span class="warn">moved, </span>`}${request.status ?? "pick to see"}`;
   draw("requests", requests.length
-    ? html`<table><thead><tr><th>At<th class="left">From<th>Prompt<th>Hit<th class="left">Transport<th>Status</thead>
+    ? html`<table><thead><tr><th>At<th class="left">Tenant<th class="left">Region<th>Prompt<th>Hit<th class="left">Transport<th>Status</thead>
         <tbody>${requests.map(row)}</tbody></table>`
-    : html`<p class="empty">${unlocked ? "None yet." : "Requests are shown only with the key."}</p>`);
+    : html`<p class="empty">${unlocked ? "None has been seen." : "Requests are shown only with the key."}</p>`);
 }
 
 export const drawNoRequest = (why) => draw("request", html`<p class="empty">${why}</p>`);

@@ -1,0 +1,37 @@
+"""The requests that polls have seen. Each scheduler lists only its last few, so under load they are a sample."""
+
+from collections.abc import Iterable
+from heapq import nlargest
+
+from msgspec.structs import replace
+
+from lanternfall.api.observe.stats import RequestStats
+
+_KEPT_REQUESTS = 5000
+_LISTED_REQUESTS = 12
+
+
+class RecentRequests:
+    def __init__(self) -> None:
+        self._seen: dict[str, RequestStats] = {}
+        self._running: list[str] = []
+
+    def note(self, listed: Iterable[RequestStats]) -> None:
+        for request_id in self._running:
+            self._seen[request_id] = replace(self._seen[request_id], status=None)
+        # A resumed request is listed by several schedulers. The one that knows most comes last, and wins.
+        for request in sorted(listed, key=lambda each: (each.status == "running", each.moved)):
+            before = self._seen.get(request.id)
+            if not (before and before.status == "completed"):
+                self._seen[request.id] = replace(request, scheduler=before.scheduler) if before else request
+        while len(self._seen) > _KEPT_REQUESTS:
+            del self._seen[next(iter(self._seen))]
+        self._running = [request.id for request in self._seen.values() if request.status == "running"]
+
+    def newest(self, containing: str = "") -> list[RequestStats]:
+        found = (
+            each
+            for each in self._seen.values()
+            if containing in f"{each.id} {each.tenant} {each.scheduler} {each.status or ''}"
+        )
+        return nlargest(_LISTED_REQUESTS, found, key=lambda each: each.at_s)
