@@ -10,17 +10,17 @@ import asyncio
 import json
 import logging
 import re
-import tempfile
 from collections import Counter
 from copy import deepcopy
 from dataclasses import dataclass
-from pathlib import Path
 from random import Random
 from typing import Any
 
 import uvloop
 
-from lanternfall.api.dialects.openai import _UNSUPPORTED, RequestOptions
+from lanternfall.api.dialects import messages, responses
+from lanternfall.api.options.fields import KNOWN_FIELDS, RequestOptions
+from tests.api.dialects import CONVERSATIONS, limit
 from tests.api.rig import Rig, Site, completion, eventually
 
 CHAT = {
@@ -41,8 +41,14 @@ TARGETS = [
     ("POST", "/tokenize", CHAT | {"return_token_strs": True}),
     ("POST", "/tokenize", {"prompt": "Hello"}),
     ("GET", "/v1/models", {}),
+    *[
+        ("POST", path, body | limit(path, 9) | {"stream": streams})
+        for path, body in CONVERSATIONS.items()
+        for streams in (False, True)
+    ],
 ]
-FIELDS = [*RequestOptions.__struct_fields__ * 3, *_UNSUPPORTED, "role", "content", "type", "text"]
+FIELDS = [*RequestOptions.__struct_fields__ * 3, *sorted(KNOWN_FIELDS), "role", "content", "type", "text"]
+FIELDS += sorted(messages.OWN_FIELDS | responses.OWN_FIELDS)
 ODD: list[Any] = [
     *(
         None,
@@ -160,7 +166,7 @@ async def read_answer(reader: asyncio.StreamReader) -> bytes:
         assert head.startswith(b"HTTP/1.1 200") or body["error"]["message"]
     else:
         events = await reader.readuntil(b"\r\n0\r\n\r\n")
-        assert b"data: [DONE]" in events or b'data: {"error"' in events
+        assert re.search(rb'data: (\[DONE]|{"error")|event: (message_stop|response.completed)', events)
         assert b'"internal_error"' not in events
     return head
 
@@ -224,10 +230,9 @@ async def main() -> None:
     parser.add_argument("--requests", type=int, default=1_000_000)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        rig = Rig(Path(folder))
-        statuses = await fuzz(await rig.start(), options.requests, options.seed)
-        await rig.close()
+    rig = Rig()
+    statuses = await fuzz(await rig.start(), options.requests, options.seed)
+    await rig.close()
     print(f"{statuses.total()} requests, no crash, hang or 500:", dict(sorted(statuses.items())))
 
 

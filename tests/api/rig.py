@@ -262,9 +262,9 @@ class Site:
     http: httpx2.AsyncClient
     records: Records | None = None  # Not for a scheduler in another process.
 
-    async def open(self, body: dict[str, Any], key: str = "ada", **headers: str) -> Heard:
+    async def open(self, body: dict[str, Any], key: str = "ada", path: str = "", **headers: str) -> Heard:
         headers = {name.replace("_", "-"): value for name, value in ({"x_resumable": "1"} | headers).items()}
-        url = f"{self.url}/v1/chat/completions" if "messages" in body else f"{self.url}/v1/completions"
+        url = self.url + (path or ("/v1/chat/completions" if "messages" in body else "/v1/completions"))
         request = self.http.build_request("POST", url, json=body, headers=headers | _bearer(key))
         response = await self.http.send(request, stream=True)
         if "event-stream" not in response.headers["content-type"]:

@@ -7,8 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 
-from lanternfall.api.dialects.openai import read_options
 from lanternfall.api.errors import ApiError
+from lanternfall.api.options.body import read_fields
+from lanternfall.api.options.fields import read_options
 from lanternfall.api.prompt.encoder import ByteLevelEncoder, PacedEncoder
 from lanternfall.api.tenants.cpu import CpuBudget
 from lanternfall.runtime.process import return_free_memory
@@ -27,9 +28,9 @@ def test_numbers_that_take_long_to_read_are_refused(number, count):
         return b'{"prompt": "a", "metadata": [%b]}' % b",".join([number] * count)
 
     with pytest.raises(ApiError) as refusal:
-        read_options(body(count))
+        read_fields(body(count))
     assert refusal.value.code == "invalid_json"
-    assert read_options(body(count // 20)).prompt == "a"
+    assert read_fields(body(count // 20))["prompt"] == "a"
 
 
 @pytest.mark.parametrize("kind", [ByteLevelEncoder, PacedEncoder])
@@ -105,7 +106,8 @@ def calling(arguments):
 @pytest.mark.parametrize("has_real_engines", [False, True])
 def test_json_that_a_template_would_indent_to_many_times_its_size_is_refused(place, has_real_engines):
     def read(value):
-        return read_options(json.dumps(place(value)).encode(), has_real_engines=has_real_engines)
+        body = json.dumps(place(value)).encode()
+        return read_options(read_fields(body), len(body), has_real_engines=has_real_engines)
 
     schema = {"enum": list(range(1000))}
     for _ in range(10):

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from lanternfall.api.dialects.base import Frame
 from lanternfall.api.dialects.chat import CHAT
 from lanternfall.api.dialects.completions import COMPLETIONS
-from lanternfall.api.dialects.openai import ChatMessage
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.intake import Preprocessor
 from lanternfall.api.models import ModelDirectory
+from lanternfall.api.options.conversation import ChatMessage
 from lanternfall.api.prompt.template import DEFAULT_TEMPLATE, ChatTemplate, ModelTemplate, template_for
 from lanternfall.api.reply.writer import EventWriter
 from lanternfall.api.resume.ids import Dating, IdSigner, Outline, Stem

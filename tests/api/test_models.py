@@ -8,8 +8,9 @@ from itertools import product
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.dialects.openai import read_options
 from lanternfall.api.models import ModelDirectory, packed_alphabets
+from lanternfall.api.options.body import read_fields
+from lanternfall.api.options.fields import read_options
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.errors import InputError
 from lanternfall.config.models import Model
@@ -120,7 +121,9 @@ def test_an_alias_splits_conversations_by_weight_and_moves_only_those_that_it_mu
         system = {"role": "system", "content": f"It is {len(later_turns)} o'clock."}
         chats = [[system, {"role": "user", "content": f"Question {n}"}, *later_turns] for n in range(4000)]
         bodies = [json.dumps({"model": "chat", "messages": messages}).encode() for messages in chats]
-        return [directory.for_request(read_options(body), "ada").name for body in bodies]
+        return [
+            directory.for_request(read_options(read_fields(body), len(body)), "ada").name for body in bodies
+        ]
 
     tenth, half = choices(0.1), choices(0.5)
     assert (tenth.count(NEW.name), half.count(NEW.name)) == pytest.approx((400, 2000), abs=90)

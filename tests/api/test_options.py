@@ -9,7 +9,8 @@ from openai.types.chat import (
 from openai.types.chat.completion_create_params import CompletionCreateParamsStreaming as Chat
 from openai.types.completion_create_params import CompletionCreateParamsStreaming as Completion
 
-from lanternfall.api.dialects.openai import KNOWN_FIELDS, ChatMessage, StreamOptions, TextPart
+from lanternfall.api.options.conversation import ChatMessage, TextPart
+from lanternfall.api.options.fields import KNOWN_FIELDS, StreamOptions
 
 
 def test_every_field_of_the_sdk_is_known_here():
@@ -18,7 +19,7 @@ def test_every_field_of_the_sdk_is_known_here():
         (Completion, KNOWN_FIELDS),
         (ChatCompletionAssistantMessageParam, ChatMessage.__struct_fields__),
         (ChatCompletionToolMessageParam, ChatMessage.__struct_fields__),
-        (ChatCompletionContentPartTextParam, TextPart.__struct_fields__),
+        (ChatCompletionContentPartTextParam, ("type", *TextPart.__struct_fields__)),
         (ChatCompletionStreamOptionsParam, StreamOptions.__struct_fields__),
     ):
         assert not theirs.__annotations__.keys() - set(ours)

@@ -150,7 +150,6 @@ BAD = [
     ({"stop": ["x", ""]}, "stop[1]"),
     ({"temperature": 3}, "temperature"),
     ({"service_tier": "gold"}, "service_tier"),
-    ({"service_tier": "priority"}, "service_tier"),
     ({"model": "gpt"}, "model"),
 ]
 

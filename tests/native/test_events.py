@@ -5,14 +5,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.native.events import HOLE, KEY_BYTES, SseEncoder, digest_of, write_rows
+from lanternfall.native.events import HOLE, KEY_BYTES, NUMBER, SseEncoder, digest_of, write_rows
 from lanternfall.protocol.tokens import ROW_TOKENS, ROW_WORDS, pack_row, unpack_rows
 from tests.native.fallbacks import fallback_of
 
 WORD = st.integers(0, 2**32 - 1)
 LONG = st.integers(0, 2**64 - 1)
 TIME_S = st.floats(0, 1e9)
-PATTERN = st.lists(st.binary(max_size=300), max_size=5).map(HOLE.join)
+PATTERN = st.lists(st.lists(st.binary(max_size=150), max_size=3).map(NUMBER.join), max_size=5).map(HOLE.join)
 KEY = st.binary(min_size=KEY_BYTES, max_size=KEY_BYTES) | st.just(b"")
 SSE_ENCODER = st.tuples(st.integers(0, 2**31), LONG, LONG, TIME_S, KEY, PATTERN)
 
@@ -32,6 +32,7 @@ def test_an_event_is_its_fallbacks(facts, tokens, text, end, now_s):
             sse_encoder.position,
             sse_encoder.digest,
             sse_encoder.written_s,
+            sse_encoder.number,
         )
 
     assert outcome(SseEncoder) == outcome(fallback_of(SseEncoder))

@@ -11,7 +11,8 @@ import pytest
 from jinja2 import TemplateError
 from msgspec.structs import replace
 
-from lanternfall.api.dialects.openai import KNOWN_FIELDS, ChatMessage
+from lanternfall.api.options.conversation import ChatMessage
+from lanternfall.api.options.fields import KNOWN_FIELDS
 from lanternfall.api.prompt.template import template_for
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.loader import load_fleet

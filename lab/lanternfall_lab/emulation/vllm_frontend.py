@@ -13,8 +13,9 @@ from aiohttp import HttpVersion11, web
 from msgspec import Struct
 
 from lanternfall.api import errors
+from lanternfall.api.dialects.base import to_json
 from lanternfall.api.dialects.chat import CHAT
-from lanternfall.api.dialects.completions import COMPLETIONS, DONE, to_json, usage_json
+from lanternfall.api.dialects.completions import COMPLETIONS, DONE, usage_json
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http.connection import MAX_HEAD_BYTES, REQUEST_S, TOO_SLOW
 from lanternfall.api.http.request import HttpRequest

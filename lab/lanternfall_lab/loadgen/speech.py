@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from lanternfall.api.dialects.openai import ChatMessage
+from lanternfall.api.options.conversation import ChatMessage
 from lanternfall.api.prompt.template import template_for
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.cost_model import Profile

@@ -1,7 +1,8 @@
-"""The API's errors, in OpenAI's format."""
+"""The API's errors. They are in OpenAI's format, unless a dialect has an `ErrorFormat` of its own."""
 
 import math
 import random
+import re
 from dataclasses import dataclass, replace
 from functools import cached_property
 from http import HTTPStatus
@@ -37,12 +38,16 @@ class ApiError(Exception):
         error = _RESUME_TIMED_OUT if self.code == DEADLINE.code else self
         return replace(error, message=f"{error.message} {_OUTCOME_NOT_KNOWN}", request_status="unknown")
 
-    @cached_property
-    def body(self) -> bytes:
+    @property
+    def details(self) -> dict[str, str | None]:
         error = {"message": self.message, "type": self._type, "param": self.param, "code": self.code}
         if self.request_status:
             error["request_status"] = self.request_status
-        return msgspec.json.encode({"error": error})
+        return error
+
+    @cached_property
+    def body(self) -> bytes:
+        return msgspec.json.encode({"error": self.details})
 
     @property
     def headers(self) -> bytes:
@@ -74,6 +79,30 @@ class ApiError(Exception):
 
 def invalid(param: str, problem: str, code: str = "invalid_value") -> ApiError:
     return ApiError(400, code, f"`{param}` {problem}.", param)
+
+
+def unsupported(param: str, why: str) -> ApiError:
+    return invalid(param, f"is not supported: {why}", "unsupported_parameter")
+
+
+class ErrorFormat:
+    """How a dialect spells its errors. This one is OpenAI's."""
+
+    def __init__(self, **names: str) -> None:
+        """Takes the dialect's own name for each field that it translates."""
+        self._names = names
+
+    def body(self, error: ApiError) -> bytes:
+        return self._in_own_names(error).body
+
+    def event(self, error: ApiError, number: int = 0) -> bytes:
+        """Returns the event that ends a stream. `number` is its place there, for a dialect that counts events."""
+        return b"data: %b\n\n" % self.body(error)
+
+    def _in_own_names(self, error: ApiError) -> ApiError:
+        if not (error.param and (own := self._names.get(re.split(r"[.\[]", error.param)[0]))):
+            return error
+        return replace(error, param=own, message=error.message.replace(f"`{error.param}`", f"`{own}`"))
 
 
 BUSY = ApiError(429, "overloaded", "No pod can serve this request in time. Try again shortly.")

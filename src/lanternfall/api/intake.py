@@ -2,30 +2,32 @@
 
 import time
 import zlib
-from array import array
 from base64 import b64decode
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from hashlib import blake2s, sha256
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
-from jinja2 import TemplateError
 
-from lanternfall.api.dialects.base import Dialect, ReplyOptions
-from lanternfall.api.dialects.openai import (
-    ChatMessage,
-    RequestOptions,
-    body_to_render,
-    convert,
-    passthrough_for,
-    read_options,
-    sampling_for,
-)
+from lanternfall.api.dialects.base import Dialect, ReplyOptions, Translation
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.models import ApiModel, ModelDirectory
+from lanternfall.api.options.body import read_fields
+from lanternfall.api.options.conversation import with_system_messages_joined
+from lanternfall.api.options.engines import body_to_render, passthrough_for, sampling_for
+from lanternfall.api.options.fields import RequestOptions, read_options
+from lanternfall.api.prompt.building import (
+    messages_of,
+    one_prompt,
+    refuse_other_routes_fields,
+    text_to_echo,
+    tokenize,
+    tokenize_chat,
+    truncated,
+)
 from lanternfall.api.prompt.template import Moment, template_inputs
 from lanternfall.api.resume.ids import IdSigner, ResumeToken, model_tag_in
 from lanternfall.api.tenants.accounts import Account
@@ -82,11 +84,15 @@ class ParsedRequest:
         return self.streamed or self.is_resumable
 
     @property
+    def repeats_reply(self) -> bool:
+        return self.dialect.repeats_reply and self.streamed
+
+    @property
     def held_bytes(self) -> int:
         """What its stream keeps of the request, beyond the few kilobytes that any stream takes."""
         passthrough = self.request.sampling and self.request.sampling.passthrough
         more_bytes = len(self.authorization) + len(self.traceparent) + 4 * sum(map(len, self.stops))
-        more_bytes += len(passthrough.fields) if passthrough else 0
+        more_bytes += len(self.reply_options.echo) + (len(passthrough.fields) if passthrough else 0)
         return len(self.request.tokens) + max(more_bytes - _USUAL_EXTRA_BYTES, 0)
 
 
@@ -109,19 +115,18 @@ class Preprocessor:
         self._pages = Pages(scheduler=scheduler)
 
     def to_render(
-        self, http: HttpRequest, account: Account | None, chat: bool | None
+        self, http: HttpRequest, account: Account | None, dialect: Dialect | None
     ) -> tuple[ApiModel, bytes | None]:
         """Returns the request's model, and what one of its engines must render if the prompt is text.
 
-        It refuses what an engine should never be sent. `chat` is `None` for `/tokenize`, which takes both kinds.
+        It refuses what an engine should never be sent. `/tokenize` has no dialect, and takes both kinds.
         """
-        options = read_options(http.body, has_real_engines=True)
-        model = self._model_for(http, options, account)
-        if chat is not None:
-            _refuse_other_routes_fields(options, chat)
-        if chat or options.messages is not None:
-            _messages(options), template_inputs(options)
-        elif not isinstance(_one_prompt(options.prompt), str):
+        options, model, _ = self._read(http, account, dialect)
+        if dialect:
+            refuse_other_routes_fields(options, dialect.is_chat)
+        if (dialect and dialect.is_chat) or options.messages is not None:
+            messages_of(options), template_inputs(options)
+        elif not isinstance(one_prompt(options.prompt), str):
             return model, None
         body = body_to_render(options)
         # An engine would spend seconds on finding that out, on the one thread that renders everybody's prompts.
@@ -131,6 +136,26 @@ class Preprocessor:
                 field = "prompt" if options.messages is None else "messages"
                 raise invalid(field, "is far too long", "context_length_exceeded")
         return model, body
+
+    def _read(
+        self,
+        http: HttpRequest,
+        account: Account | None,
+        dialect: Dialect | None,
+        model: ApiModel | None = None,
+        read_elsewhere: Collection[str] = (),
+    ) -> tuple[RequestOptions, ApiModel, bytes]:
+        """Returns what a body asks for, its model, and what its reply must repeat of it."""
+        fields = read_fields(http.body)
+        for name in read_elsewhere:
+            fields.pop(name, None)
+        fields, echo, may_join = dialect.translate(fields) if dialect else Translation(fields)
+        options = read_options(fields, len(http.body), has_real_engines=self._has_real_engines)
+        model = model or self._model_for(http, options, account)
+        if may_join and not model.template.takes_later_system_messages:
+            fields["messages"] = with_system_messages_joined(fields["messages"])
+            options = read_options(fields, len(http.body), has_real_engines=self._has_real_engines)
+        return options, model, echo
 
     def _most_to_tokenize(self, model: ApiModel) -> int:
         """Well beyond the window, so that `/tokenize` can tell a caller how much to cut."""
@@ -163,17 +188,17 @@ class Preprocessor:
     ) -> ParsedRequest:
         """`model` is the one that `rendered` was made for, since an alias may have moved meanwhile."""
         chat = dialect.is_chat
-        options = dialect.read_options(
-            http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
-        )
+        options, model, echo = self._read(http, account, dialect, model, read_elsewhere)
         asked_ms = _asked_ms(http)
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         # A template may print the date, and a resume after midnight must still get the same prompt.
         resumed = self.resumed_id(http, account)
         first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
-        model = model or self._model_for(http, options, account)
-        tokens = rendered.tokens if rendered else _tokenize(model, options, chat, first_arrived_s)
-        _refuse_other_routes_fields(options, chat)
+        tokens = rendered.tokens if rendered else tokenize(model, options, chat, first_arrived_s)
+        refuse_other_routes_fields(options, chat)
+        tokens = truncated(tokens, options, self._models.window_tokens(model))
+        if options.echo:
+            echo = msgspec.json.encode(text_to_echo(model, options, tokens))[1:-1]
         max_tokens = self._token_limit(
             model, options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
         )
@@ -199,7 +224,7 @@ class Preprocessor:
             asked = sampling_for(options, max_tokens, "", passthrough)
         # Not the block hashes: they depend on the tenant's cache domain, which may change while a stream is open.
         facts = (
-            chat,
+            dialect.path,
             options.cache_salt,
             (options.model or model.name, model.name, model.digest),
             sha256(tokens).digest(),
@@ -291,6 +316,9 @@ class Preprocessor:
             role=options.messages[-1].role if options.messages and not options.add_generation_prompt else "",
             is_passthrough=passthrough is not None,
             mark=resume_token.stem.dialect_mark if resume_token else "",
+            is_resumable=is_resumable,
+            echo=echo,
+            service_tier="" if options.service_tier == "auto" else options.served_tier,
         )
         return ParsedRequest(
             request=request,
@@ -333,7 +361,7 @@ class Preprocessor:
         clocks: list[Moment] = [arrived_s, *model.template.clocks_elsewhere(arrived_s)]
         for clock in clocks:
             is_tried = clock == arrived_s and not rendered
-            tokens = tried if is_tried else _conversation(model, options, clock)
+            tokens = tried if is_tried else tokenize_chat(model, options, clock)
             for each in said[is_tried:]:
                 yield msgspec.structs.replace(each, tokens=tokens)
 
@@ -351,19 +379,21 @@ class Preprocessor:
         self,
         http: HttpRequest,
         account: Account | None = None,
+        dialect: Dialect | None = None,
         rendered: RenderedPrompt | None = None,
         model: ApiModel | None = None,
     ) -> bytes:
-        """The answer to `/tokenize`."""
-        options = read_options(http.body, has_real_engines=self._has_real_engines)
+        """Returns the answer to `/tokenize`, or to that dialect's route for counting tokens."""
+        options, model, _ = self._read(http, account, dialect, model)
         chat = options.messages is not None
-        model = model or self._model_for(http, options, account)
-        packed = rendered.tokens if rendered else _tokenize(model, options, chat, self._wall_s())
-        tokens = memoryview(packed).cast("I")
+        packed = rendered.tokens if rendered else tokenize(model, options, chat, self._wall_s())
+        tokens = memoryview(truncated(packed, options, self._models.window_tokens(model))).cast("I")
         if chat and options.prompt is not None:
             raise invalid("prompt", "cannot be given with `messages`", "unsupported_parameter")
         if len(tokens) > self._most_to_tokenize(model):
             raise invalid("messages" if chat else "prompt", "is far too long", "context_length_exceeded")
+        if dialect:
+            return b'{"input_tokens":%d}' % len(tokens)
         texts = [model.tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
         sizes = {"count": len(tokens), "max_model_len": self._models.window_tokens(model)}
         return msgspec.json.encode({**sizes, "tokens": tokens.tolist(), "token_strs": texts})
@@ -400,49 +430,6 @@ class Preprocessor:
         event_id = http.headers.get(b"last-event-id")
         tag = model_tag_in(event_id) if event_id else None
         return None if tag is None else self._models.for_resume(tag)
-
-
-def _tokenize(model: ApiModel, options: RequestOptions, chat: bool, now: Moment) -> bytes:
-    if chat:
-        return _conversation(model, options, now)
-    prompt = _one_prompt(options.prompt)
-    if isinstance(prompt, str):
-        return model.tokenizer.encoder.encode(
-            prompt, add_special_tokens=options.add_special_tokens is not False
-        )
-    return array("I", convert(prompt, model.token_ids, "prompt")).tobytes()
-
-
-def _conversation(model: ApiModel, options: RequestOptions, now: Moment) -> bytes:
-    try:
-        return model.template.encode_chat(
-            _messages(options),
-            options.add_generation_prompt,
-            bool(options.add_special_tokens),
-            now,
-            template_inputs(options),
-        )
-    except TemplateError as error:
-        raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None
-
-
-def _messages(options: RequestOptions) -> list[ChatMessage]:
-    if options.messages is None:
-        raise invalid("messages", "is required", "missing_parameter")
-    for number, message in enumerate(options.messages):
-        if message.content is None and message.role != "assistant":
-            raise invalid(f"messages[{number}].content", "is required", "missing_parameter")
-    return options.messages
-
-
-def _one_prompt(prompt: Any) -> Any:
-    if prompt is None:
-        raise invalid("prompt", "is required", "missing_parameter")
-    if isinstance(prompt, list) and prompt and isinstance(prompt[0], str | list):
-        if len(prompt) > 1:
-            raise invalid("prompt", "must be one prompt, not a batch", "unsupported_parameter")
-        return prompt[0]
-    return prompt
 
 
 def _asks_for_ids(http: HttpRequest, header: str) -> bool:
@@ -484,24 +471,12 @@ def _asked_ms(http: HttpRequest) -> int | None:
     return int(min(allowed_ms, MAX_DEADLINE_MS))
 
 
-def _refuse_other_routes_fields(options: RequestOptions, chat: bool) -> None:
-    for field, is_stray, route in (
-        ("prompt", chat and options.prompt is not None, "/v1/completions"),
-        ("messages", not chat and options.messages is not None, "/v1/chat/completions"),
-        ("add_generation_prompt", not chat and not options.add_generation_prompt, "/v1/chat/completions"),
-        (options.chat_field or "", not chat and options.chat_field is not None, "/v1/chat/completions"),
-        ("return_token_strs", options.return_token_strs, "/tokenize"),
-    ):
-        if is_stray:
-            raise invalid(field, f"belongs to {route}, and would do nothing here", "unsupported_parameter")
-
-
 def _max_tokens(options: RequestOptions, prompt_tokens: int, prompt_field: str, window_tokens: int) -> int:
     _check_prompt_length(prompt_tokens, prompt_field, window_tokens)
     room = window_tokens - prompt_tokens
     limit = options.max_completion_tokens or options.max_tokens or room
     if limit > room:
-        problem = f"is too large for this `{prompt_field}`: {_window_rule(prompt_tokens, window_tokens)}"
+        problem = f"is too large for this prompt: {_window_rule(prompt_tokens, window_tokens)}"
         raise invalid(_limit_field(options), problem, "context_length_exceeded")
     return limit
 

@@ -16,8 +16,8 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 from msgspec import Meta
 
-from lanternfall.api.dialects.openai import RequestOptions
 from lanternfall.api.errors import NO_PODS, ApiError
+from lanternfall.api.options.fields import RequestOptions
 from lanternfall.api.prompt.template import ChatEncoder, template_for
 from lanternfall.api.prompt.tokenizer import Tokenizer, load_tokenizer, text_digest
 from lanternfall.api.resume.ids import model_tag_of

@@ -26,10 +26,12 @@ from lanternfall.api import errors, outcomes
 from lanternfall.api.dialects.base import Dialect
 from lanternfall.api.dialects.chat import CHAT
 from lanternfall.api.dialects.completions import COMPLETIONS
+from lanternfall.api.dialects.messages import MESSAGES
+from lanternfall.api.dialects.responses import RESPONSES
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.listener import Listener
-from lanternfall.api.http.request import HttpRequest, LastCall, Routed
+from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest, LastCall, ResponseStyle, Routed
 from lanternfall.api.intake import ParsedRequest, Preprocessor
 from lanternfall.api.liveness import EarlyHeartbeats, asks_for_heartbeats
 from lanternfall.api.models import ModelDirectory, load_offering
@@ -61,13 +63,16 @@ log = logging.getLogger(__name__)
 # For pods, peers, the recorder's files, and the 1,024 unauthenticated callers that the peer port allows.
 _SPARE_DESCRIPTORS = 1536
 _CONNECT_S = 1.5
-_DIALECTS = (CHAT, COMPLETIONS)
+_DIALECTS = (CHAT, COMPLETIONS, MESSAGES, RESPONSES)
 _LATE_SWEEP_S = 2 * SWEEP_S  # Since the one before.
 _LAST_CALL_S = 0.4  # Before the deadline, for the ending to arrive in.
 _REUSE_METRICS_S = 1.0
 _REUSE_S = 6.0  # The stock SDKs reuse a connection that has been idle for up to 5 s.
 _MODEL_PATH = b"/v1/models/"
-_OTHER_APIS = (b"/v1/responses", b"/v1/messages")
+_NOT_FOUND = ApiError(404, "unknown_url", "Nothing is served at this path.")
+_NOT_STORED = replace(
+    _NOT_FOUND, message="Responses are not stored. `/v1/requests/{id}` has each one's outcome."
+)
 
 
 class Access(Enum):
@@ -84,10 +89,12 @@ class Route(NamedTuple):
     method: bytes
     access: Access
     serve: Callable[[Account | None, HttpConnection, HttpRequest], None]
+    style: ResponseStyle = PLAIN_STYLE
+    makes_reply: bool = False
 
 
 class ApiServer:
-    """Serves OpenAI's API, the probes and the operator's routes for one `Scheduler`."""
+    """Serves each dialect, the probes and the operator's routes for one `Scheduler`."""
 
     def __init__(self, scheduler: "Scheduler", records: Records) -> None:
         """Takes a second or two, to load each tokenizer."""
@@ -134,16 +141,21 @@ class ApiServer:
         )
         self._rendered_metrics, self._rendered_s = b"", float("-inf")
         self._routes = {
-            **{each.path: Route(b"POST", Access.TENANT, partial(self._complete, each)) for each in _DIALECTS},
             b"/v1/models": Route(b"GET", Access.TENANT, self._list_models),
             _MODEL_PATH: Route(b"GET", Access.TENANT, self._show_model),
             outcomes.PATH: Route(b"GET", Access.TENANT_OR_OPERATOR, outcome_route.serve),
             b"/v1/usage": Route(b"GET", Access.TENANT_OR_OPERATOR, self._show_usage),
-            b"/tokenize": Route(b"POST", Access.ANYONE, self._tokenize),
+            b"/tokenize": Route(b"POST", Access.ANYONE, partial(self._tokenize, None)),
             b"/health": Route(b"GET", Access.PROBE, self._health),
             b"/live": Route(b"GET", Access.PROBE, self._live),
             b"/metrics": Route(b"GET", Access.PROBE, self._show_metrics),
         }
+        for dialect in _DIALECTS:
+            style = ResponseStyle(dialect.errors)
+            complete, count = partial(self._complete, dialect), partial(self._tokenize, dialect)
+            self._routes[dialect.path] = Route(b"POST", Access.TENANT, complete, style, makes_reply=True)
+            if dialect.counting_path:
+                self._routes[dialect.counting_path] = Route(b"POST", Access.TENANT, count, style)
         self.offer(
             "glance", partial(stats, scheduler, self._metrics, self.streams.recent, self._keyring), StatsQuery
         )
@@ -298,15 +310,16 @@ class ApiServer:
             route = self._routes[prefixes[0]] if prefixes else None
         authorization = http.headers.get(b"authorization", b"")
         account = self._keyring.find(authorization)
+        if not account and (key := http.headers.get(b"x-api-key")):  # As Anthropic's clients send it.
+            authorization = http.headers[b"authorization"] = b"Bearer " + key
+            account = self._keyring.find(authorization)
         is_operator = not account and hmac.compare_digest(authorization, self._operator)
         quota = (
             account.quota if account else self.quotas.operator if is_operator else self.quotas.unauthenticated
         )
-        if route is None and path.startswith(_OTHER_APIS):
-            problem = "The Responses and Messages APIs are not served. Use /v1/chat/completions."
-            return Routed(quota, ApiError(404, "unknown_url", problem))
         if route is None:
-            return Routed(quota, ApiError(404, "unknown_url", "Nothing is served at this path."))
+            return Routed(quota, _NOT_STORED if path.startswith(RESPONSES.path) else _NOT_FOUND)
+        http.style = route.style
         if http.method != route.method and (http.method, route.method) != (b"HEAD", b"GET"):
             return Routed(quota, partial(_refuse_method, route.method))
         match route.access:
@@ -325,7 +338,7 @@ class ApiServer:
                 return Routed(quota, replace(error))
         routed = Routed(quota, partial(self._serve, route, account), has_body, path in (b"/health", b"/live"))
         if account and has_body:
-            if route.access is Access.TENANT and http.headers.get(b"last-event-id"):
+            if route.makes_reply and http.headers.get(b"last-event-id"):
                 routed.last_call = self._last_call_for(account, http)
             else:
                 self._admit(account, route, routed)
@@ -333,12 +346,11 @@ class ApiServer:
 
     def _admit(self, account: Account, route: Route, routed: Routed) -> None:
         """Refuses new work at its headers if this scheduler, or its recorders, cannot keep up."""
-        is_reply = route.access is Access.TENANT
-        if is_reply:
+        if route.makes_reply:
             routed.on_refused = partial(self._on_refused, account)
         if not self.listener.gate.admits(account.quota.cpu):
             routed.refuse_at_once(errors.SATURATED)
-        elif is_reply and self._records.writer.is_full:
+        elif route.makes_reply and self._records.writer.is_full:
             routed.refuse_at_once(errors.UNRECORDED)
         else:
             routed.is_new_work = True
@@ -408,13 +420,15 @@ class ApiServer:
         name = unquote(http.target.removeprefix(_MODEL_PATH))  # SDKs escape the slash in a model's name.
         connection.respond(200, msgspec.json.encode(self._models.card(name)))
 
-    def _tokenize(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
+    def _tokenize(
+        self, dialect: Dialect | None, account: Account | None, connection: HttpConnection, http: HttpRequest
+    ) -> None:
         respond = partial(connection.respond, 200)
         if self._rendering:
-            ask = partial(self._rendering.preview, connection, http, account)
+            ask = partial(self._rendering.preview, connection, http, account, dialect)
             self._task_pool.finish(connection, len(http.body), ask, respond)
         else:
-            preview = partial(self._preprocessor.preview, http, account)
+            preview = partial(self._preprocessor.preview, http, account, dialect)
             self._task_pool.read(connection, len(http.body), preview, respond)
 
     def _health(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
@@ -455,7 +469,7 @@ class ApiServer:
 
 def _refuse_method(allowed: bytes, connection: HttpConnection, http: HttpRequest) -> None:
     error = ApiError(405, "wrong_method", f"This path takes {allowed.decode()}.")
-    connection.respond(error.status, error.body, headers=b"Allow: %b\r\n" % allowed)
+    connection.respond(error.status, http.style.errors.body(error), headers=b"Allow: %b\r\n" % allowed)
 
 
 async def _for_ever(job: Callable[[], Coroutine[None, None, None]]) -> None:

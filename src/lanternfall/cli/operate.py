@@ -301,7 +301,7 @@ def reference(
     """Print, as JSON, what one machine with no faults would reply."""
     import numpy as np
 
-    from lanternfall.api.dialects.openai import ChatMessage
+    from lanternfall.api.options.conversation import ChatMessage
     from lanternfall.api.prompt.template import template_for
     from lanternfall.api.prompt.tokenizer import load_tokenizer
     from lanternfall.config.loader import load_fleet, with_models

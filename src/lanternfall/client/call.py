@@ -44,6 +44,7 @@ from lanternfall.client.events import (
     ends_whole,
     fields_of,
     finishes,
+    is_end,
     is_error,
     is_from_scheduler,
     is_last,
@@ -73,6 +74,7 @@ _DEFERRABLE_DEADLINE_S, _DEFERRED_WAIT_S = 900.0, 60.0
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
 _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
+_REPLY_PATHS = ("/completions", "/messages", "/responses")
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 
 
@@ -111,7 +113,7 @@ class Journey:
             options.get("service_tier") == "flex" and _allowed_s(request) >= _DEFERRABLE_DEADLINE_S
         )
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
-        self._waits_for_reply = request.url.path.endswith("/completions") and not self.streamed
+        self._waits_for_reply = request.url.path.endswith(_REPLY_PATHS) and not self.streamed
         is_silent_for_long = self._waits_for_reply or self._may_be_deferred
         if is_silent_for_long and self.endpoint and self.endpoint.sends_early_heartbeats is None:
             self.endpoint = None  # Only a probe can say whether silence there would mean anything.
@@ -547,7 +549,7 @@ class Journey:
                 continue  # A resume is told again, for a client that keeps nothing but the id.
             self._has_finish_reason |= is_last(event_id) and finishes(said)
             self._unconfirmed += event + b"\n\n"
-            self.over = self.over or failed or said == b"[DONE]"
+            self.over = self.over or failed or is_end(fields)
             if self.over or event_id or not self._call.event_id:  # With no id, nothing will be sent again.
                 confirmed, self._unconfirmed = confirmed + self._unconfirmed, b""
                 self._call.event_id, self._failures = event_id or self._call.event_id, 0
@@ -562,9 +564,7 @@ class Journey:
 
 def _options_of(request: httpx2.Request) -> dict[str, object]:
     with suppress(ValueError):
-        if request.url.path.endswith("/completions") and isinstance(
-            body := json.loads(request.content), dict
-        ):
+        if request.url.path.endswith(_REPLY_PATHS) and isinstance(body := json.loads(request.content), dict):
             return body
     return {}
 
@@ -578,7 +578,7 @@ def _seconds(milliseconds: str | None) -> float | None:
 
 def _allowed_s(request: httpx2.Request) -> float:
     """There is no limit on other routes, or if the header is invalid, which is for the scheduler to refuse."""
-    if not request.url.path.endswith("/completions"):
+    if not request.url.path.endswith(_REPLY_PATHS):
         return math.inf
     header = request.headers.get("x-deadline-ms")
     return DEFAULT_DEADLINE_S if header is None else _seconds(header) or math.inf

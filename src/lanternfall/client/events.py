@@ -1,6 +1,7 @@
 """Reads responses and their events, and makes the endings that the client has to give in a scheduler's place."""
 
 import json
+from typing import Any
 
 import httpx2
 
@@ -19,6 +20,14 @@ def fields_of(event: bytes) -> dict[bytes, bytes]:
 
 def is_error(data: bytes) -> bool:
     return data.startswith(b'{"error"')
+
+
+def is_end(fields: dict[bytes, bytes]) -> bool:
+    """Whether it is the last event of a stream that has completed."""
+    return fields.get(b"data") == b"[DONE]" or fields.get(b"event") in (
+        b"message_stop",
+        b"response.completed",
+    )
 
 
 def ends_whole(fields: dict[bytes, bytes]) -> bool:
@@ -42,8 +51,17 @@ def finishes(data: bytes) -> bool:
 
 def text_of(events: list[bytes]) -> str:
     lines = [line for line in b"".join(events).split(b"\n") if line.startswith(b"data: {")]
-    choices = [choice for line in lines for choice in json.loads(line[6:]).get("choices", ())]
-    return "".join([each.get("text") or each.get("delta", {}).get("content") or "" for each in choices])
+    return "".join([_text_in(json.loads(line[6:])) for line in lines])
+
+
+def _text_in(event: dict[str, Any]) -> str:
+    if event.get("type") == "response.output_text.delta":
+        return str(event["delta"])
+    if event.get("type") == "content_block_delta":
+        return str(event["delta"].get("text", ""))
+    return "".join(
+        [each.get("text") or each.get("delta", {}).get("content") or "" for each in event.get("choices", ())]
+    )
 
 
 def json_answer(status: int, body: bytes, headers: httpx2.Headers | None = None) -> httpx2.Response:

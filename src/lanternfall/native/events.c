@@ -13,10 +13,11 @@
 #define SIGNED_BYTES 64 /* At most: a mark of two 8-digit numbers and a 3-digit one, its MAC and its digest. */
 #define ID_BYTES 11     /* At most: ten digits and a comma. */
 #define CHUNK_HEAD_BYTES 18
+#define NUMBER 1
 
 typedef struct {
     PyObject_HEAD
-    uint32_t position;
+    uint32_t position, number;
     unsigned long long digest, digest_key;
     double deadline_s, written_s;
     PyObject *key, *pattern, *write;
@@ -90,7 +91,7 @@ static PyObject *make_event(SseEncoder *sse, const unsigned char *tokens, Py_ssi
     if ((key_bytes && key_bytes != KEY_BYTES) || !sse->pattern || !PyBytes_Check(sse->pattern))
         return PyErr_Format(PyExc_ValueError, "the SSE encoder needs a key and a pattern");
     const char *pattern = PyBytes_AS_STRING(sse->pattern), *pattern_end = pattern + PyBytes_GET_SIZE(sse->pattern);
-    size_t room = CHUNK_HEAD_BYTES + (pattern_end - pattern) + SIGNED_BYTES + count * ID_BYTES + 2;
+    size_t room = CHUNK_HEAD_BYTES + (pattern_end - pattern) + SIGNED_BYTES + (count + 1) * ID_BYTES + 2;
     for (Py_ssize_t i = 0; i < text_count; i++) room += PyBytes_GET_SIZE(texts[i]);
     char usual[2048], *buffer = room <= sizeof usual ? usual : PyMem_Malloc(room);
     if (!buffer) return PyErr_NoMemory();
@@ -114,6 +115,10 @@ static PyObject *make_event(SseEncoder *sse, const unsigned char *tokens, Py_ssi
             memcpy(&token, tokens + 4 * i, 4);
             at = put_number(put(at, ",", i > 0), token, 10);
         }
+    }
+    if ((hole = memchr(pattern, NUMBER, pattern_end - pattern))) {
+        at = put_number(put(at, pattern, hole - pattern), sse->number++, 10);
+        pattern = hole + 1;
     }
     at = put(at, pattern, pattern_end - pattern);
     if (as_chunk) {
@@ -159,7 +164,7 @@ static PyTypeObject SseEncoderType = {
     .tp_methods = (PyMethodDef[]){{"event", (PyCFunction)sse_event, METH_VARARGS}, {NULL}},
     .tp_members = (PyMemberDef[]){MEMBER(position, T_UINT), MEMBER(digest, T_ULONGLONG), MEMBER(deadline_s, T_DOUBLE),
                                   MEMBER(written_s, T_DOUBLE), MEMBER(key, T_OBJECT), MEMBER(pattern, T_OBJECT),
-                                  MEMBER(write, T_OBJECT), {NULL}},
+                                  MEMBER(write, T_OBJECT), MEMBER(number, T_UINT), {NULL}},
 };
 
 /* 1 if it was written, 0 if it is left, -1 on an error. A write may run any code, so nothing is kept across it. */

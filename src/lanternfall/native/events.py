@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from lanternfall.native import compiled
 
 HOLE = b"\0"  # JSON never holds one.
+NUMBER = b"\1"  # After a pattern's last hole, it stands for the event's number.
 KEY_BYTES = 32
 _MAX_LEFT_MS = 2**32 - 1
 _MAC_BYTES, _DIGEST_BYTES = 10, 8
@@ -58,6 +59,7 @@ class SseEncoder:
         self.position, self.digest, self.deadline_s = position, digest, deadline_s
         self._digest_key = digest_key
         self.written_s = 0.0
+        self.number = 0  # Of the next event whose pattern has a `NUMBER`.
         self.key = b""  # Of `KEY_BYTES`, or empty if events have no id and so no hole for one.
         self.pattern = b""  # An event with holes: for the end of its id, its text and, if wanted, its ids.
         self.write: Callable[[bytes], None] | None = None  # Only while `write_rows` may use it.
@@ -70,7 +72,11 @@ class SseEncoder:
         mark = b"%x.%x.%d" % (self.position, left_ms, end)
         signed = [b"%b.%b" % (mark, seal(self.key, mark, self.digest).hex().encode())] if self.key else []
         fillings = *signed, text, b",".join([b"%d" % token for token in tokens])
-        first, *rest = self.pattern.split(HOLE, len(fillings))
+        parts = self.pattern.split(HOLE, len(fillings))
+        if NUMBER in parts[-1]:
+            parts[-1] = parts[-1].replace(NUMBER, b"%d" % self.number, 1)
+            self.number += 1
+        first, *rest = parts
         return first + b"".join([filling + part for filling, part in zip(fillings, rest, strict=False)])
 
 

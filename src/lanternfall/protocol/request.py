@@ -106,6 +106,7 @@ class Request:
     flex: bool = False
     resume: Resume | None = None
     client: Any = None  # For the API server's own use.
+    reply: bytes = b""  # Its tokens, once it has completed and left the core.
     sampling: Sampling | None = None  # Only where the engines are real.
     follows_hints: bool = False  # Its client would rather be sent to another region at once than wait here.
     adapter: str = ""  # The LoRA adapter that it names, if any. Its `root` then depends on that.

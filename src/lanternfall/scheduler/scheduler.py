@@ -292,7 +292,7 @@ class Scheduler(Node):
 
     def reply_so_far(self, request: Request) -> bytes:
         stream = self.sequencer.by_request.get(request)
-        return self.sequencer.reply(stream) if stream else b""
+        return self.sequencer.reply(stream) if stream else request.reply
 
     # Messages and events that concern several parts.
 

@@ -128,8 +128,7 @@ PICTURE = {"image_url": {"url": "http://127.0.0.1/secret.png"}, "type": "image_u
 async def test_what_is_not_served_is_refused_in_plain_words_and_never_reaches_an_engine(rig):
     site = await rig.start()
     for path, fields, status, words in (
-        ("completions", {"echo": True}, 400, "`echo` is not supported"),
-        ("chat/completions", {"echo": True}, 400, "`echo` is not supported"),
+        ("completions", {"echo": True, "logprobs": 1}, 400, "`echo` cannot be used with `logprobs`"),
         ("chat/completions", {"prompt_logprobs": 0}, 400, "`prompt_logprobs` is not supported"),
         ("completions", {"use_beam_search": True, "n": 2}, 400, "`use_beam_search` is not supported"),
         (
@@ -139,8 +138,8 @@ async def test_what_is_not_served_is_refused_in_plain_words_and_never_reaches_an
             "must be lanternfall.",
         ),
         ("chat/completions", {"messages": [{"role": "user", "content": [PICTURE]}]}, 400, "images, audio"),
-        ("responses", {"input": "Hello"}, 404, "The Responses and Messages APIs are not served"),
-        ("messages", {}, 404, "The Responses and Messages APIs are not served"),
+        ("responses", {"input": "Hello", "previous_response_id": "a"}, 400, "nothing is stored"),
+        ("messages", {"messages": [{"role": "user", "content": [{"type": "image"}]}]}, 400, "images, audio"),
     ):
         body = ({"prompt": "Hello"} if path == "completions" else CHAT) | fields
         response = await site.http.post(

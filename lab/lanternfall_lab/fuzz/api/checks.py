@@ -180,7 +180,7 @@ def _may_be_beyond_saving(client: Client, trouble: Trouble) -> bool:
     if world.repeats:
         return False
     # An attempt is stopped once its client has been away for a while. Plain sampling can go on from its tokens.
-    must_be_made_again = bool(client.body.keys() & {"seed", "temperature", "logprobs"})
+    must_be_made_again = bool(client.body.keys() & {"seed", "temperature", "logprobs", "tools"})
     return bool(trouble.calm_from_s) or (must_be_made_again and client.longest_absence_s > _RUNS_ON_S)
 
 

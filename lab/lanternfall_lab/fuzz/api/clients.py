@@ -11,12 +11,14 @@ import time
 from array import array
 from base64 import b64encode
 from contextlib import suppress
+from copy import deepcopy
 from dataclasses import dataclass, field
 from enum import Enum
 from functools import partial
 from random import Random
 from typing import Any, NamedTuple
 
+from lanternfall_lab.fuzz.api.dialects import OutOfOrder, Reader, body_for
 from lanternfall_lab.fuzz.api.pipes import Exchange
 from lanternfall_lab.fuzz.api.world import World
 
@@ -60,6 +62,8 @@ class Client:
     allowed_s: float = 50.0
     long_pause_s: float = 5.0  # Most pauses before a resume are shorter.
     gives_up: float = 0.05  # The chance of that, after each broken connection.
+    dialect: str = ""  # The path that it calls, if not that of completions.
+    text: str = ""  # Its message there. The `prompt` of `body` is then the tokens that this will become.
     id: str = ""
     tokens: list[int] = field(default_factory=list)  # All that it has ever received, by position.
     events: list[tuple[str, int]] = field(default_factory=list)  # Each id, and its position.
@@ -76,12 +80,13 @@ class Client:
     longest_absence_s: float = 0.0  # Between a connection and its resume.
     has_gone_back: bool = False  # After it had said that an event was its latest.
     _has_said_latest: bool = False
+    _readers: dict[str, Reader] = field(default_factory=dict)  # By event id.
     _reading: tuple[str, asyncio.Timeout] | None = None
 
     @property
     def name(self) -> str:
         """Its name in a partition."""
-        return str(self.body["prompt"][0])
+        return self.text.partition(" ")[0] or str(self.body["prompt"][0])
 
     @property
     def answers(self) -> list[dict[str, Any]]:
@@ -144,7 +149,9 @@ class Client:
             self.deadline_s = self.tried_s + self.allowed_s
         in_reach = [each for each in sorted(self.world.servers) if self.world.can_reach(self.name, each)]
         scheduler = rng.choice(in_reach or self.world.schedulers)
-        send = partial(self.world.call, scheduler, "POST /v1/completions", headers, self.body, self.tenant)
+        body = body_for(self.dialect, self.text, self.body) if self.dialect else self.body
+        target = f"POST {self.dialect or '/v1/completions'}"
+        send = partial(self.world.call, scheduler, target, headers, body, self.tenant)
         self._note(f"asks {scheduler} from {position}, {is_latest=}")
         may_go_unread = bool(event) or habit is Habit.OURS
         if may_break and may_go_unread and rng.random() < 0.08:
@@ -160,7 +167,10 @@ class Client:
             with suppress(TimeoutError):
                 async with asyncio.timeout(rng.uniform(0.2, 5) if how == "soon" else patience_s) as timeout:
                     self._reading = scheduler, timeout
-                    await self.read(call, position, loses_the_end=how == "at the end")
+                    read = (
+                        partial(self._read_dialect, event[0] if event else "") if self.dialect else self.read
+                    )
+                    await read(call, position, loses_the_end=how == "at the end")
             self._reading = None
             if how != "soon" and not self.ending and time.monotonic() >= self.tried_s + patience_s:
                 self.ending = "lost"
@@ -188,6 +198,34 @@ class Client:
                 position = self._take(event, position)
                 self.events += [(event_id, position)] * bool(event_id)
                 event_id = ""
+
+    async def _read_dialect(
+        self, event_id: str, call: Exchange, position: int, *, loses_the_end: bool
+    ) -> None:
+        reader, event_id = deepcopy(self._readers.get(event_id, Reader())), ""
+        while (line := await self._next_line(call)) is not None:
+            name, _, value = line.decode().partition(": ")
+            if line.startswith(b"{"):
+                if "usage" in (response := json.loads(line)):
+                    reader.read_whole(response)
+                self._read_whole(call, reader.as_completion(response) if reader.id else response)
+            elif name == "id":
+                event_id = value
+            elif name == "data" and (event := json.loads(value))["type"] == "error":
+                self._take(event, position)
+            elif name == "data":
+                try:
+                    reader.read(event)
+                except OutOfOrder as problem:
+                    self.wrongs.append(str(problem))
+                if reader.usage and loses_the_end:
+                    return
+                position = self._take(reader.as_completion(event), position)
+                if event_id:
+                    self.events.append((event_id, position))
+                    self._readers[event_id], event_id = deepcopy(reader), ""
+                if reader.has_ended:
+                    self._complete(position, is_heard=True)
 
     async def _next_line(self, call: Exchange) -> bytes | None:
         if not call.lines.empty():

@@ -10,14 +10,18 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from lanternfall.api.prompt.template import ChatTemplate
+from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Link, Region
 from lanternfall.config.models import Model
 from lanternfall.config.objectives import Objectives
 from lanternfall.records.facts import decode_facts
 from lanternfall.records.log import Kind
+from lanternfall_lab.emulation.fake_vllm import prompt_for
 from lanternfall_lab.fuzz.api import checks
 from lanternfall_lab.fuzz.api.clients import Client, Habit, look_up
+from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES
 from lanternfall_lab.fuzz.api.faults import Faults
 from lanternfall_lab.fuzz.api.floods import flood
 from lanternfall_lab.fuzz.api.world import TENANTS, World, engine_url
@@ -30,6 +34,8 @@ _CLIENTS = 16
 SEEDS_OF_OVERLOAD = range(6_000_000, 7_000_000)  # Beside their other faults, schedulers are flooded.
 SEEDS_OF_MOVES = range(12_000_000, 13_000_000)  # Engines hand KV cache off, and their pods are drained.
 _SHORT_OF_A_BLOCK = 104  # Added to those seeds' prompts, so that each reply fills a block.
+SEEDS_OF_DIALECTS = range(8_000_000, 9_000_000)  # Their clients call Messages and Responses.
+_TOOL = {"name": "weather", "type": "custom", "input_schema": {}}
 _FLOODS = 2
 _TOKEN_S = 0.25
 _MAX_TOKENS = 40
@@ -115,6 +121,23 @@ def draw_client(world: World, rng: Random, number: int, pace: Pace, *, is_calm: 
     return client
 
 
+def give_dialect(client: Client) -> None:
+    """On real engines, one that would have asked for logprobs gets reasoning and tool calls instead."""
+    body = client.body
+    client.dialect = client.rng.choice((MESSAGES, RESPONSES))
+    if client.world.engines and client.habit is Habit.WHOLE:
+        client.dialect = RESPONSES  # A whole message needs JSON arguments, which a fake engine lacks.
+    number = len(body["prompt"])  # Its prompt's length must stay its own, though tools add a token.
+    client.text = " ".join([f"word{number}"] * (_CLIENTS + 2 * number))
+    if client.world.engines:
+        if body.pop("logprobs", None) or client.rng.random() < 0.3:
+            body["tools"] = [_TOOL | {"type": "function"} if client.dialect == RESPONSES else _TOOL]
+        body["prompt"] = prompt_for(body | {"prompt": client.text})
+    else:
+        tokens = ChatTemplate(load_tokenizer(None).encoder).encode(("user",), [client.text])
+        body["prompt"] = memoryview(tokens).cast("I").tolist()
+
+
 def run_api_seed(seed: int) -> SeedReport:
     engines = ENGINES[max(seed % len(ENGINES), seed in SEEDS_OF_MOVES)]
     fleet = draw_fleet(
@@ -143,6 +166,8 @@ async def _story(report: SeedReport, world: World) -> None:
     is_calm = report.seed % CALM_EVERY == 0
     pace = _BRISK if report.seed % _SLOW_EVERY != _SLOW_EVERY - 1 else _SLOW
     clients = [draw_client(world, rng, number, pace, is_calm=is_calm) for number in range(_CLIENTS)]
+    for client in clients if report.seed in SEEDS_OF_DIALECTS else ():
+        give_dialect(client)
     faults = Faults(world, clients, Random(f"faults {report.seed}"))
     faults.log = report.faults
     loop = asyncio.get_running_loop()

@@ -1,16 +1,31 @@
 """What an API must provide to be served: how its bodies are read, and how its replies are spelled.
 
-A reply reaches its dialect as neutral `ReplyEvent`s. Event ids, keep-alives, flow control and records are the same
-for every dialect, and none of them appears here.
+A dialect translates a body into the fields of `options/fields.py`, and its reply reaches it as neutral
+`ReplyEvent`s. Routing, limits, event ids, keep-alives, flow control and records are the same for every dialect, and
+none of them appears here. To add one, write its file and list it in `server.py`.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
-from lanternfall.api.dialects.openai import RequestOptions
-from lanternfall.api.errors import ApiError
+import msgspec
+
+from lanternfall.api.errors import ErrorFormat
+from lanternfall.api.options.body import Fields
 from lanternfall.protocol.reply import Finish, ReplyEvent, Usage, WholeReply
+
+to_json = msgspec.json.encode
+
+# Returns all of a reply's `content`, `reasoning` or tool `arguments` so far, whichever connections carried it.
+Said = Callable[[str], str]
+
+
+class Translation(NamedTuple):
+    fields: Fields
+    echo: bytes = b""  # What the reply must repeat of the request. Only the dialect's own encoder reads it.
+    # Whether later system messages join the first, for a chat template that takes no others.
+    may_join_system_messages: bool = False
 
 
 class ReplyOptions(NamedTuple):
@@ -26,6 +41,14 @@ class ReplyOptions(NamedTuple):
     role: str  # As in vLLM, a reply that continues the last message has that message's role. Otherwise empty.
     is_passthrough: bool
     mark: str  # For a resume, the `Encoder.mark` in its event id.
+    is_resumable: bool
+    echo: (
+        bytes  # As in `Translation`. For a request with `echo`, it is the text to repeat, escaped as in JSON.
+    )
+    service_tier: str  # The one that it got. Empty if it named none.
+    # For one of a call's several prompts: the id of the call, and the index of this prompt's first choice.
+    batch_id: str = ""
+    first_choice: int = 0
 
 
 class Frame(NamedTuple):
@@ -33,6 +56,7 @@ class Frame(NamedTuple):
 
     pattern: bytes  # With a hole for `filling`, and optionally a second hole for the token ids.
     filling: bytes
+    before: bytes = b""  # Whole events that are written with it. They have no text, and get no ids.
 
 
 class Encoder(Protocol):
@@ -40,9 +64,12 @@ class Encoder(Protocol):
 
     # The pattern of a plain `Text`, with which the native writer needs no call here. None if events differ more.
     text_pattern: bytes | None
-    # What a resume must know to go on, such as block and event numbers. It is signed into each event id, and may
-    # hold letters, digits, `-` and `_`.
-    mark: str
+    # For a dialect that numbers its events: how many have carried no token, on this connection or before it.
+    tokenless_events: int
+
+    @property
+    def mark(self) -> str:
+        """What a resume must know to go on, such as its open block, in letters, digits, `-` and `_`."""
 
     def opening(self, usage: Usage, *, is_first: bool) -> Frame | None:
         """Returns the event that begins a connection, if any. `is_first` if the client has had no event yet."""
@@ -55,14 +82,15 @@ class Encoder(Protocol):
     def whole(self, reply: WholeReply, usage: Usage) -> bytes:
         """Returns the body of a reply that is not streamed."""
 
-    def error(self, error: ApiError) -> bytes:
-        """Returns the event that ends a stream with that error."""
-
 
 @dataclass(frozen=True)
 class Dialect:
     path: bytes
     operation: str  # In OpenTelemetry's GenAI conventions.
     is_chat: bool  # Whether its prompt is a conversation, which goes through the chat template.
-    read_options: Callable[..., RequestOptions]
-    encoder: Callable[[ReplyOptions], Encoder]
+    encoder: Callable[[ReplyOptions, Said], Encoder]
+    translate: Callable[[Fields], Translation] = Translation
+    errors: ErrorFormat = field(default_factory=ErrorFormat)
+    repeats_reply: bool = False  # Whether a stream ends with its whole text. Only then may `Said` be called.
+    has_blocks: bool = False  # Whether reasoning, text and each tool call must come one after another.
+    counting_path: bytes = b""  # Where it answers with a request's `input_tokens`, if anywhere.

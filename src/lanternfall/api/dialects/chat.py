@@ -2,9 +2,8 @@
 
 from typing import Any, ClassVar
 
-from lanternfall.api.dialects.base import Dialect, Frame
+from lanternfall.api.dialects.base import Dialect, Frame, to_json
 from lanternfall.api.dialects.completions import CompletionsEncoder
-from lanternfall.api.dialects.openai import read_options
 from lanternfall.native.events import HOLE
 from lanternfall.protocol.reply import Usage
 
@@ -17,7 +16,7 @@ class ChatEncoder(CompletionsEncoder):
         if not is_first:  # SDKs add up the deltas, so a second role would be appended to the first.
             return None
         pattern = self._pattern_of(b'"delta":{%b,"content":"%b"}' % (self._role(), HOLE))
-        return Frame(self._with_running_usage(pattern, usage), b"")
+        return Frame(self._with_running_usage(pattern, usage), self._options.echo)
 
     def _object_name(self) -> str:
         return "chat.completion.chunk" if self._options.streamed else "chat.completion"
@@ -29,7 +28,7 @@ class ChatEncoder(CompletionsEncoder):
         return b'"message":{%b,"content":%b}' % (self._role(), text_json)
 
     def _role(self) -> bytes:
-        return b'"role":"%b"' % (self._options.role or "assistant").encode()
+        return b'"role":%b' % to_json(self._options.role or "assistant")
 
 
-CHAT = Dialect(b"/v1/chat/completions", "chat", True, read_options, ChatEncoder)
+CHAT = Dialect(b"/v1/chat/completions", "chat", True, ChatEncoder)

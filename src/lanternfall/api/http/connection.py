@@ -24,7 +24,14 @@ import httptools
 from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, SATURATED, ApiError
 from lanternfall.api.http.listener import Listener
 from lanternfall.api.http.orphans import unread_bytes
-from lanternfall.api.http.request import HttpRequest, LastCall, Routed, no_room_for, refuse_instead
+from lanternfall.api.http.request import (
+    PLAIN_STYLE,
+    HttpRequest,
+    LastCall,
+    Routed,
+    no_room_for,
+    refuse_instead,
+)
 from lanternfall.api.http.response import STATUS_LINES, ResponseWriter
 from lanternfall.api.http.sockets import (
     CONGESTED_BYTES,
@@ -91,6 +98,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._routed: Routed | None = None  # Of the incoming request, once its headers are in.
         self.limit_headers = b""  # Its tenant's `x-ratelimit-*`, for whatever answers that request.
         self._serving: Routed | None = None
+        self._style = PLAIN_STYLE
         self._last_call_timer: asyncio.TimerHandle | None = None
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
         self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
@@ -175,9 +183,9 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
             error = routed.on_refused(error, not isinstance(routed.serve, ApiError))
         if error.ends_stream_of:
             self.begin_events(error.ends_stream_of, b"", b"")
-            self.end_events(b"data: %b\n\n" % error.body)
+            self.end_events(self._style.errors.event(error))
         else:
-            self.respond(error.status, error.body, request_id, error.headers)
+            self.respond(error.status, self._style.errors.body(error), request_id, error.headers)
 
     def expire(self) -> None:
         if self.is_owed:
@@ -204,8 +212,8 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         if self._waiting:
             refuse_instead(*self._waiting[0], error)
         elif self._routed:
-            chunked = self._incoming.chunked
-            self._waiting.append((HttpRequest(0.0, chunked=chunked), Routed(self.quota, error)))
+            request = HttpRequest(0.0, chunked=self._incoming.chunked, style=self._incoming.style)
+            self._waiting.append((request, Routed(self.quota, error)))
             self._give_up(None)
         self._serve_next(in_turn=True)
 
@@ -223,7 +231,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         return b"%bX-Request-Id: %b\r\n%b%b\r\n" % (
             STATUS_LINES[status],
             name,
-            self.limit_headers + headers,
+            self.limit_headers + self._style.headers + headers,
             close,
         )
 
@@ -279,6 +287,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         self._is_new = False
         self._keep_alive = request.keep_alive
         self._frame_for(request)
+        self._style = request.style
         self._head_only = request.method == b"HEAD"
         self._serving, self.head_held_bytes = routed, request.head_held_bytes
         if routed.skips_queue:
@@ -365,7 +374,8 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         """Reads nothing more. Requests that came whole are answered first."""
         if error and not self._ignores_input:
             self.quota.cpu.charge(time.monotonic(), _SPOILED_CONNECTION_S)
-            self._waiting.append((HttpRequest(0.0), Routed(self.quota, error)))
+            style = self._incoming.style if self._routed else PLAIN_STYLE
+            self._waiting.append((HttpRequest(0.0, style=style), Routed(self.quota, error)))
         self._ignores_input, self._unparsed_bytes = True, 0
         self._parser = httptools.HttpRequestParser(self)  # The old one holds an unfinished header.
         self._drop_incoming()

@@ -3,9 +3,9 @@
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
-from lanternfall.api.errors import CROWDED, OVER_QUOTA, ApiError
+from lanternfall.api.errors import CROWDED, OVER_QUOTA, ApiError, ErrorFormat
 from lanternfall.api.tenants.quotas import Quota
 
 if TYPE_CHECKING:
@@ -14,6 +14,16 @@ if TYPE_CHECKING:
 _HEADER_OVERHEAD_BYTES = 128  # Of the Python objects around a header's name and value.
 _NEXT_TRY_S = 0.5  # The longest that the shipped client pauses between tries.
 _MIN_LAST_CALL_S = 0.1  # A resume that comes late may still be owed the end of a reply that completed.
+
+
+class ResponseStyle(NamedTuple):
+    """What any answer to a request has, whichever part of the server gives it."""
+
+    errors: ErrorFormat = ErrorFormat()
+    headers: bytes = b""
+
+
+PLAIN_STYLE = ResponseStyle()
 
 
 @dataclass(slots=True)
@@ -27,6 +37,7 @@ class HttpRequest:
     keep_alive: bool = False
     chunked: bool = True  # Whether the client can read a chunked response.
     head_bytes: int = 0
+    style: ResponseStyle = PLAIN_STYLE  # Set when it is routed.
 
     @property
     def head_held_bytes(self) -> int:

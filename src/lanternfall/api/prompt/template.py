@@ -18,16 +18,17 @@ from jinja2.ext import Extension, loopcontrols
 from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
-from lanternfall.api.dialects.openai import (
+from lanternfall.api.errors import invalid
+from lanternfall.api.options.body import convert
+from lanternfall.api.options.conversation import (
     ChatMessage,
-    RequestOptions,
     TextPart,
     Tool,
     ToolCall,
     arguments_of,
-    convert,
+    text_parts,
 )
-from lanternfall.api.errors import invalid
+from lanternfall.api.options.fields import RequestOptions
 from lanternfall.api.prompt.encoder import Encoder
 from lanternfall.api.prompt.tokenizer import ModelFiles, load_tokenizer, read_template
 from lanternfall.config.errors import InputError
@@ -105,6 +106,8 @@ Moment = float | datetime  # Unix seconds, to be read in this machine's zone, or
 
 
 class ChatEncoder(Protocol):
+    takes_later_system_messages: bool
+
     def clocks_elsewhere(self, now_s: float) -> list[datetime]:
         """What clocks read in the time zones where it would print something else. Ours may skip those readings."""
 
@@ -167,7 +170,8 @@ class ModelTemplate:
         self._encoder, self._template, self._special_tokens = encoder, _compile(source), special_tokens
         self._knows_developer = "'developer'" in source or '"developer"' in source
         self._takes_text = {role: self._shows(role, _PROBE) for role in _PROBED_ROLES}
-        self._takes_parts = {role: self._shows(role, _parts([_PROBE])) for role in _PROBED_ROLES}
+        self._takes_parts = {role: self._shows(role, text_parts([_PROBE])) for role in _PROBED_ROLES}
+        self.takes_later_system_messages = self._takes(["system", "user", "system", "user"])
 
     def clocks_elsewhere(self, now_s: float) -> list[datetime]:
         if not self._clock_format:
@@ -204,10 +208,11 @@ class ModelTemplate:
 
     def _as_dict(self, message: ChatMessage) -> Message:
         role, content = message.role, message.content
-        if isinstance(content, list) and self._takes_parts[role]:
-            shown: Any = _parts([part.text for part in content])
-        elif self._takes_parts[role] and not self._takes_text[role]:
-            shown = _parts([message.text])
+        probed = role if role in _PROBED_ROLES else "user"
+        if isinstance(content, list) and self._takes_parts[probed]:
+            shown: Any = text_parts(message.texts)
+        elif self._takes_parts[probed] and not self._takes_text[probed]:
+            shown = text_parts([message.text])
         else:
             shown = message.text
         # Clients and templates each use both names for an earlier turn's reasoning.
@@ -239,10 +244,17 @@ class ModelTemplate:
         except Exception as error:  # A template is a program, so unexpected input can raise anything.
             raise TemplateError(f"{type(error).__name__}: {error}") from None
 
+    def _takes(self, roles: list[str]) -> bool:
+        try:
+            self._render([{"role": role, "content": _PROBE} for role in roles], False, now=0.0)
+        except TemplateError:
+            return False
+        return True
+
     def _shows(self, role: str, content: Any) -> bool:
         """Whether that content reaches the prompt as plain text."""
         messages = [{"role": each, "content": content} for each in _PROBED_ROLES[role]]
-        for filler in ("", _parts([""])):  # The other messages must be of a kind that it takes, too.
+        for filler in ("", text_parts([""])):  # The other messages must be of a kind that it takes, too.
             others = [each if each["role"] == role else each | {"content": filler} for each in messages]
             try:
                 text = self._render(others, add_generation_prompt=True, now=0.0)
@@ -252,15 +264,11 @@ class ModelTemplate:
         return False
 
 
-def _parts(texts: list[str]) -> list[dict[str, str]]:
-    return [{"type": "text", "text": text} for text in texts]
-
-
 def _with_end_marked(message: ChatMessage) -> ChatMessage:
     """The mark ends with a space, which shows whether the template trims messages."""
     content = message.content
     if isinstance(content, list) and content:
-        last = TextPart("text", f"{content[-1].text}{_END_MARK} ")
+        last = TextPart(f"{message.texts[-1]}{_END_MARK} ")
         return msgspec.structs.replace(message, content=[*content[:-1], last])
     return msgspec.structs.replace(message, content=f"{message.text}{_END_MARK} ")
 
@@ -314,6 +322,8 @@ class ChatTemplate:
     Tool definitions are a first system message, and calls follow their message's text, both as JSON.
     """
 
+    takes_later_system_messages = True
+
     def __init__(self, encoder: Encoder) -> None:
         self._encoder = encoder
         render = Template(read_template(DEFAULT_TEMPLATE), trim_blocks=True, lstrip_blocks=True).render
@@ -343,6 +353,8 @@ class ChatTemplate:
         if inputs.continues_last:
             raise TemplateError("the built-in one cannot `continue_final_message`")
         roles = tuple(["system" if message.role == "developer" else message.role for message in messages])
+        if unknown := set(roles) - self._around.keys():
+            raise invalid(f"messages[{roles.index(min(unknown))}].role", "is not one of this model's roles")
         contents = [_with_calls(message) if message.tool_calls else message.text for message in messages]
         if inputs.tools:
             roles, contents = ("system", *roles), [msgspec.json.encode(inputs.tools).decode(), *contents]

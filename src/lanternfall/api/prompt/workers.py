@@ -221,7 +221,7 @@ class EngineRendering:
     ) -> ParsedRequest:
         chat = dialect.is_chat
         work = self._worker(connection, http, self._preprocessor.most_renderings(http, account))
-        model, body = await work(partial(self._preprocessor.to_render, http, account, chat))
+        model, body = await work(partial(self._preprocessor.to_render, http, account, dialect))
         parsed = partial(self._preprocessor.parse, http, account, dialect, model=model)
         if body is None:
             return await work(parsed)
@@ -248,20 +248,28 @@ class EngineRendering:
         )
         return await work(partial(parsed, rendered=rendered))
 
-    async def preview(self, connection: HttpConnection, http: HttpRequest, account: Account | None) -> bytes:
+    async def preview(
+        self, connection: HttpConnection, http: HttpRequest, account: Account | None, dialect: Dialect | None
+    ) -> bytes:
         work, rendered = self._worker(connection, http), None
         if not account and len(http.body) > MAX_UNAUTHENTICATED_RENDER_BYTES:
             raise replace(_NEEDS_KEY)
-        model, body = await work(partial(self._preprocessor.to_render, http, account, None))
+        model, body = await work(partial(self._preprocessor.to_render, http, account, dialect))
         if body:
             render = partial(
-                self._render, connection, account.name if account else "", model.spec.name, body, _MAX_WAIT_S
+                self._render,
+                connection,
+                account.name if account else "",
+                model.spec.name,
+                body,
+                _MAX_WAIT_S,
+                is_for_chat_route=dialect is not None,
             )
             # A caller with no key may keep only a small share of one engine's renderer busy.
             rendered = await (
                 render() if account else self._task_pool.in_turn(connection, render, time.monotonic)
             )
-        return await work(partial(self._preprocessor.preview, http, account, rendered, model))
+        return await work(partial(self._preprocessor.preview, http, account, dialect, rendered, model))
 
     async def _await_server(self, connection: HttpConnection, model: str, within_s: float) -> None:
         """Waits in the model's queue for a server, if it has none and one is promised."""

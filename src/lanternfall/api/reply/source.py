@@ -5,7 +5,7 @@ from typing import Protocol
 
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.text import TextSource
-from lanternfall.api.reply.transcript import DeltaSource
+from lanternfall.api.reply.transcript import DeltaSource, Transcript
 from lanternfall.protocol.reply import Delta, Finish, ReplyEvent, WholeReply
 from lanternfall.protocol.tokens import GOES_ON
 
@@ -25,7 +25,7 @@ class Source(Protocol):
 
     @property
     def has_matched_stop(self) -> bool:
-        """Whether a stop string has ended the reply here, while its pod decodes on."""
+        """Whether the reply was ended here, as by a stop string, while its pod may decode on."""
 
     @property
     def end_to_keep(self) -> int:
@@ -49,6 +49,12 @@ class Source(Protocol):
 
     def whole(self) -> WholeReply: ...
 
+    def recall(self, reply: bytes) -> None:
+        """Is given all the tokens of a reply that has ended, since most of them never passed through here."""
+
+    def said(self, field: str) -> str:
+        """As `Said` in `dialects/base.py`."""
+
     def may_wait(self, reserve_unread: Callable[[int], bool]) -> bool:
         """Whether the tenant has room for what is held here while the client does not read."""
 
@@ -65,9 +71,24 @@ class Source(Protocol):
 def source_for(parsed: ParsedRequest) -> Source:
     token, sampling = parsed.resume_token, parsed.request.sampling
     end, mark = (token.end, token.stem.source_mark) if token else (GOES_ON, "")
+    # A resume from the last event is owed no token. But if its ending repeats the reply, it must wait for them all.
+    known_end = GOES_ON
+    if parsed.repeats_reply:
+        end, known_end = GOES_ON, end
     if sampling and sampling.passthrough:
-        quota = parsed.account.quota
-        return DeltaSource(quota, sampling.choices, is_resumable=parsed.is_resumable, end=end, mark=mark)
+        return DeltaSource(
+            parsed.account.quota,
+            sampling.choices,
+            Transcript(mark, keeps_text=parsed.repeats_reply),
+            is_resumable=parsed.is_resumable,
+            in_blocks=parsed.dialect.has_blocks,
+            end=end,
+        )
     return TextSource(
-        parsed.model.tokenizer, parsed.stops, has_real_engine=sampling is not None, end=end, mark=mark
+        parsed.model.tokenizer,
+        parsed.stops,
+        has_real_engine=sampling is not None,
+        end=end,
+        mark=mark,
+        known_end=known_end,
     )

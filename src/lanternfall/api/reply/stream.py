@@ -90,7 +90,9 @@ class ResponseStream:
         self.sse_encoder = self.writer.sse_encoder
         self.stall_watch = StallWatch(parsed)
         self.outcome = Outcome(services.node, services.records, parsed, self.sse_encoder)
-        self._encoder = parsed.dialect.encoder(parsed.reply_options)
+        self._encoder = parsed.dialect.encoder(parsed.reply_options, self.source.said)
+        # Every other event had a token at least, so a resume's numbers are above all that its client has.
+        self.sse_encoder.number = self.sse_encoder.position + self._encoder.tokenless_events
         self._owner = owner
         self._kept = services.kept
         self._holds = 0  # Nothing of the reply is written while there are any.
@@ -157,6 +159,8 @@ class ResponseStream:
         self.outcome.keeps_branch &= not tokens
         if source.end and self.parsed.is_resumable:
             self._reply = self._owner.reply_so_far(self)
+        if source.end and self.parsed.repeats_reply and (reply := self._owner.reply_so_far(self)):
+            source.recall(reply)
         if source.has_matched_stop:
             self._withdraw_for_good()
         self.on_flow()
@@ -179,6 +183,7 @@ class ResponseStream:
         if self.source.load_deltas(reply.deltas, reply.tokens):
             self._withdraw_for_good()
             self.source.start_afresh()
+            self.source.recall(reply.tokens)
             self.adopt(reply.attempt, reply.branch, Outline(*reply.plan))
             self.outcome.note_completed_elsewhere()
             self.take(array("I", reply.tokens)[self.sse_encoder.position :].tolist(), reply.end)
@@ -252,8 +257,11 @@ class ResponseStream:
             self.connection.refuse(error, self.parsed.request.id)
         else:
             told = error.for_a_resume() if self.parsed.resume_token else error
-            status = b"" if self.parsed.streamed else b"status: %d\n" % told.status
-            self.writer.end(status + self._encoder.error(told))
+            errors = self.parsed.dialect.errors
+            if self.parsed.streamed:
+                self.writer.end(errors.event(told, self.sse_encoder.number))
+            else:
+                self.writer.end(b"status: %d\ndata: %b\n\n" % (told.status, errors.body(told)))
 
     def fail_for_a_bug(self) -> None:
         """Ends the reply after an exception. The core never delivers a token twice, so there would be a hole."""
@@ -314,6 +322,8 @@ class ResponseStream:
                 self._write_whole()
         except Diverged:
             self.fail(MISMATCH)
+        except ApiError as error:  # The dialect has no way to spell what the engine said.
+            self.fail(error)
         except Exception:
             self.fail_for_a_bug()
 

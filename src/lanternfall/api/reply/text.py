@@ -61,9 +61,21 @@ class TextSource:
     reasoning_tokens: int | None = None
 
     def __init__(
-        self, tokenizer: Tokenizer, stops: list[str], *, has_real_engine: bool, end: int, mark: str
+        self,
+        tokenizer: Tokenizer,
+        stops: list[str],
+        *,
+        has_real_engine: bool,
+        end: int = GOES_ON,
+        mark: str = "",
+        known_end: int = GOES_ON,
     ) -> None:
+        """With a `known_end`, the client has every token, and the reply ends as soon as the core has them too."""
         self.end = end
+        self._known_end = known_end
+        self._tokenizer = tokenizer
+        self._reply = b""
+        self._length = 0  # Of the whole reply, once it has ended.
         # The stop string's index or the stop token, once known. A resume from the last event sees neither.
         self.mark = mark
         self._detokenizer = tokenizer.detokenizer
@@ -79,15 +91,17 @@ class TextSource:
 
     @property
     def has_matched_stop(self) -> bool:
-        return bool(self._matcher and self._matcher.matched)
+        return bool((self._matcher and self._matcher.matched) or (self._known_end and self.end))
 
     @property
     def end_to_keep(self) -> int:
         """A resume finds the stop string again, and must not take its last token for a stop token."""
-        return AT_LENGTH if self.has_matched_stop else self.end
+        return AT_LENGTH if self.mark.startswith("s") else self.end
 
     def take(self, tokens: list[int], end: int) -> None:
-        if matcher := self._matcher:
+        if self._known_end:
+            tokens, end = [], self._known_end
+        elif matcher := self._matcher:
             # As in vLLM, no stop string is looked for in the token that a real engine stopped on.
             unspoken = tokens[-1:] if end == STOPPED and self._has_real_engine else []
             tokens = matcher.release(tokens[: len(tokens) - len(unspoken)], last=bool(end))
@@ -113,6 +127,7 @@ class TextSource:
         return self._event(count, GOES_ON) if count else None
 
     def ending(self, position: int) -> tuple[ReplyEvent | None, Finish]:
+        self._length = position + len(self._backlog)
         finish = self._finish()
         return self._event(len(self._backlog), self.end) if self._backlog else None, finish
 
@@ -120,6 +135,16 @@ class TextSource:
         finish = self._finish()
         text = self._event(len(self._backlog), self.end)
         return WholeReply(text.tokens, text, finish)
+
+    def recall(self, reply: bytes) -> None:
+        self._reply = reply
+
+    def said(self, field: str) -> str:
+        tokens = array("I", self._reply)[: self._length]
+        assert len(tokens) == self._length
+        again = TextSource(self._tokenizer, self._stops, has_real_engine=self._has_real_engine)
+        again.take(tokens.tolist(), self.end_to_keep)
+        return again._text(again._backlog, again.end)
 
     def may_wait(self, reserve_unread: Callable[[int], bool]) -> bool:
         return not self.end or reserve_unread(len(self._backlog) * TOKEN_BYTES)

@@ -7,13 +7,15 @@ attempt is passed on only from there.
 
 from array import array
 from base64 import urlsafe_b64decode, urlsafe_b64encode
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
+from io import StringIO
 from typing import Any, TypeVar
 from zlib import crc32
 
 import msgspec
 
+from lanternfall.api.reply.deltas import BlockOrder, Choice
 from lanternfall.api.resume.kept import MAX_SHORT_BYTES
 from lanternfall.api.tenants.quotas import Quota
 from lanternfall.protocol.reply import Delta, Finish, ParsedDelta, ReplyEvent, StopReason, WholeReply
@@ -22,7 +24,6 @@ from lanternfall.protocol.tokens import GOES_ON, TOKEN_BYTES
 _DELTA_OVERHEAD_BYTES = 200  # Of the Python objects around a delta's bytes.
 _ARRAY_OF = b"\xdd"  # In MessagePack, before its length.
 
-Choice = dict[str, Any]  # One of `choices`, in OpenAI's JSON.
 Run = TypeVar("Run", str, list[Any])
 _Progress = dict[str, tuple[int, int]]  # By field: its length, and the checksum of that much.
 _Mark = tuple[_Progress, str, StopReason, int | None]
@@ -42,7 +43,8 @@ class Transcript:
     checksums go in every event id, so any scheduler can do this for a resume.
     """
 
-    def __init__(self, mark: str = "") -> None:
+    def __init__(self, mark: str = "", *, keeps_text: bool = False) -> None:
+        self._keeps_text = keeps_text
         packed = urlsafe_b64decode(mark + "==")
         known = msgspec.msgpack.decode(packed, type=_Mark) if mark else ({}, "", None, None)
         # The reasons are those of the last choice to have ended.
@@ -58,7 +60,11 @@ class Transcript:
     def start_again(self) -> None:
         """The next delta will be the first of an attempt."""
         self._read: _Progress = {}
+        self._texts: defaultdict[str, StringIO] = defaultdict(StringIO)
         self._calls: set[tuple[int, int]] = set()
+
+    def said(self, field: str) -> str:
+        return self._texts[field].getvalue()
 
     def check_complete(self) -> None:
         if self._read != self._delivered:
@@ -112,6 +118,8 @@ class Transcript:
             if 0 < repeated <= len(run) and crc32(run[:repeated].encode(), crc) != delivered_crc:
                 raise Diverged
             crc = crc32(run.encode(), crc)
+            if self._keeps_text:
+                self._texts[field].write(run)
         self._read[field] = length + len(run), crc
         if repeated < len(run):
             self._delivered[field] = self._read[field]
@@ -132,14 +140,25 @@ class DeltaSource:
     may_be_bypassed = False
     has_matched_stop = False  # The engine matches the stop strings.
 
-    def __init__(self, quota: Quota, choices: int, *, is_resumable: bool, end: int, mark: str) -> None:
+    def __init__(
+        self,
+        quota: Quota,
+        choices: int,
+        transcript: Transcript,
+        *,
+        is_resumable: bool,
+        in_blocks: bool,
+        end: int,
+    ) -> None:
         self.end = end
         self._quota = quota
         self._choices = choices
         self._is_resumable = is_resumable
-        self._transcript = Transcript(mark)
+        self._transcript = transcript
+        self._block_order = BlockOrder() if in_blocks else None
         self._backlog = array("I")
         self._waiting: deque[tuple[int, Delta]] = deque()  # Each with the position at which it ends.
+        self._decoded: deque[tuple[int, Choice]] = deque()  # The same, for those that are next to go.
         self._received_tokens = 0
         self._waiting_bytes = 0
         self._packed = bytearray()
@@ -165,6 +184,7 @@ class DeltaSource:
     def take_deltas(self, deltas: list[Delta], *, from_start: bool) -> None:
         if from_start:
             self._transcript.start_again()
+            self._block_order = self._block_order and BlockOrder()
             self._drop_waiting()
             self._received_tokens = 0
             self._forget_packed(starts_again=self._is_resumable)
@@ -180,9 +200,9 @@ class DeltaSource:
         self.end = GOES_ON
 
     def next_event(self, position: int) -> ReplyEvent | None:
-        waiting = self._waiting
-        kept_for_ending = 1 if self.end else 0
-        while len(waiting) > kept_for_ending and waiting[0][0] <= position + len(self._backlog):
+        while self._decoded or self._decode_next(position):
+            if self.end and len(self._decoded) + len(self._waiting) == 1:
+                break
             if event := self._unsent(position):
                 return event
         return None
@@ -190,8 +210,8 @@ class DeltaSource:
     def ending(self, position: int) -> tuple[ReplyEvent | None, Finish] | None:
         transcript, last = self._transcript, None
         if self._waiting:
-            if self._waiting[-1][0] > position + len(self._backlog):
-                return None
+            return None
+        if self._decoded:
             last = self._unsent(position)
             transcript.check_complete()
         # A resume from the last event has had its `finish_reason`, but no stream may end without one.
@@ -202,6 +222,12 @@ class DeltaSource:
         self._note_details(deltas[-1])
         choices = msgspec.json.Decoder(Choice).decode_lines(b"".join([delta.choice for delta in deltas]))
         return WholeReply(self._backlog, choices, Finish(choices[-1]["finish_reason"]))
+
+    def recall(self, reply: bytes) -> None:
+        return
+
+    def said(self, field: str) -> str:
+        return self._transcript.said(field)
 
     def may_wait(self, reserve_unread: Callable[[int], bool]) -> bool:
         return not self._waiting or self._quota.buffered_bytes.has_room()
@@ -222,12 +248,21 @@ class DeltaSource:
         self._drop_waiting()
         self._forget_packed(starts_again=False)
 
-    def _unsent(self, position: int) -> ParsedDelta | None:
-        """Takes the next delta, and returns the part of it that the client lacks."""
+    def _decode_next(self, position: int) -> bool:
+        """Decodes the next delta, if its tokens have been released."""
+        if not (self._waiting and self._waiting[0][0] <= position + len(self._backlog)):
+            return False
         ends_at, delta = self._waiting.popleft()
         self._charge(-_size_bytes(delta))
         self._note_details(delta)
         choice: Choice = msgspec.json.decode(delta.choice)
+        *parts, last = self._block_order.parts_of(choice) if self._block_order else [choice]
+        self._decoded += [*[(0, part) for part in parts], (ends_at, last)]
+        return True
+
+    def _unsent(self, position: int) -> ParsedDelta | None:
+        """Takes the next delta, and returns the part of it that the client lacks."""
+        ends_at, choice = self._decoded.popleft()
         new = self._transcript.unsent(choice)
         tokens = self._backlog[: max(ends_at - position, 0)]
         if not (new or tokens):
@@ -264,6 +299,7 @@ class DeltaSource:
 
     def _drop_waiting(self) -> None:
         self._waiting.clear()
+        self._decoded.clear()
         self._charge(-self._waiting_bytes)
 
 

@@ -7,7 +7,7 @@ from lanternfall.api.dialects.base import Frame
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.resume.ids import IdSigner, Stem
-from lanternfall.native.events import HOLE, SseEncoder, digest_of
+from lanternfall.native.events import HOLE, NUMBER, SseEncoder, digest_of
 from lanternfall.protocol.tokens import TOKEN_BYTES
 
 # No blank line follows: after any `id:`, openai-python would take that for an event and fail to parse it.
@@ -57,7 +57,10 @@ class EventWriter:
         """Returns the event's bytes. From now on its tokens count as sent."""
         self.sse_encoder.write = None
         self.sse_encoder.pattern = self._id_line + frame.pattern
-        return self._after_preamble(self.sse_encoder.event(tokens, frame.filling, end, time.monotonic()))
+        before = frame.before and self._numbered(frame.before)
+        return self._after_preamble(
+            before + self.sse_encoder.event(tokens, frame.filling, end, time.monotonic())
+        )
 
     def count_whole(self, tokens: "array[int]") -> None:
         """Counts the tokens of a reply that is not streamed as sent."""
@@ -91,7 +94,15 @@ class EventWriter:
             self.sse_encoder.write = None
 
     def end(self, last_events: bytes) -> None:
-        self._connection.end_events(self._after_preamble(last_events))
+        self._connection.end_events(self._after_preamble(self._numbered(last_events)))
+
+    def _numbered(self, events: bytes) -> bytes:
+        if NUMBER not in events:
+            return events
+        first, *rest = events.split(NUMBER)
+        numbered = [b"%d%b" % each for each in enumerate(rest, self.sse_encoder.number)]
+        self.sse_encoder.number += len(rest)
+        return b"".join([first, *numbered])
 
     def _after_preamble(self, event: bytes) -> bytes:
         preamble, self._preamble = self._preamble, b""

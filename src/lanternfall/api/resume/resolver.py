@@ -90,6 +90,7 @@ class Resolver:
         self._stream = stream
         self._request = stream.parsed.request
         self._token: ResumeToken = stream.parsed.resume_token
+        self._needs_tokens = not self._token.end or stream.parsed.repeats_reply
         attempt = self._token.stem.attempt
         # Where the client stands, with no conclusions.
         self._resume = replace(
@@ -108,7 +109,7 @@ class Resolver:
     def begin(self, engines_repeat_themselves: bool) -> None:
         stream, token = self._stream, self._token
         repeats = engines_repeat_themselves or token.stem.attempt is None
-        is_late = not token.end and self._request.give_up_s <= time.monotonic() + _CLOCKS_AGREE_S
+        is_late = self._needs_tokens and self._request.give_up_s <= time.monotonic() + _CLOCKS_AGREE_S
         is_latest = self._may_be_latest() and not (repeats or is_late)
         stream.hold()
         stream.accept(Resumes.SAME_REPLY if repeats else Resumes.ANY_REPLY, is_latest=is_latest)
@@ -140,10 +141,10 @@ class Resolver:
             within_s = min(_WORLD_TRIP_S, max(left_s - LATE_MARGIN_S, left_s * _LAST_WAIT_SHARE))
         try:
             async with asyncio.timeout(
-                max(within_s, _PACE_S) if self._token.end else within_s
+                within_s if self._needs_tokens else max(within_s, _PACE_S)
             ) as self._timeout:
                 await self._pace.wait_for_turn(request.id)
-                if self._token.end:
+                if not self._needs_tokens:
                     self._serve_ending()
                 elif is_late:
                     await self._serve_if_completed()

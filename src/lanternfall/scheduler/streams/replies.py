@@ -216,6 +216,7 @@ class Replies:
             return
         if is_complete := ending in (Ending.STOP, Ending.LENGTH):
             self._counters.note_reply(request, self._sequencer.position(stream))
+            request.reply = self._sequencer.reply(stream)
         self._lifecycle.close(stream, is_complete=is_complete)
         self._sequencer.api_server.ended(stream.request, ending)
 

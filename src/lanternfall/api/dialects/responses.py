@@ -1,0 +1,472 @@
+"""OpenAI's Responses API, with nothing stored. A request becomes the chat that vLLM would make of it."""
+
+import json
+from contextlib import suppress
+from functools import cached_property
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from lanternfall.api.dialects.base import Dialect, Translation, to_json
+from lanternfall.api.dialects.blocks import CHAT_ONLY, Block, BlockEncoder, Kind
+from lanternfall.api.errors import ApiError, ErrorFormat, invalid, unsupported
+from lanternfall.api.options.body import Fields, Refused, check_refused, convert, without_nulls
+from lanternfall.api.options.conversation import call_fields, text_parts, tool_choice_of, tool_fields
+from lanternfall.api.options.fields import MAX_MESSAGES
+from lanternfall.native.events import HOLE, NUMBER
+from lanternfall.protocol.reply import Finish, Usage
+
+# Requests.
+
+_NOT_STORED = "nothing is stored, so send the whole conversation as `input`"
+_REFUSED = CHAT_ONLY | {
+    **dict.fromkeys(
+        ("previous_response_id", "conversation", "prompt", "storage_routing"), Refused(_NOT_STORED)
+    ),
+    **dict.fromkeys(("background", "background_options"), Refused("no response is stored", (False,))),
+    **dict.fromkeys(
+        ("previous_input_messages", "enable_response_messages"),
+        Refused("engines are asked through their chat route, which has no such messages", (False,)),
+    ),
+    "access_programs": Refused("there are none", ({},)),
+    "context_management": Refused("the server never edits a conversation", ([],)),
+    "image": Refused("only text is served"),
+}
+_REFUSED_IN_REASONING = {
+    "context": Refused("the chat template decides which earlier reasoning the model sees", ("auto",)),
+    "mode": Refused("there is one mode", ("standard",)),
+}
+_LABELS = ("max_tool_calls",)  # It limits the tools that run on the server, and none does.
+# A response repeats these fields of its request. A sampling setting that was left to the model is null.
+_REPEATED: Fields = {
+    **dict.fromkeys(("instructions", "max_output_tokens", "reasoning", "temperature", "top_p", "user")),
+    "metadata": {},
+    "parallel_tool_calls": True,
+    "text": {"format": {"type": "text"}},
+    "tool_choice": "auto",
+    "tools": [],
+    "truncation": "disabled",
+}
+# A chat knows only functions, so a custom tool is shown as one with a single argument.
+_CUSTOM_PARAMETERS = {
+    "type": "object",
+    "properties": {"input": {"type": "string"}},
+    "required": ["input"],
+    "additionalProperties": False,
+}
+
+
+class _Part(Struct):
+    type: Literal["input_text", "output_text", "text", "reasoning_text", "summary_text", "refusal"]
+    text: str = ""
+    refusal: str = ""
+
+
+class _Message(Struct, tag="message"):
+    role: str
+    content: str | list[_Part]
+    status: str | None = None
+
+
+class _Reasoning(Struct, tag="reasoning"):
+    content: list[_Part] | None = None
+    summary: list[_Part] | None = None
+    encrypted_content: str | None = None
+    status: str | None = None
+
+
+class _FunctionCall(Struct, tag="function_call"):
+    call_id: str
+    name: str
+    arguments: str
+    namespace: str | None = None
+
+
+class _CustomCall(Struct, tag="custom_tool_call"):
+    call_id: str
+    name: str
+    input: str
+    namespace: str | None = None
+
+    @property
+    def arguments(self) -> str:
+        return json.dumps({"input": self.input}, ensure_ascii=False)
+
+
+class _CallOutput(Struct, tag="function_call_output"):
+    call_id: str
+    output: str | list[_Part]
+
+
+class _CustomCallOutput(_CallOutput, tag="custom_tool_call_output"):
+    pass
+
+
+class _ItemReference(Struct, tag="item_reference"):
+    pass
+
+
+_Item = _Message | _Reasoning | _FunctionCall | _CustomCall | _CallOutput | _CustomCallOutput | _ItemReference
+
+
+class _Tool(Struct):
+    type: str
+    name: str | None = None
+    description: str | None = None
+    parameters: dict[str, Any] | None = None
+    strict: bool | None = None
+    defer_loading: bool | None = None
+    format: dict[str, Any] | None = None
+
+
+class _ToolOrNamespace(_Tool):
+    tools: list[_Tool] = []
+
+
+class _Tools(Struct):
+    tools: list[_ToolOrNamespace] = []
+
+    def by_chat_name(self) -> dict[str, tuple[str | None, _Tool]]:
+        """Returns each tool with its namespace, under the name by which the model calls it."""
+        named: dict[str, tuple[str | None, _Tool]] = {}
+        for number, entry in enumerate(self.tools):
+            namespace = entry.name if entry.type == "namespace" else None
+            for tool in entry.tools if namespace else [entry]:
+                _check_tool(tool, f"tools[{number}]")
+                named[_chat_name(namespace, tool.name or "")] = namespace, tool
+        return named
+
+
+class _NamedTool(Struct):
+    type: Literal["function", "custom"]
+    name: str
+
+
+class _Format(Struct):
+    type: Literal["text", "json_object", "json_schema"]
+    name: str = "response"
+    description: str | None = None
+    schema: dict[str, Any] | None = None
+    strict: bool | None = None
+
+
+class _TextConfig(Struct, frozen=True):
+    format: _Format | None = None
+
+
+class _Body(_Tools, kw_only=True):
+    """The fields that a chat lacks, or has in another shape."""
+
+    input: str | Annotated[list[_Item], Meta(max_length=4 * MAX_MESSAGES)]
+    instructions: str = ""
+    max_output_tokens: Any = None
+    tool_choice: Literal["none", "auto", "required"] | _NamedTool | None = None
+    text: _TextConfig = _TextConfig()
+    reasoning: dict[str, Any] = {}
+    include: list[str] = []
+    truncation: Literal["auto", "disabled"] = "disabled"
+
+
+OWN_FIELDS = frozenset({*_Body.__struct_fields__, *_REFUSED, *_LABELS})
+
+
+def _translate(fields: Fields) -> Translation:
+    check_refused(fields, _REFUSED)
+    for item in items if isinstance(items := fields.get("input"), list) else ():
+        if isinstance(item, dict) and not item.get("type"):
+            item["type"] = "item_reference" if item.keys() <= {"id", "type"} else "message"
+    body = convert(fields, _Body)
+    check_refused(body.reasoning, _REFUSED_IN_REASONING, "reasoning.")
+    if "message.output_text.logprobs" in body.include:
+        raise unsupported("include", CHAT_ONLY["logprobs"].why)
+    tools = body.by_chat_name()
+    chat: Fields = {
+        "messages": _chat_messages(body),
+        "max_tokens": body.max_output_tokens,
+        "tools": [_chat_tool(name, tool) for name, (_, tool) in tools.items()] or None,
+        "tool_choice": body.tool_choice,
+        "response_format": _chat_format(body.text.format),
+        "reasoning_effort": body.reasoning.get("effort"),
+        "truncate_prompt_tokens": -1 if body.truncation == "auto" else None,
+    }
+    if isinstance(choice := body.tool_choice, _NamedTool):
+        names = (
+            [choice.name]
+            if choice.name in tools
+            else [name for name in tools if tools[name][1].name == choice.name]
+        )
+        if len(names) != 1:
+            raise invalid("tool_choice.name", "must name exactly one of the `tools`")
+        chat["tool_choice"] = tool_choice_of(names[0])
+    last = body.input[-1] if body.input else None
+    if isinstance(last, _Message | _Reasoning) and last.status in ("in_progress", "incomplete"):
+        chat |= {"continue_final_message": True, "add_generation_prompt": False}
+    others = {name: value for name, value in fields.items() if name not in OWN_FIELDS}
+    repeated = _REPEATED | {name: value for name, value in fields.items() if name in _REPEATED}
+    return Translation(others | without_nulls(chat), to_json(repeated))
+
+
+def _chat_messages(body: _Body) -> list[Fields]:
+    messages: list[Fields] = [{"role": "system", "content": body.instructions}] if body.instructions else []
+    if isinstance(body.input, str):
+        return [*messages, {"role": "user", "content": body.input}]
+
+    def turn_without(field: str) -> Fields:
+        """Returns the assistant's message that the next item joins. One turn is several items."""
+        if not messages or messages[-1]["role"] != "assistant" or field in messages[-1]:
+            messages.append({"role": "assistant"})
+        return messages[-1]
+
+    for number, item in enumerate(body.input):
+        match item:
+            case _Message(role="assistant"):
+                turn_without("content")["content"] = "".join(_texts(item.content))
+            case _Message():
+                messages.append({"role": item.role, "content": _chat_content(item.content)})
+            case _Reasoning() if item.encrypted_content and not item.content:
+                raise unsupported(f"input[{number}].encrypted_content", "only its maker can read it")
+            case _Reasoning():
+                turn_without("reasoning")["reasoning"] = "".join(_texts(item.content or item.summary or ""))
+            case _FunctionCall() | _CustomCall():
+                call = call_fields(item.call_id, _chat_name(item.namespace, item.name), item.arguments)
+                turn_without("").setdefault("tool_calls", []).append(call)
+            case _CallOutput():
+                messages.append(
+                    {"role": "tool", "content": _chat_content(item.output), "tool_call_id": item.call_id}
+                )
+            case _ItemReference():
+                raise unsupported(f"input[{number}].id", _NOT_STORED)
+    return messages
+
+
+def _texts(content: str | list[_Part]) -> list[str]:
+    return [content] if isinstance(content, str) else [part.text or part.refusal for part in content]
+
+
+def _chat_content(content: str | list[_Part]) -> str | list[Fields]:
+    return content if isinstance(content, str) else text_parts(_texts(content))
+
+
+def _chat_name(namespace: str | None, name: str) -> str:
+    return f"{namespace}__{name}" if namespace else name
+
+
+def _check_tool(tool: _Tool, place: str) -> None:
+    if tool.type not in ("function", "custom"):
+        raise unsupported(
+            f"{place}.type", "no tool runs on the server, so each must be a function or a custom tool"
+        )
+    if not tool.name:
+        raise invalid(f"{place}.name", "is required", "missing_parameter")
+    if tool.format and tool.format.get("type") != "text":
+        raise unsupported(f"{place}.format", "engines cannot hold a custom tool's input to a grammar")
+
+
+def _chat_tool(name: str, tool: _Tool) -> Fields:
+    parameters = _CUSTOM_PARAMETERS if tool.type == "custom" else tool.parameters
+    return tool_fields(name, tool.description, parameters, tool.strict, tool.defer_loading)
+
+
+def _chat_format(form: _Format | None) -> Fields | None:
+    if form is None or form.type != "json_schema":
+        return {"type": form.type} if form else None
+    if form.schema is None:
+        raise invalid("text.format.schema", "is required", "missing_parameter")
+    schema = without_nulls(msgspec.structs.asdict(form))
+    return {"type": schema.pop("type"), "json_schema": schema}
+
+
+# Replies.
+
+_ID_PREFIXES = {Kind.REASONING: "rs", Kind.TEXT: "msg", Kind.CALL: "fc"}
+# What the events about a block's text are called, and those about the part that holds it.
+_TEXT_EVENTS = {
+    Kind.REASONING: b"reasoning_text",
+    Kind.TEXT: b"output_text",
+    Kind.CALL: b"function_call_arguments",
+}
+_PART_EVENTS = {Kind.REASONING: b"reasoning_part", Kind.TEXT: b"content_part"}
+_PARTS = {
+    Kind.REASONING: b'{"type":"reasoning_text","text":%b}',
+    Kind.TEXT: b'{"type":"output_text","text":%b,"annotations":[],"logprobs":[]}',
+}
+_ITEMS = {
+    Kind.REASONING: b'{"id":"%b","type":"reasoning","status":"%b","summary":[],"content":[%b]}',
+    Kind.TEXT: b'{"id":"%b","type":"message","status":"%b","role":"assistant","content":[%b]}',
+}
+_RESPONSE = (
+    b'{"id":"%b","object":"response","created_at":%d,"model":%b,"status":"%b","error":null,'
+    b'"incomplete_details":%b,"output":[%b],"usage":%b,"store":false,"background":false,'
+    b'"previous_response_id":null,"service_tier":"%b",%b'
+)
+_USAGE = (
+    b'{"input_tokens":%d,"input_tokens_details":{"cached_tokens":%b,"cache_write_tokens":0},'
+    b'"output_tokens":%d,"output_tokens_details":{"reasoning_tokens":%b},"total_tokens":%d}'
+)
+
+
+def _event(name: bytes, members: bytes) -> bytes:
+    pattern = b'event: response.%b\ndata: {"type":"response.%b",%b,"sequence_number":%b}\n\n'
+    return pattern % (name, name, members, NUMBER)
+
+
+class _CustomInput(Struct):
+    input: str
+
+
+class ResponsesEncoder(BlockEncoder):
+    _RECALLS_BLOCKS = True
+
+    def _first_event(self, usage: Usage) -> bytes:
+        return self._progress(b"created")
+
+    def _start_events(self, block: Block) -> list[bytes]:
+        events = [] if block.index else [self._progress(b"in_progress")]
+        item = self._item(block, None, b"in_progress")
+        events.append(_event(b"output_item.added", b'"output_index":%d,"item":%b' % (block.index, item)))
+        if block.kind is not Kind.CALL:
+            part = b'%b,"part":%b' % (self._place(block), _PARTS[block.kind] % b'""')
+            events.append(_event(_PART_EVENTS[block.kind] + b".added", part))
+        return events
+
+    def _delta_pattern(self, block: Block) -> bytes | None:
+        """A custom tool's input is inside its arguments' JSON, so it is known only once those are whole."""
+        return None if self._is_custom(block) else self._delta(block, HOLE, self._token_ids)
+
+    def _empty_pattern(self) -> bytes:
+        if self._blocks:
+            return self._delta(self._blocks[-1], HOLE, self._token_ids)
+        return self._progress(b"in_progress", HOLE + self._token_ids)
+
+    def _end_events(self, block: Block) -> list[bytes]:
+        text = self._text_of(block)
+        return self._done_events(block, text, self._item(block, text, b"completed"))
+
+    def _last_events(self, block: Block, finish: Finish, usage: Usage) -> list[bytes]:
+        """As in vLLM, the last is `completed` even if the status is not. The Agents SDK raises at any other."""
+        blocks = [(each, self._text_of(each)) for each in self._blocks]
+        items = self._items(blocks, finish)
+        last = _event(b"completed", b'"response":%b' % self._finished(items, finish, usage))
+        return [*self._done_events(*blocks[-1], items[-1]), last]
+
+    def _whole_body(self, blocks: list[tuple[Block, str]], finish: Finish, usage: Usage) -> bytes:
+        return self._finished(self._items(blocks, finish), finish, usage)
+
+    def _text_of(self, block: Block) -> str:
+        return self._said(block.kind)[block.start : block.end]
+
+    def _delta(self, block: Block, text: bytes, more: bytes = b"") -> bytes:
+        return self._text_event(block, b".delta", b'"delta":"%b"%b' % (text, more))
+
+    def _text_event(self, block: Block, step: bytes, members: bytes) -> bytes:
+        name = b"custom_tool_call_input" if self._is_custom(block) else _TEXT_EVENTS[block.kind]
+        logprobs = b',"logprobs":[]' if block.kind is Kind.TEXT else b""
+        return _event(name + step, b"%b,%b%b" % (self._place(block), members, logprobs))
+
+    def _done_events(self, block: Block, text: str, item: bytes) -> list[bytes]:
+        if self._is_custom(block):
+            said = to_json(_custom_input(text))
+            events = [self._delta(block, said[1:-1]), self._text_event(block, b".done", b'"input":%b' % said)]
+        elif block.kind is Kind.CALL:
+            members = to_json({"name": self._tool_of(block)[1].name, "arguments": text})[1:-1]
+            events = [self._text_event(block, b".done", members)]
+        else:
+            said = to_json(text)
+            part = b'%b,"part":%b' % (self._place(block), _PARTS[block.kind] % said)
+            events = [
+                self._text_event(block, b".done", b'"text":%b' % said),
+                _event(_PART_EVENTS[block.kind] + b".done", part),
+            ]
+        return [*events, _event(b"output_item.done", b'"output_index":%d,"item":%b' % (block.index, item))]
+
+    def _place(self, block: Block) -> bytes:
+        place = b'"item_id":"%b","output_index":%d' % (self._item_id(block).encode(), block.index)
+        return place if block.kind is Kind.CALL else place + b',"content_index":0'
+
+    def _item_id(self, block: Block) -> str:
+        return self._id_for(_ID_PREFIXES[block.kind], block.index)
+
+    def _items(self, blocks: list[tuple[Block, str]], finish: Finish) -> list[bytes]:
+        items = [self._item(block, text, b"completed") for block, text in blocks[:-1]]
+        return [*items, self._item(*blocks[-1], _status(finish))]
+
+    def _item(self, block: Block, text: str | None, status: bytes) -> bytes:
+        if block.kind is not Kind.CALL:
+            part = b"" if text is None else _PARTS[block.kind] % to_json(text)
+            return _ITEMS[block.kind] % (self._item_id(block).encode(), status, part)
+        namespace, tool = self._tool_of(block)
+        call = {"id": self._item_id(block), "status": status.decode(), "call_id": block.call_id}
+        if tool.type == "custom":
+            call |= {"type": "custom_tool_call", "input": _custom_input(text or "")}
+        else:
+            call |= {"type": "function_call", "arguments": text or ""}
+        return to_json(call | without_nulls({"name": tool.name, "namespace": namespace}))
+
+    def _is_custom(self, block: Block) -> bool:
+        return block.kind is Kind.CALL and self._tool_of(block)[1].type == "custom"
+
+    def _tool_of(self, block: Block) -> tuple[str | None, _Tool]:
+        return self._tools.get(block.name) or (None, _Tool("function", block.name))
+
+    @cached_property
+    def _tools(self) -> dict[str, tuple[str | None, _Tool]]:
+        """Their schemas are left out, since the stream would hold them."""
+        tools = msgspec.json.decode(self._options.echo, type=_Tools).by_chat_name()
+        return {name: (namespace, _Tool(tool.type, tool.name)) for name, (namespace, tool) in tools.items()}
+
+    def _progress(self, name: bytes, more: bytes = b"") -> bytes:
+        return _event(
+            name, b'"response":%b%b' % (self._response(b"in_progress", b"null", b"", b"null"), more)
+        )
+
+    def _finished(self, items: list[bytes], finish: Finish, usage: Usage) -> bytes:
+        reasoning_tokens = usage.reasoning_tokens
+        if reasoning_tokens is None and all(block.kind is not Kind.REASONING for block in self._blocks):
+            reasoning_tokens = 0
+        read, made = usage.prompt_tokens, usage.completion_tokens
+        used = _USAGE % (read, to_json(usage.cached_tokens), made, to_json(reasoning_tokens), read + made)
+        why = b'{"reason":"max_output_tokens"}' if finish.reason == "length" else b"null"
+        return self._response(_status(finish), why, b",".join(items), used)
+
+    def _response(self, status: bytes, why_incomplete: bytes, items: bytes, usage: bytes) -> bytes:
+        options = self._options
+        head = options.request_id.encode(), options.created_s, to_json(options.model)
+        tier = options.service_tier.encode() or b"default"
+        return _RESPONSE % (*head, status, why_incomplete, items, usage, tier, options.echo[1:])
+
+
+def _status(finish: Finish) -> bytes:
+    return b"completed" if finish.reason in ("stop", "tool_calls") else b"incomplete"
+
+
+def _custom_input(arguments: str) -> str:
+    with suppress(msgspec.DecodeError, RecursionError):
+        return msgspec.json.decode(arguments, type=_CustomInput).input
+    return arguments
+
+
+class _Errors(ErrorFormat):
+    def event(self, error: ApiError, number: int = 0) -> bytes:
+        """It has a chat's `error` object too, without which OpenAI's SDKs would not raise."""
+        details = self._in_own_names(error).details
+        event = {"error": details, **details, "type": "error", "sequence_number": number}
+        return b"event: error\ndata: %b\n\n" % to_json(event)
+
+
+RESPONSES = Dialect(
+    path=b"/v1/responses",
+    counting_path=b"/v1/responses/input_tokens",
+    operation="chat",
+    is_chat=True,
+    translate=_translate,
+    encoder=ResponsesEncoder,
+    errors=_Errors(
+        messages="input",
+        max_tokens="max_output_tokens",
+        response_format="text.format",
+        reasoning_effort="reasoning.effort",
+    ),
+    repeats_reply=True,
+    has_blocks=True,
+)

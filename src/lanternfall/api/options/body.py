@@ -1,0 +1,89 @@
+"""Reads a request's JSON at a bounded cost, and checks its parts with errors that name the place."""
+
+import re
+from collections.abc import Mapping
+from math import isinf
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+
+from lanternfall.api.errors import ApiError, invalid, unsupported
+
+T = TypeVar("T")
+Fields = dict[str, Any]  # A JSON object.
+
+# Decoding holds the GIL even on a thread, and 4 MB of empty arrays held it for 0.3 s. Brackets in text count too,
+# since they are quicker counted than told apart, so this is more than the default window has tokens.
+MAX_BRACKETS = 150_000
+MAX_DIGITS = 1_600_000  # The same for long integers. A prompt of 262,144 token ids has fewer.
+# msgspec takes 10 µs over a number such as 1e308, here and in a pod, so one of those counts as many.
+MAX_FRACTIONS, _EXTREME_FRACTIONS = 65_536, 64
+
+
+class Refused(NamedTuple):
+    """A field that cannot be honoured."""
+
+    why: str
+    neutral: tuple[Any, ...] = ()  # The values that ask for nothing, and so are accepted.
+
+
+def read_fields(body: bytes | bytearray) -> Fields:
+    """Returns the fields of a body that are not null."""
+    try:
+        fields = read_json(body)
+    except (ValueError, RecursionError) as error:
+        raise ApiError(400, "invalid_json", f"The body is not valid JSON: {error}.") from None
+    if not isinstance(fields, dict):
+        raise ApiError(400, "invalid_json", "The body must be a JSON object.")
+    return without_nulls(fields)
+
+
+def without_nulls(fields: Fields) -> Fields:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def read_json(text: bytes | bytearray) -> Any:
+    """Refuses what would stop the event loop for long. Raises `ValueError` or `RecursionError` for bad JSON."""
+    if len(text) > MAX_BRACKETS and max(text.count(b"[") + text.count(b"{"), text.count(b":")) > MAX_BRACKETS:
+        raise ApiError(400, "invalid_json", f"The body has over {MAX_BRACKETS} opening brackets, or colons.")
+    if len(text) > MAX_DIGITS and len(text) - len(text.translate(None, b"0123456789")) > MAX_DIGITS:
+        raise ApiError(400, "invalid_json", f"The body has over {MAX_DIGITS} digits.")
+    fractions = 0
+
+    def read_fraction(digits: str) -> float:
+        nonlocal fractions
+        if isinf(number := float(digits)):
+            raise ValueError("a number is out of range")
+        fractions += 1 if not number or 1e-30 < abs(number) < 1e30 else _EXTREME_FRACTIONS
+        if fractions > MAX_FRACTIONS:
+            raise ApiError(400, "invalid_json", "The body has too many numbers that are not whole.")
+        return number
+
+    return msgspec.json.Decoder(float_hook=read_fraction).decode(text)
+
+
+def convert(value: Any, kind: type[T], field: str = "") -> T:
+    """Checks `value`, which stood at `field` in the body. An error names the exact place."""
+    try:
+        return msgspec.convert(value, kind)
+    except msgspec.ValidationError as error:
+        problem, _, path = str(error).rpartition(" - at `$")
+        param = (field + path.rstrip("`")).lstrip(".") if problem else field
+        if param.endswith("].type") and re.search("image|audio|video|file|document", problem):
+            raise unsupported(param, "only text is served, and no images, audio, video or files") from None
+        if missing := re.fullmatch(r"Object missing required field `(\w+)`", problem or path):
+            raise invalid(f"{param}.{missing[1]}".lstrip("."), "is required", "missing_parameter") from None
+        raise invalid(param, f"is not valid: {(problem or path)[:200]}") from None
+
+
+def check_refused(fields: Fields, refused: Mapping[str, Refused], place: str = "") -> None:
+    for name in sorted(fields.keys() & refused.keys()):
+        if not is_neutral(fields[name], refused[name].neutral):
+            raise unsupported(place + name, refused[name].why)
+
+
+def is_neutral(value: Any, neutral: tuple[Any, ...]) -> bool:
+    """Compares as in JSON, where 0 is not false."""
+    return value is None or any(
+        value == each and isinstance(value, bool) == isinstance(each, bool) for each in neutral
+    )

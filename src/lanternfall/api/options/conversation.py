@@ -1,0 +1,132 @@
+"""The messages and tools of a chat, as vLLM's chat route takes them."""
+
+from typing import Any, Literal
+
+import msgspec
+from msgspec import Struct, field
+
+from lanternfall.api.options.body import Fields, read_json, without_nulls
+
+
+class TextPart(Struct, tag="text", gc=False):
+    text: str
+    prompt_cache_breakpoint: None = None
+
+
+class _InputText(TextPart, tag="input_text"):
+    pass
+
+
+class _OutputText(TextPart, tag="output_text"):
+    pass
+
+
+class _Thinking(Struct, tag="thinking", gc=False):
+    text: str = field(name="thinking")
+    closed: bool | None = None
+
+
+class _Refusal(Struct, tag="refusal", gc=False):
+    text: str = field(name="refusal")
+
+
+class _ToolReference(Struct, tag="tool_reference", gc=False):
+    text: str = field(name="name")
+
+
+# As in vLLM, a template is shown each of these as text.
+Part = str | TextPart | _InputText | _OutputText | _Thinking | _Refusal | _ToolReference
+
+
+class Function(Struct):
+    name: str
+    description: str | None = None
+    parameters: dict[str, Any] | None = None
+    strict: bool | None = None
+    defer_loading: bool | None = None
+
+
+class Tool(Struct):
+    function: Function
+    type: Literal["function"] = "function"
+    defer_loading: bool | None = None
+
+
+class FunctionCall(Struct):
+    name: str
+    arguments: str | dict[str, Any] | None = None
+
+
+class ToolCall(Struct):
+    id: str
+    function: FunctionCall
+    type: Literal["function"] = "function"
+
+
+class ChatMessage(Struct):
+    role: str  # A model may have roles of its own.
+    content: str | list[Part] | None = None
+    tool_calls: list[ToolCall] | None = None
+    function_call: None = None
+    audio: None = None
+    tools: None = None
+    # The chat template decides what becomes of these.
+    refusal: str | None = None
+    name: str | None = None
+    tool_call_id: str | None = None
+    task: str | None = None  # Only real engines know it.
+    reasoning: str | None = None
+    reasoning_content: str | None = None
+
+    @property
+    def text(self) -> str:
+        content = self.content
+        return content if isinstance(content, str) else "\n".join(self.texts)
+
+    @property
+    def texts(self) -> list[str]:
+        parts = [self.content] if isinstance(self.content, str) else self.content or []
+        return [part if isinstance(part, str) else part.text for part in parts]
+
+
+def arguments_of(call: ToolCall) -> dict[str, Any]:
+    """Templates want them as an object. As in vLLM, any that are not one become an empty one."""
+    arguments = call.function.arguments
+    if isinstance(arguments, str):
+        try:
+            arguments = msgspec.convert(read_json(arguments.encode()), dict[str, Any])
+        except (ValueError, RecursionError):
+            arguments = None
+    return arguments or {}
+
+
+def with_system_messages_joined(messages: list[Fields]) -> list[Fields]:
+    instructions = "".join([each["content"] for each in messages if each["role"] == "system"])
+    others = [each for each in messages if each["role"] != "system"]
+    return [{"role": "system", "content": instructions}, *others] if instructions else others
+
+
+# The parts of a chat's JSON, for dialects to translate into.
+
+
+def text_parts(texts: list[str]) -> list[Fields]:
+    return [{"type": "text", "text": text} for text in texts]
+
+
+def call_fields(call_id: str, name: str, arguments: str) -> Fields:
+    return {"id": call_id, "type": "function", "function": {"name": name, "arguments": arguments}}
+
+
+def tool_fields(
+    name: str,
+    description: str | None,
+    parameters: Fields | None,
+    strict: bool | None,
+    is_deferred: bool | None,
+) -> Fields:
+    function = Function(name, description, parameters, strict, is_deferred)
+    return {"type": "function", "function": without_nulls(msgspec.structs.asdict(function))}
+
+
+def tool_choice_of(name: str) -> Fields:
+    return {"type": "function", "function": {"name": name}}

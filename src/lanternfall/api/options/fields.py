@@ -1,0 +1,289 @@
+"""The fields of a request. They have the names of vLLM's chat and completions routes, whatever its dialect.
+
+An option is honoured, passed on to a real engine, or refused by name. One that would change the reply is never
+silently ignored.
+"""
+
+import re
+from collections.abc import Collection, Iterator
+from itertools import chain
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+
+from lanternfall.api.errors import invalid
+from lanternfall.api.options.body import Fields, Refused, check_refused, convert, is_neutral, read_json
+from lanternfall.api.options.conversation import ChatMessage, arguments_of
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+
+MAX_MESSAGES, MAX_STOPS, MAX_STOP_CHARACTERS = 4096, 16, 256
+MAX_CHOICES = 128
+NO_SEED = -1  # vLLM treats this as no seed.
+# Templates print JSON indented, so 12 KB of deep arrays made 16 MB. The depths of a body's values may add up to its
+# size in bytes, and this much more.
+_FREE_LEVELS = 50_000
+
+Limit = Annotated[int, Meta(ge=1)]
+Share = Annotated[float, Meta(ge=0, le=1)]
+Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_CHARACTERS)]
+
+# The fields that only a real engine can honour, each with the values that ask for nothing.
+_PASSED_ON: dict[str, tuple[Any, ...]] = {
+    **dict.fromkeys(("n", "repetition_penalty"), (1,)),
+    **dict.fromkeys(("presence_penalty", "frequency_penalty", "top_logprobs"), (0,)),
+    # `logprobs: 0` does ask for some.
+    **dict.fromkeys(("logprobs", "return_tokens_as_token_ids", "include_stop_str_in_output"), (False,)),
+    **dict.fromkeys(("skip_special_tokens", "spaces_between_special_tokens", "include_reasoning"), (True,)),
+    **dict.fromkeys(("stop_token_ids", "bad_words", "documents"), ([],)),
+    **dict.fromkeys(("allowed_token_ids", "structured_outputs"), ()),
+    **dict.fromkeys(("repetition_detection", "thinking_token_budget"), ()),
+    "logit_bias": ({},),
+    "reasoning_effort": ("none",),
+    "response_format": ({"type": "text"},),
+    "tool_choice": ("none", "auto"),
+}
+# A simulated model never reasons, so it keeps to any of these. A template still sees the effort.
+_LIMITS_ON_REASONING = {"include_reasoning", "reasoning_effort", "thinking_token_budget"}
+_PROMPT_LOGPROBS = "the logprobs of a prompt take memory that no pod has reserved, and can kill its engine"
+_REFUSED = {
+    **dict.fromkeys(
+        ("use_beam_search", "best_of", "length_penalty", "early_stopping"),
+        Refused("tokens are sent as they are made, so no reply is chosen from several", (False, 1)),
+    ),
+    **dict.fromkeys(
+        ("functions", "function_call"), Refused("use `tools` and `tool_choice`", ([], "none", "auto"))
+    ),
+    **dict.fromkeys(
+        ("guided_json", "guided_regex", "guided_choice", "guided_grammar", "json_schema", "regex", "ebnf"),
+        Refused("use `structured_outputs`"),
+    ),
+    **dict.fromkeys(
+        ("audio", "modalities", "prompt_embeds", "media_io_kwargs", "mm_processor_kwargs", "mm_payload"),
+        Refused("only text is served", (["text"], {}, "tensors")),
+    ),
+    **dict.fromkeys(
+        ("chat_template", "logits_processors", "vllm_xargs", "lora_path", "watermarking"),
+        Refused("only the operator chooses what engines run", ({}, False)),
+    ),
+    **dict.fromkeys(
+        ("kv_transfer_params", "ec_transfer_params"), Refused("schedulers plan every transfer", ({},))
+    ),
+    **dict.fromkeys(
+        ("return_prompt_text", "return_token_offsets", "return_mm_kwargs", "routed_experts_prompt_start"),
+        Refused("a reply does not describe its prompt, which /tokenize shows", (False, 0)),
+    ),
+    **dict.fromkeys(("moderation", "web_search_options"), Refused("only the named model is run")),
+    "logprob_token_ids": Refused("vLLM would change the top logprobs of other callers' requests", ([],)),
+    "priority": Refused(
+        "tenants' shares decide the order. Work that can wait may use `service_tier: flex`", (0,)
+    ),
+    "prompt_cache_options": Refused("every prefix is cached", ({}, {"mode": "implicit"})),
+    "prompt_logprobs": Refused(_PROMPT_LOGPROBS),
+    "sampling_seed": Refused("use `seed`"),
+    "stop_regex": Refused("use `stop`", ([],)),
+    "suffix": Refused("no model here fills in a middle", ("",)),
+}
+# Templates read these, and so may the engine's parsers.
+_FOR_CHAT = ("tools", "chat_template_kwargs", "documents", "reasoning_effort", "continue_final_message")
+# These change no reply. `parallel_tool_calls` matters only with tools, and is passed on with them.
+LABELS = {
+    *("user", "metadata", "safety_identifier", "session_id", "request_id", "store", "parallel_tool_calls"),
+    *("prompt_cache_key", "prompt_cache_retention", "prediction", "stream_interval"),  # Hints about speed.
+    "verbosity",  # vLLM gives it to no template.
+}
+
+
+class StreamOptions(Struct, frozen=True):
+    include_usage: bool | None = None
+    continuous_usage_stats: bool | None = None
+    include_obfuscation: bool | None = None
+
+
+class RequestOptions(Struct):
+    """What a request's body may say.
+
+    Every option of OpenAI's and vLLM's requests is in one of four places here. `RequestOptions` has those that
+    are honoured here, `LABELS` those that cannot change a reply, `_PASSED_ON` those that go to a real
+    engine, and `_REFUSED` the rest. A test checks this against vLLM's own schema.
+
+    A field that is in none of them means nothing to a simulated engine, and SDKs and routers add many, so there it
+    is let through. A real engine may be newer than these lists, and may act on it, so there it is passed on,
+    unless it could be a path or a URL.
+    """
+
+    model: str | None = None
+    messages: Annotated[list[ChatMessage], Meta(min_length=1, max_length=MAX_MESSAGES)] | None = None
+    prompt: Any = None
+    add_generation_prompt: bool = True
+    continue_final_message: bool = False
+    # As in vLLM, the default is true for a prompt and false for a chat.
+    add_special_tokens: bool | None = None
+    max_tokens: Limit | None = None
+    max_completion_tokens: Limit | None = None
+    min_tokens: Annotated[int, Meta(ge=0)] = 0
+    stop: Stop | Annotated[list[Stop], Meta(max_length=MAX_STOPS)] = []
+    echo: bool = False
+    truncate_prompt_tokens: Annotated[int, Meta(ge=-1)] | None = (
+        None  # -1 is as many as leave room for the reply.
+    )
+    truncation_side: Literal["left", "right"] = "left"
+    ignore_eos: bool = False
+    sim_output_tokens: Annotated[int, Meta(ge=1, le=MAX_CONTEXT_TOKENS)] = 0
+    stream: bool = False
+    stream_options: StreamOptions = StreamOptions()
+    return_token_ids: bool = False
+    return_token_strs: bool = False
+    # Gain: requests with different salts share no KV cache; not measured. Why off: no reason is recorded.
+    # Turn on: to keep apart the prefixes of one domain's users. They still share a tokenizer.
+    # See journal/a-tokenizer-for-each-domain.md.
+    cache_salt: Annotated[str, Meta(max_length=1024)] = ""
+    # `flex`. Gain: with a distant deadline, it runs on idle pods. Simulated over three short days, a million good
+    # requests cost 11% less, and urgent ones missed 0.17% of the time against 0.09%. Why off: it gives up the
+    # TTFT and TPOT SLOs. Turn on: for work that can wait. See journal/letting-the-reserve-earn.md.
+    service_tier: Literal["auto", "default", "flex", "scale", "priority"] = "auto"
+    temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
+    top_p: Share | None = None
+    min_p: Share | None = None
+    top_k: Annotated[int, Meta(ge=-1, le=2**31 - 1)] | None = None
+    seed: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] | None = None
+    # Even their neutral values must reach an engine whose model has other defaults.
+    repetition_penalty: float | None = None
+    presence_penalty: float | None = None
+    frequency_penalty: float | None = None
+    n: Annotated[int, Meta(ge=1, le=MAX_CHOICES)] = 1
+    tools: list[Any] = []
+    documents: list[dict[str, str]] = []
+    chat_template_kwargs: dict[str, Any] = {}
+    reasoning_effort: str | None = None
+    delivered_text: str = ""  # For a resume, in place of an `X-Delivered-Text` that would be too long.
+    # The last three are derived, and are not fields of the body.
+    given: dict[str, Any] = {}  # With real engines: the fields that are not null, as they came.
+    passed_on: dict[str, Any] = {}  # For a passthrough: the fields that a real engine is sent unchanged.
+    needs_relay: bool = False  # Whether any of those fields makes the reply a passthrough.
+
+    @property
+    def chat_field(self) -> str | None:
+        """The name of the first chat-only field that is set."""
+        return next((name for name in _FOR_CHAT if getattr(self, name)), None)
+
+    @property
+    def served_tier(self) -> str:
+        """There is no tier above the default. As at OpenAI, a reply says which one it got."""
+        return "flex" if self.service_tier == "flex" else "default"
+
+    @property
+    def has_seed(self) -> bool:
+        return self.seed not in (None, NO_SEED)
+
+    @property
+    def stops(self) -> list[str]:
+        return [self.stop] if isinstance(self.stop, str) else self.stop
+
+
+_DERIVED = {"given", "passed_on", "needs_relay"}
+KNOWN_FIELDS = frozenset({*RequestOptions.__struct_fields__, *LABELS, *_PASSED_ON, *_REFUSED} - _DERIVED)
+
+
+def read_options(fields: Fields, size_bytes: int, *, has_real_engines: bool = False) -> RequestOptions:
+    """Checks the fields of a body of that size. None of them may be null."""
+    given = {name: _whole_if_integer(value) for name, value in fields.items() if name not in _DERIVED}
+    check_refused(given, _REFUSED)
+    asking = [
+        name
+        for name in sorted(given.keys() & _PASSED_ON.keys())
+        if not is_neutral(given[name], _PASSED_ON[name])
+    ]
+    for name in asking:
+        if not (has_real_engines or name in _LIMITS_ON_REASONING):
+            raise invalid(name, "would change the reply, and needs real engines", "unsupported_parameter")
+    options = convert(given, RequestOptions)
+    if options.chat_field or options.messages:
+        _refuse_deep_json(options, size_bytes + _FREE_LEVELS)
+    if has_real_engines:
+        unknown = given.keys() - KNOWN_FIELDS
+        _refuse_places(given, unknown)
+        unknown |= given.keys() & {"watermarking"}  # An engine may do it unless it is told not to.
+        names = {
+            *unknown,
+            *_PASSED_ON,
+            *_FOR_CHAT,
+            "stop",
+            "parallel_tool_calls",
+            "add_generation_prompt",
+        } - {"n"}
+        if not options.tools:
+            names -= {"tools"} if "tool_choice" in asking else {"tools", "tool_choice"}
+        options.passed_on = {name: given[name] for name in sorted(given.keys() & names)}
+        options.given = given
+        options.needs_relay = bool(asking or unknown or options.chat_field)
+    if options.echo and "n" in asking:
+        raise invalid("echo", "cannot be used with `n` above 1", "unsupported_parameter")
+    if options.echo and "logprobs" in asking and options.messages is None:
+        raise invalid("echo", f"cannot be used with `logprobs`: {_PROMPT_LOGPROBS}", "unsupported_parameter")
+    if options.stream_options.include_obfuscation:
+        raise invalid("stream_options.include_obfuscation", "is not supported", "unsupported_parameter")
+    return options
+
+
+def _whole_if_integer(value: Any) -> Any:
+    """Some clients write every number as a float."""
+    return int(value) if type(value) is float and value.is_integer() and abs(value) < 2**53 else value
+
+
+def _refuse_deep_json(options: RequestOptions, levels_left: int) -> None:
+    calls = [call for message in options.messages or () for call in message.tool_calls or ()]
+    printed = {"tools": options.tools, "chat_template_kwargs": [options.chat_template_kwargs]}
+    for name, values in (printed | {"messages": list(map(arguments_of, calls))}).items():
+        depth = 0
+        while values := [
+            each.values() if isinstance(each, dict) else each
+            for each in values
+            if isinstance(each, (dict, list))
+        ]:
+            depth += 1
+            if (levels_left := levels_left - depth * sum(map(len, values))) < 0:
+                raise invalid(name, "has too many values that are nested too deeply")
+            values = list(chain.from_iterable(values))
+
+
+_WITH_SCHEMAS = ("tools", "response_format", "structured_outputs")
+_ELSEWHERE = re.compile(r"[^#]*[:/\\]")  # A reference that leads out of its own schema.
+_IMPORT = re.compile(r"%import\s*(?!\s|common\b)")  # In a Lark grammar.
+
+
+def _refuse_places(given: dict[str, Any], unknown: Collection[str]) -> None:
+    for name in unknown:
+        if any("/" in text or "\\" in text for pair in _texts(given[name]) for text in pair):
+            problem = "is not a known field, and holds what may be a path or a URL"
+            raise invalid(name[:100], problem, "unsupported_parameter")
+    if not isinstance(
+        given.get("structured_outputs"), dict | None
+    ):  # vLLM answers 500, which is tried again.
+        raise invalid("structured_outputs", "must be an object")
+    for name in given.keys() & _WITH_SCHEMAS:
+        for key, text in _texts([given[name], *_schemas_in_strings(given[name])]):
+            is_reference = key in ("$ref", "$dynamicRef", "$recursiveRef") and _ELSEWHERE.match(text)
+            if is_reference or (key == "grammar" and _IMPORT.search(text)):
+                raise invalid(name, "may not refer to anything outside itself", "unsupported_parameter")
+
+
+def _schemas_in_strings(field: Any) -> Iterator[Any]:
+    for key in ("json", "structural_tag") if isinstance(field, dict) else ():
+        if isinstance(text := field.get(key), str):
+            try:
+                yield read_json(text.encode())
+            except (ValueError, RecursionError):  # The engine's own parser might take it.
+                raise invalid(f"structured_outputs.{key}", "is not valid JSON") from None
+
+
+def _texts(value: Any) -> Iterator[tuple[str, str]]:
+    """Each string at any depth, with its nearest key."""
+    left = [("", value)]
+    while left:
+        key, value = left.pop()
+        if isinstance(value, dict):
+            left += value.items()
+        elif isinstance(value, list):
+            left += [(key, each) for each in value]
+        elif isinstance(value, str):
+            yield key, value

@@ -1,0 +1,53 @@
+"""Regroups an engine's deltas into the events that a client is sent."""
+
+from typing import Any
+
+from lanternfall.api.errors import ApiError
+
+Choice = dict[str, Any]  # One of `choices`, in OpenAI's JSON.
+
+
+class BlockOrder:
+    """Parts one attempt's deltas for a dialect in which reasoning, text and each call come one after another.
+
+    Each part adds to one block, so each gets an event id of its own. Text that comes during a call is kept until
+    that call has ended. A call begins only once it has a name.
+    """
+
+    def __init__(self) -> None:
+        self._open_call = -1
+        self._unnamed: dict[int, dict[str, Any]] = {}
+        self._kept: list[dict[str, Any]] = []
+
+    def parts_of(self, choice: Choice) -> list[Choice]:
+        """Returns at least one part. The last has the finish, if there is one."""
+        delta, parts = choice.get("delta") or {}, list[dict[str, Any]]()
+        self._kept += [{name: delta[name]} for name in ("reasoning", "content") if delta.get(name)]
+        for call in filter(None, map(self._named, delta.get("tool_calls") or ())):
+            if call["index"] > self._open_call:
+                self._open_call = call["index"]
+                parts += self._release()
+            parts.append({"tool_calls": [call]})
+        if self._open_call < 0 or choice.get("finish_reason"):
+            parts += self._release()
+        *earlier, last = parts or [{}]
+        return [*[{"index": 0, "delta": each} for each in earlier], choice | {"delta": last}]
+
+    def _named(self, call: dict[str, Any]) -> dict[str, Any] | None:
+        index, function = call["index"], call.get("function") or {}
+        if index < self._open_call or (index == self._open_call and function.get("name")):
+            problem = (
+                "The engine went back to an earlier part of a tool call, which only a chat's stream can show."
+            )
+            raise ApiError(502, "engine_error", problem)
+        if index == self._open_call:
+            return call
+        start = self._unnamed.setdefault(index, {"index": index, "id": None, "function": {"arguments": ""}})
+        start["id"] = start["id"] or call.get("id")
+        start["function"]["arguments"] += function.get("arguments") or ""
+        start["function"]["name"] = function.get("name")
+        return self._unnamed.pop(index) if function.get("name") else None
+
+    def _release(self) -> list[dict[str, Any]]:
+        kept, self._kept = self._kept, []
+        return kept

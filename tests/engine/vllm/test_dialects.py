@@ -1,0 +1,86 @@
+"""Reasoning and tool calls as the blocks of Messages and Responses. `tests/real` compares them with vLLM's."""
+
+import pytest
+
+from lanternfall.api.errors import ApiError
+from lanternfall.api.reply.deltas import BlockOrder
+from lanternfall_lab.emulation.fake_vllm import reply_to
+from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, text_of
+from tests.api.dialects import CONVERSATIONS, greeting, limit, read
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+
+both = pytest.mark.parametrize("path", [MESSAGES, RESPONSES])
+
+
+def blocks_made(rig):
+    """The fake engine's five tokens of reasoning, and its calls of twenty."""
+    words = [f"t{token}é" for token in reply_to(next(call for call in rig.calls if "messages" in call))]
+    return ["".join(run) for run in (words[:5], words[5:25], words[25:]) if run]
+
+
+@both
+@pytest.mark.parametrize("event_tokens", [1, 7])
+async def test_reasoning_and_calls_are_resumed_from_any_event_with_the_same_ids(rig, path, event_tokens):
+    site = await rig.start()
+    rig.set_all(event_tokens=event_tokens)
+    body = CONVERSATIONS[path] | limit(path, 30) | {"stream": True}
+    whole, earlier = read(await site.run(body, path=path))
+    kinds = ["thinking", "tool_use"] if path == MESSAGES else ["reasoning", "function_call"]
+    assert ([each["type"] for each in whole.blocks], whole.texts) == ([*kinds, kinds[1]], blocks_made(rig))
+    for event_id, reader in earlier.items():
+        again, _ = read(await rig.sites[1].run(body, path=path, last_event_id=event_id), reader)
+        assert (again.texts, again.usage) == (whole.texts, whole.usage)
+
+
+@both
+async def test_a_call_keeps_its_id_when_another_engine_makes_it_again(rig, path):
+    site = await rig.start()
+    rig.set_all(token_s=0.01, breaks_after=15)
+    heard = await site.open(
+        CONVERSATIONS[path] | limit(path, 30) | {"stream": True}, path=path, x_resumable="0"
+    )
+    await heard.until(lambda heard: heard.events)
+    rig.set_all(event_tokens=7)
+    assert read(await heard.until())[0].texts == blocks_made(rig)
+    assert len(rig.calls) > 1
+
+
+async def test_a_call_in_a_namespace_or_of_a_custom_tool_is_named_as_it_was_declared(rig):
+    site = await rig.start()
+    tools = [{"type": "namespace", "name": "sky", "tools": [{"type": "function", "name": "look"}]}]
+    body = greeting(RESPONSES, 10, tools=[*tools, {"type": "custom", "name": "weather"}], temperature=0)
+    streamed, _ = read(await site.run(body | {"stream": True}, path=RESPONSES))
+    assert (streamed.blocks[1]["type"], streamed.texts) == ("custom_tool_call", blocks_made(rig))
+    rig.set_all(whole_tool="sky__look")
+    named = {"tool_choice": {"type": "function", "name": "look"}}
+    output = (await site.open(body | named, path=RESPONSES)).response.json()["output"]
+    assert (output[1]["namespace"], output[1]["name"], list(map(text_of, output))) == (
+        "sky",
+        "look",
+        blocks_made(rig),
+    )
+    assert rig.calls and any(
+        call.get("tool_choice", {}).get("function") == {"name": "sky__look"} for call in rig.calls
+    )
+
+
+async def test_a_message_never_hands_over_a_call_whose_input_it_could_not_read(rig):
+    site = await rig.start()
+    heard = await site.open(CONVERSATIONS[MESSAGES] | limit(MESSAGES, 10), path=MESSAGES)
+    assert (heard.response.status_code, heard.response.json()["error"]["type"]) == (502, "api_error")
+    assert (await site.look_up(heard.id)).json()["status"] == "failed"
+
+
+def call(index, **function):
+    return {"tool_calls": [{"index": index, "id": None, "function": {"arguments": ""} | function}]}
+
+
+def test_text_that_interrupts_a_call_follows_it():
+    order, deltas = (
+        BlockOrder(),
+        [call(0, name="a"), {"content": "\n"}, call(0, arguments="{}"), call(1, name="b")],
+    )
+    parts = [part["delta"] for delta in deltas for part in order.parts_of({"index": 0, "delta": delta})]
+    assert list(filter(None, parts)) == [deltas[0], deltas[2], deltas[1], deltas[3]]
+    with pytest.raises(ApiError):
+        order.parts_of({"index": 0, "delta": call(0, arguments="late")})
