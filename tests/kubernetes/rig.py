@@ -71,7 +71,7 @@ class Site:
                     await asyncio.sleep(0.5)
 
     @asynccontextmanager
-    async def under_load(self, step: str) -> AsyncIterator[None]:
+    async def under_load(self, step: str, pause_s: float = 1) -> AsyncIterator[None]:
         """Every request must get the reply that an engine gave alone, at its first try."""
         outcomes, enough, began_s = Counter(), asyncio.Event(), time.monotonic()
 
@@ -83,7 +83,7 @@ class Site:
                     ] += 1
                 except openai.APIError as error:
                     outcomes[repr(error)] += 1
-                await asyncio.sleep(1)
+                await asyncio.sleep(pause_s)
 
         async with asyncio.TaskGroup() as group:
             for prompt in _PROMPTS:

@@ -12,7 +12,7 @@ from lanternfall_lab.studies.peers.engines import SETTINGS, vllm_command
 from tests.kubernetes.rig import Site, new_site, reply_of, until
 from tests.real.servers import CPU_ENGINE
 
-pytestmark = pytest.mark.timeout(2400)
+pytestmark = [pytest.mark.timeout(2400), pytest.mark.filterwarnings("ignore:deprecated")]
 
 VLLM = vllm_command(Path(os.environ.get("PEERS", ".peers")).absolute(), Path("/models/tiny"))
 ENV = SETTINGS | {"HF_HUB_OFFLINE": "1"}
@@ -90,12 +90,17 @@ async def test_a_release_serves_through_a_drain_and_upgrades(tmp_path_factory):
         await site.until_all_are_billed()
 
 
-async def test_a_model_that_is_added_gets_an_engine_when_it_is_asked_for(tmp_path_factory):
+async def test_engines_follow_a_surge_a_lull_and_a_new_model(tmp_path_factory):
     values = deepcopy(VALUES) | {"pods": {"min": 1, "max": 2}, "controller": {}, "store": {"replicas": 1}}
+    values["fleet"] |= {"boot_s": 30, "sizing": {"slot_s": 2}}
     async with new_site(tmp_path_factory.mktemp("k")) as site:
         assert not await site.helm(values)
         await until(lambda: site.ready("pod"))
         await site.learn_replies(f"{site.ready('pod')[0].address}:8001")
+        async with site.under_load("surge", pause_s=0):
+            await until(lambda: len(site.ready("pod")) == 2)
+        await until(lambda: len(site.ready("pod")) == 1)
+
         engine = {"resources": {"limits": {"nvidia.com/gpu": 2}}}
         values["models"].append({"name": "Org/Other", "folder": "tiny", "engine": engine})
         assert not await site.helm(values)

@@ -157,6 +157,14 @@ async def test_a_changed_template_replaces_pods_one_at_a_time_and_only_if_new_on
     assert list(leader.states) == ["us-east-pod-3"]
 
 
+async def test_a_pod_that_never_started_does_not_hold_up_its_mended_template(rig):
+    leader = await rig.lead(1)
+    await leader.settle(order(0))
+    rig.east.objects[TEMPLATES, NAMESPACE, "pod"].patch(template={"metadata": {"labels": {"v": "2"}}})
+    await leader.wait_a_while()
+    assert leader.listing.endings == {"us-east-pod-0": "boot-failure"}
+
+
 async def test_a_model_with_no_template_fails_only_its_own_pods(rig):
     leader = await rig.lead(1)
     rig.places["us-east"].templates["coder"] = "missing"

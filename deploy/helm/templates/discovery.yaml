@@ -1,4 +1,5 @@
 {{- if .Values.discovery.selector }}
+{{- if lt (int .Values.scheduler.replicas) 3 }}{{ fail "`discovery` needs three schedulers, which host the recorders" }}{{ end }}
 {{- $namespace := .Values.discovery.namespace | default .Release.Namespace }}
 {{- $labels := list }}
 {{- range $key, $value := .Values.discovery.selector }}{{ $labels = append $labels (printf "%s=%v" $key $value) }}{{ end }}

@@ -321,14 +321,17 @@ class RegionPool:
             await self._update_budget(is_settled)
 
     async def _roll(self, desired: DesiredPods, pods: Mapping[str, Object]) -> None:
+        orders = [rental.order for name, rental in desired.rentals.items() if name in pods]
+        digests = {model: _digest(each) for model, each in (await self._templates(orders)).items()}
+        made_from = {name: pod["metadata"]["labels"].get(TEMPLATE_LABEL, "") for name, pod in pods.items()}
+        outdated = [o.name for o in orders if digests.get(o.model) not in (None, made_from[o.name])]
         serving = {name for name, pod in pods.items() if is_ready(pod) and not is_terminating(pod)}
         if serving == pods.keys() == desired.rentals.keys():
-            orders = [rental.order for rental in desired.rentals.values()]
-            digests = {model: _digest(each) for model, each in (await self._templates(orders)).items()}
-            made_from = {
-                name: pod["metadata"]["labels"].get(TEMPLATE_LABEL, "") for name, pod in pods.items()
-            }
-            desired.roll([o.name for o in orders if digests.get(o.model) not in (None, made_from[o.name])])
+            desired.roll(outdated)
+            return
+        for name in outdated:
+            if not desired.rentals[name].booted:  # Its template's fault may be why, and has been mended.
+                desired.end(name, "boot-failure")
 
     async def _update_budget(self, is_settled: bool) -> None:
         """Kubernetes takes `maxUnavailable` only for owners that it can scale, so this keeps `minAvailable`.
