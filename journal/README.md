@@ -84,6 +84,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [letting-the-reserve-earn](letting-the-reserve-earn.md): flex work on idle pods, where it waits, and the egress that spoiled the first try.
 - [spot-market](spot-market.md): how hard the market hits, and what a preemption costs.
 - [controller-leadership](controller-leadership.md): spending money safely when the leader can die at any moment.
+- [a-helm-chart](a-helm-chart.md): who owns a rented pod, discovery by label, and when to publish.
 - [renting-pods-from-kubernetes](renting-pods-from-kubernetes.md): fencing an old leader with one ConfigMap.
 
 ## Serving

@@ -6,9 +6,9 @@ import os
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
-from random import choice
+from random import choice, randrange
 
 import aiohttp
 import openai
@@ -17,6 +17,7 @@ from lanternfall_lab.studies.peers.tiny_model import write_model
 from tests.deploy.manifests import DEPLOY
 from tests.kubernetes.control_plane import ControlPlane, control_plane
 from tests.kubernetes.kubelet import Kubelet
+from tests.real.servers import prompt_of
 
 PROGRAMS = Path(os.environ.get("KUBERNETES_BIN", ".peers/kubernetes/bin")).absolute()
 NAMESPACE = "serving"
@@ -71,7 +72,7 @@ class Site:
                     await asyncio.sleep(0.5)
 
     @asynccontextmanager
-    async def under_load(self, step: str, pause_s: float = 1) -> AsyncIterator[None]:
+    async def under_load(self, step: str) -> AsyncIterator[None]:
         """Every request must get the reply that an engine gave alone, at its first try."""
         outcomes, enough, began_s = Counter(), asyncio.Event(), time.monotonic()
 
@@ -83,7 +84,7 @@ class Site:
                     ] += 1
                 except openai.APIError as error:
                     outcomes[repr(error)] += 1
-                await asyncio.sleep(pause_s)
+                await asyncio.sleep(1)
 
         async with asyncio.TaskGroup() as group:
             for prompt in _PROMPTS:
@@ -94,6 +95,20 @@ class Site:
         self.completed += outcomes["exact"]
         assert outcomes.keys() == {"exact"}
         assert not self.kubelet.killed
+
+    async def surge(self, is_over: Callable[[], bool]) -> None:
+        """Six clients send long, new prompts, one after another."""
+
+        async def keep_asking() -> None:
+            url = f"http://{choice(self.ready('scheduler')).address}:8000/v1"
+            async with openai.AsyncOpenAI(base_url=url, api_key=self.key) as client:
+                while not is_over():
+                    prompt = prompt_of(randrange(2**32), 1000)
+                    with suppress(openai.RateLimitError):
+                        await client.completions.create(model="tiny", prompt=prompt, max_tokens=2)
+
+        async with asyncio.timeout(400):
+            await asyncio.gather(*(keep_asking() for _ in range(6)))
 
     async def until_status(self, condition: Callable[[str], bool]) -> None:
         async with asyncio.timeout(90):

@@ -97,9 +97,9 @@ async def test_engines_follow_a_surge_a_lull_and_a_new_model(tmp_path_factory):
         assert not await site.helm(values)
         await until(lambda: site.ready("pod"))
         await site.learn_replies(f"{site.ready('pod')[0].address}:8001")
-        async with site.under_load("surge", pause_s=0):
-            await until(lambda: len(site.ready("pod")) == 2)
-        await until(lambda: len(site.ready("pod")) == 1)
+        await site.surge(lambda: len(site.ready("pod")) == 2)
+        async with site.under_load("lull"):
+            await until(lambda: len(site.ready("pod")) == 1)
 
         engine = {"resources": {"limits": {"nvidia.com/gpu": 2}}}
         values["models"].append({"name": "Org/Other", "folder": "tiny", "engine": engine})
