@@ -44,3 +44,5 @@ Job at an install, and a `pre-upgrade` hook afterwards. It carries the fleet in 
 vLLM's starts.
 
 The first test of scaling took three streams with no pause for a surge. The controller kept one engine for the two minutes or so that we watched, since that met the test's SLO. The test now sends long, new prompts.
+With those, `dpp` added an engine, and had drained it 25 s into the lull. When a new model was then asked for, the controllers had just restarted. They gave it the first model's only pod,
+which had been idle for about 20 s, though `max_pods` had room for both.
