@@ -3,7 +3,7 @@ BIN := .venv/bin
 UV := .tools/bin/uv
 NATIVE := src/lanternfall/native lab/lanternfall_lab/native
 
-.PHONY: test-quick peers test-real test-kubernetes setup demo bench lint test lock
+.PHONY: schema test-quick peers test-real test-kubernetes setup demo bench lint test lock
 
 setup: .venv/built
 
@@ -73,6 +73,10 @@ PEER_guidellm := guidellm==0.8.1
 	  $(UV) pip install --quiet --python $@ $(PEER_$*) \
 	  $(if $(filter vllm,$*),&& $(UV) pip install --quiet --python $@ --no-deps nixl==1.6.0 nixl-cu12==1.6.0 trl==1.21.0) \
 	) || { rm -r $@; false; }
+
+# After a change to a message or a stored record. FORCE=1 also writes one that the last release could not read.
+schema: setup
+	$(BIN)/python -m tests.protocol.schemas $(if $(FORCE),--force)
 
 lock: | $(UV)
 	$(UV) pip compile --quiet --universal --generate-hashes --python-version 3.11 --no-header \

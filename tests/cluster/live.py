@@ -29,6 +29,13 @@ def small_fleet(regions: int = 3) -> Fleet:
     return replace(fleet, regions=kept, links=links, controllers=1, boot_s=0.5)
 
 
+def patient_fleet():
+    """Its objectives are lax, so that a busy machine causes no refusal."""
+    fleet = small_fleet(1)
+    objectives = replace(fleet.objectives, tpot_ms=1000, ttft_base_ms=30_000)
+    return replace(fleet, stores=1, controllers=0, objectives=objectives)
+
+
 def eventually(attempt: Callable[[], T], within_s: float = 45.0) -> T:
     """The first answer that is true. A refused connection or an HTTP error is "not yet"."""
     give_up_at_s = time.monotonic() + within_s

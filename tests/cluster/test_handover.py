@@ -9,20 +9,13 @@ import pytest
 from msgspec.structs import replace
 
 from tests.cluster.bare import API_KEY, BareCluster, hold_ports
-from tests.cluster.live import eventually, named, serves_exactly, small_fleet
+from tests.cluster.live import eventually, named, patient_fleet, serves_exactly
 from tests.cluster.stock_load import OPTIONS, reply_to, stock_client, stock_load
 
 pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]
 
 NAME = "us-east-scheduler-0"
 INTERIM = f"interim1-{NAME}"
-
-
-def patient_fleet():
-    """Its objectives are lax, so that a busy machine causes no refusal."""
-    fleet = small_fleet(1)
-    objectives = replace(fleet.objectives, tpot_ms=1000, ttft_base_ms=30_000)
-    return replace(fleet, stores=1, controllers=0, objectives=objectives)
 
 
 def logged(state, name, *messages):

@@ -1,55 +1,24 @@
-"""The wire's schema is the committed one. After a change that you mean, run this file to write it again."""
+"""Neighbouring releases serve together, so what they exchange may only grow. See `protocol/versions.py`."""
 
-from pathlib import Path
+from typing import Annotated, Literal
 
 import msgspec
-from msgspec import inspect
+import pytest
 
-from lanternfall.protocol.node import Member
-from lanternfall.protocol.versions import OLDEST_VERSION, VERSION, all_kinds
-
-SNAPSHOT = Path(__file__).with_name("schema.txt")
+from lanternfall.protocol.versions import all_kinds
+from tests.protocol.schemas import ROOTS, WIRE, Description, incompatibilities
 
 
-def describe(kind, structs):
-    """Returns a type's name, and adds the lines of each struct in it to `structs`."""
-    match kind:
-        case inspect.StructType(cls=cls, fields=fields):
-            name = f"message {kind.tag}" if kind.tag else cls.__name__
-            if name not in structs:
-                structs[name] = []
-                for field in fields:
-                    default = "" if field.default is msgspec.NODEFAULT else f" = {field.default!r}"
-                    optional = " (optional)" if not field.required and not default else ""
-                    structs[name].append(f"{field.name}: {describe(field.type, structs)}{default}{optional}")
-            return name
-        case inspect.Metadata():
-            return describe(kind.type, structs)
-        case inspect.UnionType():
-            return " | ".join(describe(each, structs) for each in kind.types)
-        case inspect.CollectionType():
-            return f"[{describe(kind.item_type, structs)}]"
-        case inspect.TupleType():
-            return f"({', '.join(describe(each, structs) for each in kind.item_types)})"
-        case inspect.DictType():
-            return f"{{{describe(kind.key_type, structs)}: {describe(kind.value_type, structs)}}}"
-        case inspect.EnumType():
-            return f"one of {[each.value for each in kind.cls]}"
-        case inspect.LiteralType():
-            return f"one of {list(kind.values)}"
-    return type(kind).__name__.removesuffix("Type").lower()
-
-
-def schema():
-    structs = {}
-    for kind in inspect.multi_type_info([Member, *all_kinds()]):
-        describe(kind, structs)
-    blocks = ("\n    ".join([name, *structs[name]]) for name in sorted(structs))
-    return "\n\n".join([f"version {VERSION}, reads from {OLDEST_VERSION}", *blocks]) + "\n"
+@pytest.mark.parametrize("snapshot", ROOTS, ids=lambda path: path.stem)
+def test_a_node_with_the_committed_schema_could_serve_beside_this_one(snapshot):
+    description = str(Description(ROOTS[snapshot]))
+    problems = list(incompatibilities(snapshot.read_text(), description))
+    assert not problems, "If no release has the old form, run `make schema FORCE=1`."
+    assert "forbid_unknown_fields" not in description, "No later release could add a field."
 
 
 def test_the_wire_is_as_committed():
-    assert schema() == SNAPSHOT.read_text(), f"If you mean this change, run python {__file__}"
+    assert str(Description(ROOTS[WIRE])) == WIRE.read_text(), "If you mean this change, run `make schema`."
 
 
 def test_every_kind_of_message_has_a_tag_of_its_own():
@@ -58,5 +27,27 @@ def test_every_kind_of_message_has_a_tag_of_its_own():
     assert len(set(tags)) == len(tags)
 
 
-if __name__ == "__main__":
-    SNAPSHOT.write_text(schema())
+COUNT, STATE = ("count", Annotated[int, msgspec.Meta(le=9)]), ("state", Literal["up"])
+CHANGES = {  # The later release's fields, and a value that it may send.
+    "nothing": ([COUNT, STATE], (9, "up")),
+    "a last field with a default": ([COUNT, STATE, ("more", int, 0)], (9, "up", 1)),
+    "a last field with none": ([COUNT, STATE, ("more", int)], (9, "up", 1)),
+    "another order": ([STATE, COUNT], ("up", 9)),
+    "a field removed": ([COUNT], (9,)),
+    "another type": ([("count", str), STATE], ("9", "up")),
+    "a wider bound": ([("count", Annotated[int, msgspec.Meta(le=99)]), STATE], (99, "up")),
+    "a new choice": ([COUNT, ("state", Literal["up", "down"])], (9, "down")),
+}
+
+
+@pytest.mark.parametrize("options", [{}, {"array_like": True}, {"forbid_unknown_fields": True}], ids=str)
+@pytest.mark.parametrize(("fields", "values"), CHANGES.values(), ids=CHANGES)
+def test_a_change_is_refused_exactly_if_one_release_cannot_read_the_other(fields, values, options):
+    old, new = (msgspec.defstruct("Thing", each, **options) for each in ([COUNT, STATE], fields))
+    try:
+        msgspec.msgpack.decode(msgspec.msgpack.encode(old(9, "up")), type=new)
+        msgspec.msgpack.decode(msgspec.msgpack.encode(new(*values)), type=old)
+        is_unreadable = False
+    except msgspec.ValidationError:
+        is_unreadable = True
+    assert any(incompatibilities(str(Description([old])), str(Description([new])))) == is_unreadable

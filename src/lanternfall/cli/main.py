@@ -48,6 +48,7 @@ _COMMANDS: dict[str, list[Callable[..., None] | str]] = {
         operate.explain,
         operate.usage,
         operate.drain,
+        operate.roll,
         recorders.recorders,
         operate.calibrate,
         stored.migrate,

@@ -154,6 +154,35 @@ def drain(
         raise failure(f"{done['streams_cut']} of its streams did not end in time and {fate}; raise --within")
 
 
+def roll(
+    # Gain: it rolls a cluster that has no node to spare; not measured. Why off: requests may then fail. Turn on:
+    # with one decode pod, or to go back from a release that does not start. See journal/rolling-upgrades.md.
+    force: Annotated[
+        bool, Option("--force", help="Roll though a node is down, or is the last of its kind.")
+    ] = False,
+    state: RunningState = None,
+    as_json: Json = False,
+) -> None:
+    """Restart the nodes of `up` one at a time, on the release that is now installed, while they serve."""
+    from lanternfall.dashboard.roll import Step, roll
+
+    async def run(poller: "Poller") -> list[Step]:
+        steps = []
+        async for step in roll(poller, force):
+            steps.append(step)
+            line = f"{step.node} restarted on {step.version} in {step.took_s} s."
+            print(line, file=sys.stderr if as_json else sys.stdout, flush=True)
+        return steps
+
+    if not isinstance(cluster := find_cluster(state, None, None, None), Path):
+        raise InputError("`roll` is for a cluster that `up` runs, so give its --state")
+    steps = with_poller(cluster, run)
+    if as_json:
+        print_json(steps)
+    if streams_cut := sum(step.streams_cut for step in steps):
+        raise failure(f"{streams_cut} streams outlasted the --drain-seconds of `up`, and were lost")
+
+
 def chat(
     message: Annotated[str | None, Argument(help="If omitted, each line of input is a turn.")] = None,
     region: Annotated[str | None, Option(help="Start at this region's schedulers.")] = None,

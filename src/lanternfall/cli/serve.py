@@ -115,12 +115,27 @@ def up(
 
     from lanternfall.cluster.local import up as launch
     from lanternfall.cluster.local.layout import LOOPBACK, check_can_listen, make_state_directory, read_secret
+    from lanternfall.cluster.local.reload import take_inheritance
     from lanternfall.cluster.local.up import tls_from
     from lanternfall.cluster.store.placement import noted_count
     from lanternfall.config.loader import is_built_in, load_fleet, version_of, with_models, with_shed
     from lanternfall.dashboard.server import run_dashboard
     from lanternfall.runtime.cores import chosen_cores
 
+    if inheritance := take_inheritance():
+        launch.carry_on(
+            inheritance,
+            chosen_cores(policy, sizer),
+            state.resolve(),
+            machine=machine,
+            api_host=host,
+            drain_s=drain_seconds,
+            secret=read_secret(secret_file) if secret_file else None,
+            tls=tls_from(tls, ()) if tls else None,
+            run_dashboard=run_dashboard,
+            until_stdin_closes=until_stdin_closes,
+        )
+        return
     if engine and (fleet or scale != 1 or "," in machines):
         raise InputError(
             "--engine makes a fleet for one machine, so it takes no --fleet, --scale or --machines"

@@ -26,7 +26,7 @@ MAX_CONTEXT_TOKENS = 2**20  # The largest context window of any model.
 MAX_TOKENIZED_TOKENS = 2 * MAX_CONTEXT_TOKENS  # Enough for `/tokenize` to tell a caller how much to cut.
 
 
-class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class Profile(Struct, frozen=True, kw_only=True):
     """One kind of pod. The defaults are a 72-GPU GB200 rack serving Llama-3.1-405B with 4-bit weights."""
 
     engine: Literal["rack", "server"] = "rack"  # A rack's lanes share memory. A server has one lane.

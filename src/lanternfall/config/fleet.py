@@ -37,7 +37,7 @@ MIN_CELL_SCHEDULERS = 2  # So that the loss of one leaves no cell without any.
 _REAL_ENGINES_ADMISSION_WAIT_S = 60.0
 
 
-class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class Region(Struct, frozen=True, kw_only=True):
     name: Name
     cloud: str
     prefill_pods: Size
@@ -89,7 +89,7 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
         return self.max_pods or len(self.engines) or self.quota_pods
 
 
-class Link(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class Link(Struct, frozen=True, kw_only=True):
     """One direction between two regions."""
 
     source: str = field(name="from")
@@ -110,7 +110,7 @@ class Link(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
         return self.rtt_ms / 2000
 
 
-class Sizing(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class Sizing(Struct, frozen=True, kw_only=True):
     """The controller's settings."""
 
     v: Positive = 1.5  # Higher saves dollars, lower saves delay.
@@ -128,7 +128,7 @@ class Sizing(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     miss_share_in_a_minute: Annotated[float, Meta(ge=1e-9, le=1)] = 0.05
 
 
-class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=True):
+class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     name: str
     regions: Annotated[tuple[Region, ...], Meta(min_length=1, max_length=32)]
     links: tuple[Link, ...] = ()

@@ -35,7 +35,7 @@ class Recovery(IntEnum):
     REGENERATE = 1
 
 
-class Model(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class Model(Struct, frozen=True, kw_only=True):
     """One of a fleet file's `models`."""
 
     name: ModelName

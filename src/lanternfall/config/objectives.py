@@ -16,7 +16,7 @@ Share = Annotated[float, Meta(ge=0, le=1)]
 _STEP_SHARE_OF_TPOT = 0.99
 
 
-class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class Objectives(Struct, frozen=True, kw_only=True):
     """The latency objectives (SLOs) that an operator sets in the fleet file, and how much load may be shed.
 
     Schedulers refuse a request that cannot meet its TTFT SLO, and pods pack decode batches up to the TPOT
@@ -91,7 +91,7 @@ def pays_to_split(profile: Profile, objectives: Objectives, servers: int) -> boo
     return servers * profile.step_s(0, 0) >= objectives.step_target_s
 
 
-class TenantObjectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class TenantObjectives(Struct, frozen=True, kw_only=True):
     """One tenant's overrides of the fleet's `Objectives`."""
 
     ttft_base_ms: Milliseconds | None = None

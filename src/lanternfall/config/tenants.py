@@ -18,7 +18,7 @@ def key_digest(key: bytes) -> str:
     return sha256(key).hexdigest()
 
 
-class Tenant(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, omit_defaults=True, gc=False):
+class Tenant(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     name: Name
     key_sha256: tuple[KeyDigest, ...] = ()  # Several, for rotation.
     # False revokes the key that is derived from the secret. Unset, it is not encoded, so 0.2.0 can read the rest.

@@ -1,9 +1,9 @@
 """The version of the wire protocol, and the kinds of message that it has.
 
 A message is an array: its tag, and then its fields in order. An older node skips a kind that it does not know, and
-fields beyond those that it knows. So adding a kind, or a last field with a default, needs no new version. Any other
-change raises `VERSION`, and `OLDEST_VERSION` follows a release later, so that neighbouring releases can be mixed.
-`tests/protocol/schema.txt` lists every field, so that no change to the wire goes unseen.
+fields beyond those that it knows. So a release may add a kind, or a last field with a default, and must work with
+peers that ignore it. To change anything else, one release adds the new form and raises `VERSION`. The next drops
+the old form, and raises `OLDEST_VERSION` to match. `tests/protocol/test_schema.py` refuses any other change.
 """
 
 from typing import Any, Union

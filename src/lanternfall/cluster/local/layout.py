@@ -48,6 +48,22 @@ EVERY_ADDRESS = "0.0.0.0"
 _MIN_SECRET_BYTES = 16
 
 
+class PortsInUse(Struct, frozen=True):
+    """The state of `FreePorts` or of `CountedPorts`, for a supervisor's successor."""
+
+    held: list[int] = []  # Descriptors.
+    following: int = 0
+    step: int = 0
+    returned: list[int] = []
+
+    def restored(self, host: str) -> "FreePorts | CountedPorts":
+        return (
+            CountedPorts(self.following, self.step, self.returned)
+            if self.step
+            else FreePorts(host, self.held)
+        )
+
+
 class FreePorts:
     """Ports that the system picks.
 
@@ -55,9 +71,13 @@ class FreePorts:
     while the node is down, and no outgoing connection can take it meanwhile.
     """
 
-    def __init__(self, host: str) -> None:
+    def __init__(self, host: str, held: Sequence[int] = ()) -> None:
         self._host = host
-        self._held: dict[int, socket.socket] = {}
+        sockets = [socket.socket(fileno=descriptor) for descriptor in held]
+        self._held: dict[int, socket.socket] = {each.getsockname()[1]: each for each in sockets}
+
+    def in_use(self) -> PortsInUse:
+        return PortsInUse(held=[each.fileno() for each in self._held.values()])
 
     def take(self, preferred: int = 0) -> int:
         while True:
@@ -81,14 +101,20 @@ class FreePorts:
 class CountedPorts:
     """Ports counted up from a base, which every machine can work out and a firewall can be told of."""
 
-    def __init__(self, base: int) -> None:
-        self._ports: Iterator[int] = iter(range(base, 65536))
-        self._returned: list[int] = []
+    def __init__(self, base: int, step: int = 1, returned: Sequence[int] = ()) -> None:
+        self._following = base
+        self._step = step
+        self._returned = list(returned)
+
+    def in_use(self) -> PortsInUse:
+        return PortsInUse(following=self._following, step=self._step, returned=self._returned)
 
     def take(self) -> int:
-        port = self._returned.pop(0) if self._returned else next(self._ports, None)
-        if port is None:
+        if self._returned:
+            return self._returned.pop(0)
+        if (port := self._following) > 65535:
             raise InputError("--base-port leaves too few ports for this fleet")
+        self._following += self._step
         return port
 
     def give_back(self, port: int) -> None:
@@ -96,7 +122,8 @@ class CountedPorts:
 
     def keep_share(self, machine: int, machines: int) -> None:
         """From now on each machine counts different ports, in case two of them are one host."""
-        self._ports = iter(range(self.take() + machine, 65536, machines))
+        self._following = self.take() + machine
+        self._step = machines
 
 
 class Spec(Struct, frozen=True):
@@ -140,6 +167,7 @@ class Layout(Struct, frozen=True, dict=True):
     forwards: dict[str, list[Forward]]  # By link emulator.
     # This many hosts, at the end, run the link emulators, and the store too if there are enough.
     wire_machines: int = 0
+    basis: str = ""  # Kept through `roll`, since a release with a new key gives one fleet another digest.
 
     @cached_property
     def stores(self) -> list[Spec]:
@@ -161,7 +189,7 @@ class Layout(Struct, frozen=True, dict=True):
     @cached_property
     def settings_basis(self) -> str:
         """As in `Settings`. Only a layout that `up` made has nodes."""
-        return digest(self.fleet) if self.nodes else ""
+        return self.basis or (digest(self.fleet) if self.nodes else "")
 
     def address(self, spec: Spec, port: int | None = None) -> str:
         return f"{self.hosts[spec.machine]}:{port or spec.port}"

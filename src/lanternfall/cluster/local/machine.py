@@ -10,9 +10,11 @@ import sys
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
+from importlib.metadata import version
 from time import monotonic
 
 import msgspec
+from msgspec.structs import replace
 
 from lanternfall.api.models import load_offering
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
@@ -31,7 +33,13 @@ from lanternfall.cluster.local.manifest_writer import (
     MachineReport,
     ManifestWriter,
 )
-from lanternfall.cluster.local.supervisor import Fault, Supervisor, SupervisorPipe, in_a_child
+from lanternfall.cluster.local.reload import (
+    Inheritance,
+    Release,
+    become_installed_release,
+    try_installed_release,
+)
+from lanternfall.cluster.local.supervisor import HANDLED, Fault, Supervisor, SupervisorPipe, in_a_child
 from lanternfall.cluster.manifest import (
     MANIFEST_FILE,
     ClusterManifest,
@@ -54,6 +62,7 @@ log = logging.getLogger(__name__)
 
 _DRAIN_S = 6.0
 _EXIT_S = 1.5
+_ANSWER_S = 0.1
 _SETTLE_S = 0.5  # After all nodes know of each other, for pods to send schedulers their first status.
 
 # Passed down, since the dashboard is built on this package.
@@ -66,7 +75,7 @@ class Machine:
     def __init__(
         self,
         setup: Setup,
-        fleet_file: FleetFile,
+        origin: FleetFile | Inheritance,
         ports: FreePorts | CountedPorts,
         run_dashboard: RunDashboard,
         on_serving: Callable[[ClusterManifest], None],
@@ -80,18 +89,23 @@ class Machine:
                 run_node(setup, spec, pipe)
 
         self._setup, self._ports, self._started_s = setup, ports, monotonic()
-        self._fleet_file = fleet_file
+        self._origin = origin
+        self._release = Release(version("lanternfall"), 0)
+        self._reloading = asyncio.Lock()
         self._uncompared = {
             url for machine, url in enumerate(setup.supervisor_urls) if machine != setup.machine
         }
         self._manifest = ManifestWriter(setup, lambda: self._supervisor.entries(), on_serving)
         self._supervisor: Supervisor = Supervisor(setup, run, self._manifest.write_soon, ports)
+        if isinstance(origin, Inheritance):
+            self._adopt(origin)
 
     async def run(self, until_stdin_closes: bool) -> None:
         setup, loop, stop = self._setup, asyncio.get_running_loop(), asyncio.Event()
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
             if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # As under nohup.
                 loop.add_signal_handler(number, stop.set)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, HANDLED)
         if until_stdin_closes:
             loop.add_reader(sys.stdin, _read_stdin, stop)
         async with AsyncExitStack() as admin_servers:
@@ -115,6 +129,8 @@ class Machine:
         admin.offer("fault", supervisor.inject, Fault)
         admin.offer("retire", supervisor.retire, str)
         admin.offer("progress", supervisor.progress, str)
+        admin.offer("release", lambda: self._release)
+        admin.offer("reload", self._reload)
         admin.offer("pods", self._run_only, list[PodOrder])
         admin.offer("nodes", self._manifest.on_report, MachineReport)
         admin.offer("model", lambda: (setup.config.model_digest, self._uptime_s()))
@@ -131,6 +147,11 @@ class Machine:
         tune_garbage_collector()
 
     async def _work(self) -> None:
+        if isinstance(self._origin, FleetFile):
+            await self._start_nodes(self._origin)
+        await self._manifest.run()
+
+    async def _start_nodes(self, fleet_file: FleetFile) -> None:
         setup, supervisor = self._setup, self._supervisor
         await self._compare_models()
         mine = [spec for spec in setup.layout.nodes if spec.machine == setup.machine]
@@ -148,7 +169,7 @@ class Machine:
                 supervisor.start(spec)
         region = mine[0].region if mine else setup.layout.world.region
         await self._migrate(region)
-        async with self._publishing(region):
+        async with self._publishing(fleet_file, region):
             if any(spec.role == "scheduler" for spec in mine):
                 # Built while the store holds its election, and then shared by every scheduler that is forked.
                 load_offering(setup.layout.fleet)
@@ -157,7 +178,42 @@ class Machine:
                 supervisor.start(spec)
         await self._until_ready()
         await asyncio.sleep(_SETTLE_S)
-        await self._manifest.run()
+
+    async def _reload(self) -> str:
+        """Returns why the installed release cannot take over. Otherwise it does, once this has been answered."""
+
+        def become() -> None:
+            if self._manifest.serving:
+                log.info("reloading")
+                become_installed_release(self._bequest(), self._setup.state)
+
+        async with self._reloading:
+            if not (problem := await try_installed_release(self._bequest(), self._setup.state)):
+                asyncio.get_running_loop().call_later(_ANSWER_S, become)
+        return problem
+
+    def _bequest(self) -> Inheritance:
+        setup = self._supervisor.setup
+        return Inheritance(
+            layout=replace(setup.layout, basis=setup.layout.settings_basis),
+            model_digest=setup.config.model_digest,
+            operator_key=setup.operator_key,
+            published=setup.published,
+            launched_ms=setup.launched_ms,
+            started_s=self._started_s,
+            reloads=self._release.reloads + 1,
+            ports=self._ports.in_use(),
+            children=self._supervisor.bequest(),
+            spent_cpu_s=dict(self._supervisor.spent_cpu_s),
+        )
+
+    def _adopt(self, inheritance: Inheritance) -> None:
+        self._started_s = inheritance.started_s
+        self._release = replace(self._release, reloads=inheritance.reloads)
+        self._take_up(inheritance.published)
+        self._supervisor.spent_cpu_s.update(inheritance.spent_cpu_s)
+        for child in inheritance.children:
+            self._supervisor.adopt(child)
 
     async def _migrate(self, region: str) -> None:
         """Copies what an earlier release stored, before any scheduler could answer a look-up without it."""
@@ -174,23 +230,26 @@ class Machine:
                 print(f"lanternfall: {warning}", file=sys.stderr, flush=True)
 
     @asynccontextmanager
-    async def _publishing(self, region: str) -> AsyncIterator[None]:
+    async def _publishing(self, fleet_file: FleetFile, region: str) -> AsyncIterator[None]:
         """Publishes the fleet file meanwhile, if it is new. Nodes that start afterwards have the settings."""
         setup = self._setup
-        if saved := self._fleet_file.saved_settings():
+        if saved := fleet_file.saved_settings():
             yield
             published = msgspec.msgpack.encode(saved)
         else:
-            publish = partial(publish_when_possible, self._fleet_file, setup, region)
+            publish = partial(publish_when_possible, fleet_file, setup, region)
             async with in_a_child(publish, setup.directory("logs") / "supervisor.stderr") as result:
                 yield
                 await self._until_ready(result)
                 published = result.result()
+        self._take_up(published)
+
+    def _take_up(self, published: bytes) -> None:
         settings = msgspec.msgpack.decode(published, type=Settings)
         if settings.catalog:
             self._manifest.show_models_of(settings.catalog)
         self._supervisor.setup = dataclasses.replace(
-            setup, settings_serial=settings.serial, published=published
+            self._setup, settings_serial=settings.serial, published=published
         )
 
     async def _compare_models(self) -> None:

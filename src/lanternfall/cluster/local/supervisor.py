@@ -28,11 +28,12 @@ from pathlib import Path
 from time import monotonic
 from typing import Literal, NoReturn
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.cluster.handover import interim_name
-from lanternfall.cluster.local.layout import CountedPorts, FreePorts, Setup, Spec
+from lanternfall.cluster.local.layout import DASHBOARD_NODE, CountedPorts, FreePorts, Setup, Spec
 from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import POD_ROLES
@@ -43,7 +44,7 @@ HURRY = signal.SIGUSR1  # Like SIGTERM, but the whole machine is stopping, so th
 
 _PR_SET_PDEATHSIG = 1
 _PIPE_FD = 3
-_HANDLED = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP}
+HANDLED = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP}
 
 
 _AFTER_FAILURE_S = 1.0  # A node that was killed restarts at once; one that failed might only fail again.
@@ -95,13 +96,13 @@ def fork(run: Callable[[SupervisorPipe], object], stderr: Path) -> tuple[int, so
     ours, theirs = socket.socketpair()
     parent = os.getpid()
     # Until it has dropped our handlers, a signal for the child would be taken for one of ours.
-    signal.pthread_sigmask(signal.SIG_BLOCK, _HANDLED)
+    signal.pthread_sigmask(signal.SIG_BLOCK, HANDLED)
     try:
         pid = os.fork()
         if pid == 0:
             _run_child(run, theirs, parent, stderr)
     finally:
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, HANDLED)
         theirs.close()
     ours.setblocking(False)
     return pid, ours
@@ -118,7 +119,7 @@ def _run_child(
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         for number in (signal.SIGINT, signal.SIGHUP):  # A terminal sends them to all; the supervisor acts.
             signal.signal(number, signal.SIG_IGN)
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, HANDLED)
         pipe = SupervisorPipe(_keep_only(end, stderr))
         try:
             run(pipe)
@@ -191,6 +192,19 @@ class Progress(Struct, frozen=True):
     streams_cut: int
 
 
+class InheritedChild(Struct, frozen=True):
+    """A `Child`, as a supervisor passes it to its successor. Faults that were injected end then."""
+
+    spec: Spec
+    pid: int
+    pipe: int | None
+    ready: bool
+    is_stopping: bool
+    wanted: bool
+    is_dynamic: bool
+    drain_s: float
+
+
 @dataclass(eq=False)
 class Child:
     spec: Spec
@@ -250,8 +264,34 @@ class Supervisor:
     def progress(self, name: str) -> Progress | None:
         if not (child := self.children.get(name)):
             return None
-        is_ready = bool(child.pipe) and (child.ready or child.spec.role == "store")
+        never_reports = child.spec.role == "store" or name == DASHBOARD_NODE
+        is_ready = bool(child.pipe) and (child.ready or never_reports)
         return Progress(child.pid, is_ready, bool(self.interims_of(name)), child.streams_cut)
+
+    def bequest(self) -> list[InheritedChild]:
+        return [
+            msgspec.convert(vars(child) | {"pipe": child.pipe and child.pipe.fileno()}, InheritedChild)
+            for child in self.children.values()
+        ]
+
+    def adopt(self, inherited: InheritedChild) -> None:
+        pipe = None if inherited.pipe is None else socket.socket(fileno=inherited.pipe)
+        child = self.children[inherited.spec.name] = Child(
+            inherited.spec,
+            inherited.pid,
+            pipe,
+            inherited.ready,
+            inherited.is_stopping,
+            wanted=inherited.wanted,
+            is_dynamic=inherited.is_dynamic,
+            drain_s=inherited.drain_s,
+        )
+        if pipe:
+            pipe.setblocking(False)
+            self._loop.add_reader(pipe, self._on_report, child, pipe)
+            child.signal(signal.SIGCONT)
+        else:
+            self._restart(child)
 
     def start(self, spec: Spec) -> None:
         child = self.children[spec.name] = Child(spec)

@@ -8,16 +8,19 @@ certificate authority.
 import asyncio
 import dataclasses
 import logging
+import os
 import shutil
 import socket
 import sys
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from time import time_ns
 
 import msgspec
 import trustme
 
+from lanternfall.api.models import load_offering
 from lanternfall.api.observe.tracing import collector_from
 from lanternfall.api.prompt.tokenizer import load_tokenizer, text_digest
 from lanternfall.cluster.local.layout import (
@@ -33,6 +36,7 @@ from lanternfall.cluster.local.layout import (
     with_api_ports,
 )
 from lanternfall.cluster.local.machine import Machine, RunDashboard
+from lanternfall.cluster.local.reload import Inheritance
 from lanternfall.cluster.manifest import (
     MANIFEST_FILE,
     ClusterManifest,
@@ -57,6 +61,8 @@ from lanternfall.runtime.process import (
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
+
+_RUN_MARKER = "running.json"
 
 
 def tls_from(directory: Path, hosts: Iterable[str]) -> Tls:
@@ -107,7 +113,7 @@ def up(
     check_up_can_run(fleet)
     allow_many_files()
     collector_from()  # A bad setting is refused once, here, and not by each scheduler.
-    lock_for_up(state)
+    os.set_inheritable(lock_for_up(state), True)  # The lock outlasts a reload.
     if (count := stores_kept_in(state)) not in (None, fleet.stores):
         raise InputError(
             f"`stores` is {fleet.stores}, but {state} holds the records of a store of {count}, which would "
@@ -150,6 +156,50 @@ def up(
     unfinished_run.unlink()
 
 
+def carry_on(
+    inheritance: Inheritance,
+    cores: Cores,
+    state: Path,
+    *,
+    machine: int,
+    api_host: str,
+    drain_s: float,
+    secret: bytes | None,
+    tls: Tls | None,
+    run_dashboard: RunDashboard,
+    until_stdin_closes: bool,
+) -> None:
+    """As `up`, for a cluster that an earlier program of this process started."""
+    layout, fleet = inheritance.layout, inheritance.layout.fleet
+    check_up_can_run(fleet)
+    alphabet = load_tokenizer(fleet.tokenizer).alphabet
+    setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
+    setup = dataclasses.replace(
+        setup,
+        text_digest=text_digest(fleet),
+        launched_ms=inheritance.launched_ms,
+        drain_s=drain_s,
+        api_host=api_host,
+    )
+    if (setup.config.model_digest, setup.operator_key) != (
+        inheritance.model_digest,
+        inheritance.operator_key,
+    ):
+        raise InputError("the secret, the tokenizer or the chat template has changed since `up` started")
+    load_offering(fleet)
+    if inheritance.is_trial:
+        return
+    log_to(setup.directory("logs") / "supervisor.log", "supervisor")
+    warn_of_missing_native_modules()
+    ports = inheritance.ports.restored(setup.bind_host)
+
+    async def run() -> None:
+        await Machine(setup, inheritance, ports, run_dashboard, lambda _: None).run(until_stdin_closes)
+
+    asyncio.run(run())
+    (state / _RUN_MARKER).unlink()
+
+
 def stores_kept_in(state: Path) -> int | None:
     """How many nodes the store had that last ran there."""
     return next(filter(None, map(stores_served_by, sorted(state.glob("disks/store-*")))), None)
@@ -166,8 +216,11 @@ def _begin_run(state: Path, layout: Layout) -> Path:
 
     Returns the file that marks this run as unfinished.
     """
-    marker, plan = state / "running.json", msgspec.json.encode(layout)
-    if read_if_present(marker) != plan:
+    marker, plan = state / _RUN_MARKER, msgspec.json.encode(layout)
+    last_plan = None
+    with suppress(msgspec.DecodeError):  # A neighbouring release may have written it, with other keys.
+        last_plan = msgspec.json.encode(msgspec.json.decode(read_if_present(marker) or b"", type=Layout))
+    if last_plan != plan:
         for folder in ("world", "tallies"):
             shutil.rmtree(state / folder, ignore_errors=True)
         write_atomically(marker, plan, durably=True)

@@ -170,9 +170,9 @@ def _fleet_files_in(bootstrap: bytes) -> dict[str, Fleet]:
     A release that adds a key to fleet files gives the same file another digest.
     """
     try:
-        stored = msgspec.msgpack.decode(bootstrap)["layout"]["fleet"]
-        return {digest(stored): msgspec.convert(stored, Fleet)}
-    except (msgspec.DecodeError, LookupError, TypeError):
+        stored = msgspec.msgpack.decode(bootstrap)["layout"]
+        return {stored.get("basis") or digest(stored["fleet"]): msgspec.convert(stored["fleet"], Fleet)}
+    except (msgspec.DecodeError, LookupError, TypeError, AttributeError):
         return {}
 
 

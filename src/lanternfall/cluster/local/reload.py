@@ -1,0 +1,98 @@
+"""Lets `up` become the release that is now installed, while its nodes run on.
+
+Nodes are forked from the supervisor, so they can have no other code than it has. The supervisor therefore runs its
+own command line again, by `exec`. That keeps its pid, its children, its lock and the descriptors that it passes on.
+Its nodes would die with it, so the new release must first pass a trial, in a process of its own.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanternfall.cluster.local.layout import Layout, PortsInUse
+from lanternfall.cluster.local.supervisor import HANDLED, InheritedChild, in_a_child
+from lanternfall.config.errors import InputError
+from lanternfall.runtime.process import write_atomically
+
+_VARIABLE = "LANTERNFALL_INHERITANCE"
+_FILE = "inheritance"
+_TRIAL_S = 120.0
+RELOAD_S = 2 * _TRIAL_S
+
+
+class Inheritance(Struct, frozen=True, kw_only=True):
+    """What a supervisor cannot work out again from its command line, since files may have changed since."""
+
+    layout: Layout
+    model_digest: str
+    operator_key: str
+    published: bytes
+    launched_ms: int
+    started_s: float
+    reloads: int
+    ports: PortsInUse
+    children: list[InheritedChild]
+    spent_cpu_s: dict[str, float]
+    is_trial: bool = False
+
+
+class Release(Struct, frozen=True):
+    version: str
+    reloads: int
+
+
+def take_inheritance() -> Inheritance | None:
+    """Returns `None` unless a supervisor started this process."""
+    if not (name := os.environ.pop(_VARIABLE, "")):
+        return None
+    try:
+        return msgspec.msgpack.decode(Path(name).read_bytes(), type=Inheritance)
+    except msgspec.DecodeError as error:
+        raise InputError(f"the running cluster is of no neighbouring release: {error}") from None
+    finally:
+        Path(name).unlink()
+
+
+async def try_installed_release(inheritance: Inheritance, state: Path) -> str:
+    """Returns why it could not take over, or nothing."""
+
+    def run() -> bytes:
+        environment = _environment_with(replace(inheritance, is_trial=True), state)
+        trial = subprocess.run(_command(), env=environment, capture_output=True, timeout=_TRIAL_S)
+        return (trial.stderr.strip().splitlines() or [b"it failed"])[-1] if trial.returncode else b""
+
+    try:
+        async with in_a_child(run, state / "logs" / "supervisor.stderr") as problem:
+            return (await problem).decode(errors="replace").removeprefix("lanternfall: ")
+    except InputError as error:
+        return str(error)
+
+
+def become_installed_release(inheritance: Inheritance, state: Path) -> NoReturn:
+    environment, command = _environment_with(inheritance, state), _command()
+    pipes = [child.pipe for child in inheritance.children if child.pipe is not None]
+    for descriptor in [*inheritance.ports.held, *pipes]:
+        os.set_inheritable(descriptor, True)
+    signal.pthread_sigmask(signal.SIG_BLOCK, HANDLED)  # They wait until the new program has its handlers.
+    try:
+        os.execve(command[0], command, environment)
+    finally:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, HANDLED)
+
+
+def _environment_with(inheritance: Inheritance, state: Path) -> dict[str, str]:
+    write_atomically(state / _FILE, msgspec.msgpack.encode(inheritance))
+    return {**os.environ, _VARIABLE: str(state / _FILE)}
+
+
+def _command() -> list[str]:
+    """A script is run by its own path, which may be a link that now leads to another environment."""
+    is_script = sys.orig_argv[1:] == sys.argv and os.access(sys.argv[0], os.X_OK)
+    return sys.argv if is_script else [sys.executable, *sys.orig_argv[1:]]

@@ -1,0 +1,112 @@
+"""`lanternfall roll`: restarts the nodes of `up` one at a time, on the release that is now installed."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
+
+from msgspec import Struct
+
+from lanternfall.cluster.admin import Unreachable
+from lanternfall.cluster.local.reload import RELOAD_S, Release
+from lanternfall.cluster.local.supervisor import Fault
+from lanternfall.cluster.manifest import NodeEntry
+from lanternfall.config.errors import InputError
+from lanternfall.dashboard.drain import check_drain, drain_node, progress_of
+from lanternfall.dashboard.poller import NoAnswer, Poller
+from lanternfall.protocol.node import POD_ROLES
+
+_ORDER = ("store", "controller", "link", "prefill", "decode", "scheduler", "world")
+_RETURN_S = 180.0
+_POLL_S = 0.2
+
+
+class Step(Struct, frozen=True):
+    node: str
+    version: str
+    took_s: float
+    streams_cut: int = 0
+
+
+async def roll(poller: Poller, force: bool) -> AsyncIterator[Step]:
+    """Stops at the first node that does not come back. The two releases can then serve together for good."""
+    if not force:
+        await _check(poller)
+    versions = []
+    for machine, url in enumerate(poller.manifest.supervisors):
+        started_s = time.monotonic()
+        versions.append(await _reload(poller, url))
+        yield Step(f"supervisor-{machine}", versions[machine], round(time.monotonic() - started_s, 1))
+    # A link emulator stands for the network, and would cut its link by restarting.
+    nodes = [node for node in poller.manifest.nodes if node.running and not node.is_link_emulator]
+    for name in [node.name for node in sorted(nodes, key=lambda node: _ORDER.index(node.role))]:
+        started_s = time.monotonic()
+        await poller.refresh_manifest()
+        if node := next((each for each in poller.manifest.nodes if each.name == name), None):
+            streams_cut = await _restart(poller, node, force)
+            yield Step(name, versions[node.machine], round(time.monotonic() - started_s, 1), streams_cut)
+
+
+async def _check(poller: Poller) -> None:
+    snapshot = await poller.snapshot()
+    nodes = poller.manifest.nodes
+    if down := [node.name for node in nodes if node.name in snapshot.down and node.role not in POD_ROLES]:
+        raise InputError(f"{down[0]} is down, so the cluster may have no node to spare; --force rolls anyway")
+    if sum(node.role == "decode" and node.running for node in nodes) < 2:
+        raise InputError("requests would fail while the only decode pod restarts; --force rolls anyway")
+
+
+async def _reload(poller: Poller, url: str) -> str:
+    """Returns the version that the supervisor then runs."""
+
+    async def has_reloaded() -> bool:
+        releases.append(await poller.admin.call(url, "release", None, Release))
+        return releases[-1].reloads > releases[0].reloads
+
+    try:
+        releases: list[Release] = [await poller.admin.call(url, "release", None, Release)]
+        problem = await poller.admin.call(url, "reload", None, str, takes_s=RELOAD_S)
+    except Unreachable:
+        raise NoAnswer(f"the supervisor at {url} does not answer") from None
+    if problem:
+        raise NoAnswer(f"the release that is installed for {url} cannot take over: {problem}")
+    await _until(has_reloaded, f"the supervisor at {url}", RELOAD_S / 2)
+    return releases[-1].version
+
+
+async def _restart(poller: Poller, node: NodeEntry, force: bool) -> int:
+    """Returns how many streams that cut."""
+
+    async def is_back() -> bool:
+        if not (progress := await progress_of(poller, node)):
+            return True  # The controller has ended this pod meanwhile.
+        if progress.pid == node.pid or not progress.is_ready:
+            return False
+        snapshot = await poller.snapshot()
+        states = {pod.state for region in snapshot.regions for pod in region.pods if pod.name == node.name}
+        return node.name not in snapshot.down and states <= {"serving", "slow"}
+
+    if node.role == "scheduler":
+        return (await drain_node(poller, node, None, force)).streams_cut
+    drain_s = 0.0
+    if node.role in POD_ROLES:
+        await check_drain(poller, node.name, force)
+        with suppress(Unreachable):
+            drain_s = await poller.admin.call(node.url, "drain_s", None, float)
+    supervisor = poller.manifest.supervisors[node.machine]
+    try:
+        await poller.admin.call(supervisor, "fault", Fault("drain", [node.name], 0))
+    except Unreachable:
+        raise NoAnswer(f"the supervisor at {supervisor} does not answer") from None
+    await _until(is_back, node.name, drain_s + _RETURN_S)
+    return 0
+
+
+async def _until(is_back: Callable[[], Awaitable[bool]], name: str, within_s: float) -> None:
+    give_up_s = time.monotonic() + within_s
+    while time.monotonic() < give_up_s:
+        await asyncio.sleep(_POLL_S)
+        with suppress(Unreachable):
+            if await is_back():
+                return
+    raise NoAnswer(f"{name} has not come back, so no other node is restarted; see its log")
