@@ -5,12 +5,13 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 
+import aiohttp
 from msgspec import Struct
 
 from lanternfall.cluster.admin import Unreachable
 from lanternfall.cluster.local.reload import RELOAD_S, Release
 from lanternfall.cluster.local.supervisor import Fault
-from lanternfall.cluster.manifest import NodeEntry
+from lanternfall.cluster.manifest import NodeEntry, store_greets
 from lanternfall.config.errors import InputError
 from lanternfall.dashboard.drain import check_drain, drain_node, progress_of
 from lanternfall.dashboard.poller import NoAnswer, Poller
@@ -18,6 +19,8 @@ from lanternfall.protocol.node import POD_ROLES
 
 _ORDER = ("store", "controller", "link", "prefill", "decode", "scheduler", "world")
 _RETURN_S = 180.0
+_HEIR_S = 30.0
+_GREETING_S = 2.0
 _POLL_S = 0.2
 
 
@@ -82,6 +85,8 @@ async def _restart(poller: Poller, node: NodeEntry, force: bool) -> int:
             return True  # The controller has ended this pod meanwhile.
         if progress.pid == node.pid or not progress.is_ready:
             return False
+        if node.role == "store":
+            return await _takes_writes(poller, node)
         snapshot = await poller.snapshot()
         states = {pod.state for region in snapshot.regions for pod in region.pods if pod.name == node.name}
         return node.name not in snapshot.down and states <= {"serving", "slow"}
@@ -90,7 +95,7 @@ async def _restart(poller: Poller, node: NodeEntry, force: bool) -> int:
         return (await drain_node(poller, node, None, force)).streams_cut
     drain_s = 0.0
     if node.role in POD_ROLES:
-        await check_drain(poller, node.name, force)
+        await _await_heir(poller, node, force)
         with suppress(Unreachable):
             drain_s = await poller.admin.call(node.url, "drain_s", None, float)
     supervisor = poller.manifest.supervisors[node.machine]
@@ -100,6 +105,29 @@ async def _restart(poller: Poller, node: NodeEntry, force: bool) -> int:
         raise NoAnswer(f"the supervisor at {supervisor} does not answer") from None
     await _until(is_back, node.name, drain_s + _RETURN_S)
     return 0
+
+
+async def _takes_writes(poller: Poller, store: NodeEntry) -> bool:
+    """It greets clients only once it has caught up. Until then its `/health` may repeat the last process's."""
+    address = poller.manifest.stores[int(store.name.rpartition("-")[2])]
+    with suppress(aiohttp.ClientError, OSError):
+        if await store_greets(address, _GREETING_S):
+            async with poller.session.get(f"{store.url}/health") as response:
+                return response.ok
+    return False
+
+
+async def _await_heir(poller: Poller, pod: NodeEntry, force: bool) -> None:
+    """The schedulers may not all have heard yet from the pod that was restarted last."""
+    give_up_s = time.monotonic() + _HEIR_S
+    while time.monotonic() < give_up_s:
+        with suppress(InputError):
+            await check_drain(poller, pod.name, force)
+            return
+        if not any(each.name == pod.name for each in poller.manifest.nodes):
+            return
+        await asyncio.sleep(_POLL_S)
+    raise NoAnswer(f"no other pod can take the streams of {pod.name}; --force rolls anyway")
 
 
 async def _until(is_back: Callable[[], Awaitable[bool]], name: str, within_s: float) -> None:
