@@ -9,10 +9,10 @@ export function drawRequests({ requests, unlocked }, picked) {
     <td><button>${timeOfDay(request.at_s)}</button><td class="left">${request.tenant}
     <td class="left">${request.scheduler.replace(/-scheduler-.*/, "")}
     <td>${whole(request.prompt_tokens)}<td>${request.cached_tokens === null ? "unknown" : percent(request.cached_tokens / request.prompt_tokens)}
-    <td class="left"><i class="${request.transport}"></i>${request.transport}
+    <i class="${request.transport}" title="${request.transport}"></i>
     <td class="${TONES[request.status]}">${request.moved && html`<span class="warn">moved, </span>`}${request.status ?? "pick to see"}`;
   draw("requests", requests.length
-    ? html`<table><thead><tr><th>At<th class="left">Tenant<th class="left">Region<th>Prompt<th>Hit<th class="left">Transport<th>Status</thead>
+    ? html`<table><thead><tr><th>At<th class="left">Tenant<th class="left">Region<th>Prompt<th title="The colour is its KV transport">Hit<th>Status</thead>
         <tbody>${requests.map(row)}</tbody></table>`
     : html`<p class="empty">${unlocked ? "None has been seen." : "Requests are shown only with the key."}</p>`);
 }
