@@ -367,9 +367,13 @@ async def test_an_accepted_stream_waits_for_its_adapters_only_engine_to_restart(
     monkeypatch.setattr("lanternfall.scheduler.admission.waiting._AWAIT_ADAPTER_S", 0.0)
     rig.engines[1].has_adapter = False
     site, body = await rig.start(adapters=("adapter",)), ADAPTED | {"max_tokens": 50}
-    await eventually(lambda: site.core.pool.cluster_state.lacking("adapter"))
+    state = site.core.pool.cluster_state
+    await eventually(lambda: state.lacking("adapter"))
+    # A new request has no time here to wait for the pod to be ranked.
+    await eventually(lambda: all(pod in pod.region.decoders for pod in state.decoders_with("adapter")))
     vars(rig.engines[0]).update(token_s=0.01, breaks_after=20, dies_as_it_breaks=True)
     heard = await site.open(body)
+    assert heard.response.status_code == 200, await heard.response.aread()
     await eventually(lambda: rig.engines[0].is_dead)
     await asyncio.sleep(1.5)
     rig.engines[0].is_dead = False

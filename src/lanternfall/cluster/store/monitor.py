@@ -41,7 +41,10 @@ class Monitor:
         self._asking: asyncio.Task[bytes] | None = None
 
     async def serve(self, listener: socket.socket) -> None:
-        await (await asyncio.start_server(self._greet, sock=listener, limit=_HEAD_BYTES)).serve_forever()
+        server = await asyncio.start_server(
+            self._greet, sock=listener, limit=_HEAD_BYTES, backlog=socket.SOMAXCONN
+        )
+        await server.serve_forever()
 
     async def _greet(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         if len(self._callers) >= MAX_CALLERS:

@@ -108,11 +108,16 @@ def become_server(site: StoreSite, *, may_be_behind: bool) -> NoReturn:
     os.execve(command[0], command, _GO_SETTINGS | os.environ)
 
 
+def _listen(host: str, port: int) -> socket.socket:
+    """Python's default queue holds 128 connections, and each one beyond it waits a second or more to try again."""
+    return socket.create_server((host, port), backlog=socket.SOMAXCONN)
+
+
 def behind_our_monitor(site: StoreSite) -> StoreSite:
     """Call just before this process becomes the server. Gives the site with another port for NATS's own monitor."""
     if not site.monitor_port:
         return site
-    with socket.create_server((site.bind_host, site.monitor_port)) as listener:
+    with _listen(site.bind_host, site.monitor_port) as listener:
         nats_port = FreePorts(LOOPBACK).take()
         command = [sys.executable, "-I", "-S", monitor.__file__, str(nats_port), str(site.disk)]
         with lifelines() as ends:  # Or the node would run on, and never again be seen to be healthy.
@@ -133,8 +138,8 @@ def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
         return site
     tls = site.tls
     with ExitStack() as stack:
-        outer = stack.enter_context(socket.create_server((site.bind_host, site.route_port)))
-        dialling = [stack.enter_context(socket.create_server((LOOPBACK, 0))) for _ in site.route_addresses]
+        outer = stack.enter_context(_listen(site.bind_host, site.route_port))
+        dialling = [stack.enter_context(_listen(LOOPBACK, 0)) for _ in site.route_addresses]
         plan = pacer.Plan(
             key_for(_PACER_KEY, site.secret),
             site.rank,
