@@ -112,9 +112,7 @@ def test_running_contexts_stay_within_the_memory_declared_or_real(engines, start
     assert replies[-1].tokens == ask(engine, "", prompts[-1], 1150).tokens
 
 
-def test_a_stream_that_outlasts_its_pods_drain_is_made_again_and_takes_no_kv_cache_along(
-    engines, start_cluster
-):
+def test_a_stream_that_would_outlast_its_pods_drain_moves_with_its_kv_cache(engines, start_cluster):
     cluster = start_cluster(wrapping(list(engines.values()), CPU_ENGINE, hands_off=True))
     await_engines(cluster)
     url, prompt, reply = cluster.nodes("scheduler")[0].url, prompt_of(20, 100), Reply()
@@ -126,9 +124,8 @@ def test_a_stream_that_outlasts_its_pods_drain_is_made_again_and_takes_no_kv_cac
     cluster.drain(leaving, within_s=2)
     times_s = [time.monotonic() for _ in events]
     print(f"\nthe longest gap was {max(b - a for a, b in pairwise(times_s)):.2f} s")
-    assert plan_of(cluster, reply)["decode_pod"] != leaving and counted([other], FETCHED) - before <= len(
-        prompt
-    )
+    assert plan_of(cluster, reply)["decode_pod"] != leaving
+    assert counted([other], FETCHED) - before >= 512
     assert reply.tokens == ask(source, "", prompt, 2500).tokens
 
 

@@ -1,7 +1,8 @@
 """Conversations at a rate that rises in steps, and what the simulator makes of them.
 
 `peak` has that workload's prompts, with pauses a tenth as long, so that conversations come back within the run.
-`agents` are tool loops, each opened with a long text of its own. Neither has bursts or very long replies, which
+`agents` are tool loops, each opened with a long text of its own. `calls` are short and single, so that the rate
+is high enough to time a request's CPU. None has bursts or very long replies, which
 would blur one step into the next. A conversation ends when it outgrows the engines' window.
 """
 
@@ -31,7 +32,7 @@ from lanternfall_lab.workloads.scenario import (
 )
 from lanternfall_lab.workloads.shapes import LogNormal, Zipf
 
-Traffic = Literal["peak", "agents"]
+Traffic = Literal["peak", "agents", "calls"]
 
 WINDOW_TOKENS = 16_384
 TENANT = "default"
@@ -114,6 +115,12 @@ def contexts_in_use_tokens(stairs: Stairs, fleet: Fleet) -> list[int]:
 def _mix(traffic: Traffic, setting: Setting) -> Mix:
     if traffic == "agents":
         return _AGENTS
+    if traffic == "calls":
+        systems = Zipf(20, 1.0, LogNormal(600, 0.5, 200, 1500))
+        message_tokens = LogNormal(200, 0.6, 20, 1000)
+        return dataclasses.replace(
+            _AGENTS, name="calls", systems=systems, first_message_tokens=message_tokens, follow_up_odds=0
+        )
     return dataclasses.replace(
         chat_mix(setting),
         think_s=LogNormal(16, 1.0, 1, 180),
