@@ -36,6 +36,8 @@ CHAT = {
 TARGETS = [
     ("POST", "/v1/completions", completion(9)),
     ("POST", "/v1/completions", completion(9, prompt="Hello", stream=False)),
+    ("POST", "/v1/completions", completion(9, prompt=["Hello", [1, 2]], echo=True)),
+    ("POST", "/v1/completions", completion(9, prompt=["Hello", "you"], stream=False)),
     ("POST", "/v1/chat/completions", CHAT),
     ("POST", "/v1/chat/completions", CHAT | {"stream": True}),
     ("POST", "/tokenize", CHAT | {"return_token_strs": True}),
@@ -85,7 +87,7 @@ ODD: list[Any] = [
     *([], [[]], [""], [[1]], [0], [None], ["a", 1], {}, {"": {}}, [{}], CHAT["messages"]),
 ]
 HEADERS = ["Authorization", "X-Deadline-Ms", "Last-Event-ID", "Content-Length", "Transfer-Encoding", "Expect"]
-HEADERS += ["Connection", "Upgrade", "Content-Encoding", "X-Request-Id"]
+HEADERS += ["Connection", "Upgrade", "Content-Encoding", "X-Request-Id", "X-Client-Request-Id", "X-Api-Key"]
 VALUES = [
     "",
     "0",
@@ -98,6 +100,7 @@ VALUES = [
     "upgrade",
     "close",
     "h2c",
+    "gzip",
     "\xff",
 ]
 

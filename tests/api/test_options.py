@@ -38,3 +38,48 @@ async def test_moderation_and_control_of_the_prompt_cache_are_refused_by_name(si
     assert (
         await site.open(chat | {"prompt_cache_options": {"mode": "implicit"}})
     ).response.status_code == 200
+
+
+ASK = {"role": "user", "content": "Name a fruit."}
+
+
+async def answer(site, **fields):
+    return (await site.open({"messages": [ASK], "max_tokens": 5} | fields)).response.json()
+
+
+async def test_fields_that_change_no_reply_are_taken(site):
+    harmless = {"store": True, "verbosity": "low", "prompt_cache_retention": "24h", "max_tokens": 5.0}
+    harmless |= {"prediction": {"type": "content", "content": "Fig."}, "include_reasoning": False}
+    reply = await answer(site, service_tier="priority", **harmless)
+    assert (reply["choices"], reply["service_tier"]) == ((await answer(site))["choices"], "default")
+
+
+async def test_every_kind_of_text_part_is_text_and_the_built_in_template_has_only_its_own_roles(site):
+    parts = [{"type": "thinking", "thinking": "a"}, {"type": "refusal", "refusal": "b"}, "c"]
+    parts.append({"type": "output_text", "text": "d"})
+    one, other = [
+        await answer(site, messages=[{"role": "assistant", "content": each}, ASK])
+        for each in (parts, "a\nb\nc\nd")
+    ]
+    assert one["choices"] == other["choices"]
+    assert (await answer(site, messages=[ASK, ASK | {"role": "wizard"}]))["error"][
+        "param"
+    ] == "messages[1].role"
+
+
+async def test_a_prompt_is_truncated_from_either_side(site):
+    for fields, kept in (
+        ({"truncate_prompt_tokens": 2}, [3, 4]),
+        ({"truncate_prompt_tokens": 9}, [1, 2, 3, 4]),
+        ({"truncate_prompt_tokens": 2, "truncation_side": "right"}, [1, 2]),
+        ({"truncate_prompt_tokens": -1, "max_tokens": 127_997}, [2, 3, 4]),
+    ):
+        await site.open({"prompt": [1, 2, 3, 4], "sim_output_tokens": 1} | fields)
+        assert memoryview(bytes(site.core.last.tokens)).cast("I").tolist() == kept
+
+
+async def test_an_echoed_prompt_comes_once_however_the_stream_is_resumed(site):
+    body = {"prompt": 'Say "a"', "max_tokens": 9, "stream": True}
+    plain, echoed = await site.run(body), await site.run(body | {"echo": True})
+    assert echoed.text == 'Say "a"' + plain.text
+    assert (await site.run(body | {"echo": True}, last_event_id=echoed.marks[0][0])).text == plain.text

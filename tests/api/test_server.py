@@ -128,7 +128,7 @@ BAD = [
     ({"prompt": ""}, "prompt"),
     ({"prompt": None}, "prompt"),
     ({"prompt": 5}, "prompt"),
-    ({"prompt": ["a", "b"]}, "prompt"),
+    ({"prompt": ["a"] * 129}, "prompt"),
     ({"prompt": [1] * 128_000}, "prompt"),
     ({"max_tokens": 127_998}, "max_tokens"),
     ({"max_tokens": 0}, "max_tokens"),

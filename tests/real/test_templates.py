@@ -11,6 +11,8 @@ import pytest
 from jinja2 import TemplateError
 from msgspec.structs import replace
 
+from lanternfall.api.dialects.messages import OWN_FIELDS as MESSAGES_FIELDS
+from lanternfall.api.dialects.responses import OWN_FIELDS as RESPONSES_FIELDS
 from lanternfall.api.options.conversation import ChatMessage
 from lanternfall.api.options.fields import KNOWN_FIELDS
 from lanternfall.api.prompt.template import template_for
@@ -76,14 +78,19 @@ def test_every_stock_template_gives_hugging_faces_prompt(tools, model, tmp_path)
     assert not wrong
 
 
-def test_every_field_of_vllms_requests_is_honoured_or_refused(tools):
-    script = (
-        "from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest as Chat\n"
-        "from vllm.entrypoints.openai.completion.protocol import CompletionRequest as Completion\n"
-        "print(*Chat.model_fields, *Completion.model_fields)"
-    )
+@pytest.mark.parametrize(
+    ("module", "schema", "own_fields"),
+    [
+        ("openai.chat_completion", "ChatCompletionRequest", set()),
+        ("openai.completion", "CompletionRequest", set()),
+        ("openai.responses", "ResponsesRequest", RESPONSES_FIELDS),
+        ("anthropic", "AnthropicMessagesRequest", MESSAGES_FIELDS),
+    ],
+)
+def test_every_field_of_vllms_requests_is_honoured_or_refused(tools, module, schema, own_fields):
+    script = f"from vllm.entrypoints.{module}.protocol import {schema}; print(*{schema}.model_fields)"
     fields = (
         subprocess.check_output([program(tools, "vllm"), "-c", script], text=True).splitlines()[-1].split()
     )
-    assert len(fields) > 100
-    assert not set(fields) - KNOWN_FIELDS
+    assert len(fields) > 20
+    assert not set(fields) - KNOWN_FIELDS - own_fields

@@ -13,6 +13,7 @@ import msgspec
 
 from lanternfall.api.dialects.base import Dialect, ReplyOptions, Translation
 from lanternfall.api.errors import ApiError, invalid
+from lanternfall.api.http.headers import client_request_id
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.models import ApiModel, ModelDirectory
 from lanternfall.api.options.body import read_fields
@@ -68,6 +69,7 @@ class ParsedRequest:
     dialect: Dialect
     reply_options: ReplyOptions
     traceparent: bytes
+    client_request_id: str
     is_resumable: bool  # Whether its events have ids. Common SSE clients cannot parse them.
     call_key: bytes  # A digest of the tenant, its `X-Call-Key` and the options. Empty without that header.
     tries_before: int
@@ -115,13 +117,17 @@ class Preprocessor:
         self._pages = Pages(scheduler=scheduler)
 
     def to_render(
-        self, http: HttpRequest, account: Account | None, dialect: Dialect | None
+        self,
+        http: HttpRequest,
+        account: Account | None,
+        dialect: Dialect | None,
+        model: ApiModel | None = None,
     ) -> tuple[ApiModel, bytes | None]:
         """Returns the request's model, and what one of its engines must render if the prompt is text.
 
         It refuses what an engine should never be sent. `/tokenize` has no dialect, and takes both kinds.
         """
-        options, model, _ = self._read(http, account, dialect)
+        options, model, _ = self._read(http, account, dialect, model)
         if dialect:
             refuse_other_routes_fields(options, dialect.is_chat)
         if (dialect and dialect.is_chat) or options.messages is not None:
@@ -332,6 +338,7 @@ class Preprocessor:
             dialect=dialect,
             reply_options=reply_options,
             traceparent=http.headers.get(b"traceparent", b""),
+            client_request_id=client_request_id(http).decode() or options.request_id,
             is_resumable=is_resumable,
             call_key=call_key,
             tries_before=_tries_before(http),

@@ -30,6 +30,13 @@ from lanternfall.api.dialects.messages import MESSAGES
 from lanternfall.api.dialects.responses import RESPONSES
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.http.headers import (
+    answer_preflight,
+    headers_to_return,
+    inflate_body,
+    is_preflight,
+    problem_with_headers,
+)
 from lanternfall.api.http.listener import Listener
 from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest, LastCall, ResponseStyle, Routed
 from lanternfall.api.intake import ParsedRequest, Preprocessor
@@ -39,6 +46,7 @@ from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.observe.stats import StatsQuery, stats
 from lanternfall.api.observe.tracing import Tracer, collector_from
 from lanternfall.api.prompt.workers import EngineRendering, TaskPool, weigh_body
+from lanternfall.api.reply.batch import Batch, may_be_batch, split_batch
 from lanternfall.api.reply.delivery import SWEEP_S, OutputProcessor
 from lanternfall.api.reply.stream import ReplyServices
 from lanternfall.api.resume.ids import IdSigner
@@ -107,6 +115,7 @@ class ApiServer:
         self._operator = f"Bearer {key_for('operator', config.secret)}".encode()
         self._scheduler, self._has_pods = scheduler, scheduler.has_pods
         self._records = records
+        self._cors_origins = frozenset(fleet.cors_origins)
         self._clock = records.clock
         self._preprocessor = Preprocessor(
             config, self._models, self._id_signer, self._clock.now_s, scheduler.io.me.name
@@ -317,9 +326,16 @@ class ApiServer:
         quota = (
             account.quota if account else self.quotas.operator if is_operator else self.quotas.unauthenticated
         )
+        origins = () if route and route.access is Access.OPERATOR else self._cors_origins
+        http.style = route.style if route else PLAIN_STYLE
+        if headers := headers_to_return(http, origins):
+            http.style = ResponseStyle(http.style.errors, headers)
         if route is None:
             return Routed(quota, _NOT_STORED if path.startswith(RESPONSES.path) else _NOT_FOUND)
-        http.style = route.style
+        if origins and is_preflight(http):
+            return Routed(quota, partial(answer_preflight, route.method))
+        if problem := problem_with_headers(http):
+            return Routed(quota, problem)
         if http.method != route.method and (http.method, route.method) != (b"HEAD", b"GET"):
             return Routed(quota, partial(_refuse_method, route.method))
         match route.access:
@@ -379,6 +395,7 @@ class ApiServer:
             connection.refuse(errors.DRAINING)
         else:
             self._check_key_again(account, http)
+            inflate_body(http)
             route.serve(account, connection, http)
 
     def _is_too_late_for(self, http: HttpRequest) -> bool:
@@ -404,7 +421,12 @@ class ApiServer:
         if not http.headers.get(b"last-event-id"):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
         begin = partial(self._begin, connection, http)
-        if self._rendering:
+        if dialect is COMPLETIONS and may_be_batch(http):
+            parse_all = partial(self._parse_batch, account, connection, http)
+            self._task_pool.finish(
+                connection, len(http.body), parse_all, partial(self._begin_batch, connection, http)
+            )
+        elif self._rendering:
             parsed = partial(self._rendering.parse, connection, http, account, dialect)
             self._task_pool.finish(connection, len(http.body), parsed, begin)
         else:
@@ -412,6 +434,32 @@ class ApiServer:
             self._task_pool.read(
                 connection, size_bytes, partial(self._preprocessor.parse, http, account, dialect), begin
             )
+
+    async def _parse_batch(
+        self, account: Account, connection: HttpConnection, http: HttpRequest
+    ) -> list[ParsedRequest]:
+        work, requests = partial(self._task_pool.work, connection), list[ParsedRequest]()
+        parts = await work(len(http.body), partial(split_batch, http, account.tenant.max_streams))
+        account.count_more_requests(len(parts) - 1)
+        size_bytes = sum([len(part.body) for part in parts])
+        for part in parts:
+            model = requests[0].model if requests else None  # An alias means one model for the whole call.
+            if self._rendering:
+                requests.append(await self._rendering.parse(connection, part, account, COMPLETIONS, model))
+                await asyncio.sleep(0)
+            else:
+                parse = partial(self._preprocessor.parse, part, account, COMPLETIONS, model=model)
+                requests.append(await work(size_bytes, parse))
+        return requests
+
+    def _begin_batch(
+        self, connection: HttpConnection, http: HttpRequest, requests: list[ParsedRequest]
+    ) -> None:
+        if len(requests) == 1:
+            self._begin(connection, http, requests[0])
+        else:
+            self._check_key_again(requests[0].account, http)
+            Batch(connection, requests).start(self.streams.begin)
 
     def _list_models(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         connection.respond(200, msgspec.json.encode({"object": "list", "data": self._models.cards()}))

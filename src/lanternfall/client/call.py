@@ -15,7 +15,7 @@ import re
 import secrets
 import threading
 from collections.abc import Callable, Generator, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from time import monotonic
@@ -25,7 +25,6 @@ import httpx2
 from lanternfall.client.endpoints import (
     ANY_OTHER,
     ASK_FOR_HEARTBEATS,
-    DEFAULT_DEADLINE_S,
     HINT_LASTS_S,
     MAX_REDIRECTS,
     ClientTimeouts,
@@ -55,6 +54,7 @@ from lanternfall.client.events import (
     text_of,
 )
 from lanternfall.client.probes import root_of
+from lanternfall.client.requests import REPLY_PATHS, allowed_s_of, has_several_prompts, options_of, seconds_in
 from lanternfall.client.state import ClientState
 from lanternfall.client.wire import Sending, Wire
 
@@ -74,7 +74,6 @@ _DEFERRABLE_DEADLINE_S, _DEFERRED_WAIT_S = 900.0, 60.0
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
 _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
-_REPLY_PATHS = ("/completions", "/messages", "/responses")
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 
 
@@ -106,14 +105,17 @@ class Journey:
         self.over = self.fell_silent = self._is_spoiled = self._was_closed = self._has_slot = False
         self._client = client
         # The deadline runs from here, since a long body takes a while to parse.
-        self._call, self._allowed_s = _call_of(request), _allowed_s(request)
-        options = _options_of(request)
+        self._call, self._allowed_s = _call_of(request), allowed_s_of(request)
+        options = options_of(request)
         self.streamed = options.get("stream") is True
         self._may_be_deferred = (
-            options.get("service_tier") == "flex" and _allowed_s(request) >= _DEFERRABLE_DEADLINE_S
+            options.get("service_tier") == "flex" and allowed_s_of(request) >= _DEFERRABLE_DEADLINE_S
         )
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
-        self._waits_for_reply = request.url.path.endswith(_REPLY_PATHS) and not self.streamed
+        self._is_batch = has_several_prompts(options)  # Such a call cannot be resumed.
+        self._waits_for_reply = request.url.path.endswith(REPLY_PATHS) and not (
+            self.streamed or self._is_batch
+        )
         is_silent_for_long = self._waits_for_reply or self._may_be_deferred
         if is_silent_for_long and self.endpoint and self.endpoint.sends_early_heartbeats is None:
             self.endpoint = None  # Only a probe can say whether silence there would mean anything.
@@ -271,7 +273,7 @@ class Journey:
         if self.streamed or self._waits_for_reply:
             # A proxy that compresses events holds them back, and the heartbeats with them.
             headers["Accept-Encoding"] = "identity"
-            headers["X-Resumable" if self.streamed else "X-Resumable-Whole"] = "1"
+            headers["X-Resumable" if self.streamed else "X-Resumable-Whole"] = "0" if self._is_batch else "1"
             headers["X-Call-Key"] = self._call.key
             if self._call.unanswered:
                 headers["X-Sent-Before"] = str(self._call.unanswered)
@@ -399,7 +401,7 @@ class Journey:
         if is_proxys and self._may_ask_proxy_again:
             return False
         if status >= 400 and self.left_s < _MAX_SDK_BACKOFF_S:
-            retry_after_s = _seconds(response.headers.get("retry-after-ms")) or _MAX_SDK_BACKOFF_S
+            retry_after_s = seconds_in(response.headers.get("retry-after-ms")) or _MAX_SDK_BACKOFF_S
             if monotonic() + retry_after_s >= self.last_try_s:  # The SDK would sleep through the deadline.
                 response.headers["X-Should-Retry"] = "false"
         has_events = self._waits_for_reply and "event-stream" in response.headers.get("content-type", "")
@@ -417,7 +419,7 @@ class Journey:
         if self.streamed:
             self._patient_until_s = math.inf
         # If only headers come, a proxy may be holding the events back.
-        silence_s = self._timeouts.between_bytes_s(_seconds(headers.get("x-heartbeat-ms")))
+        silence_s = self._timeouts.between_bytes_s(seconds_in(headers.get("x-heartbeat-ms")))
         is_direct = self.endpoint and self.endpoint.sends_early_heartbeats
         if self._mute_connections and not (self.streamed or is_direct):  # A whole reply can wait for its end.
             silence_s = max(silence_s, min(self.left_s, _MAX_HELD_BACK_S))
@@ -431,7 +433,7 @@ class Journey:
     def _take_stated_deadline(self) -> None:
         """Only a scheduler knows how many tokens a reply may have, and so what its default deadline is."""
         headers = self._call.headers
-        if headers and not self._has_own_deadline and (stated_s := _seconds(headers.get("x-deadline-ms"))):
+        if headers and not self._has_own_deadline and (stated_s := seconds_in(headers.get("x-deadline-ms"))):
             more_s, self._allowed_s = stated_s - self._allowed_s, stated_s
             self._deadline_s += more_s
             self._raise_by_s += more_s
@@ -560,28 +562,6 @@ class Journey:
         if self.over:
             self.hint = None
         return confirmed
-
-
-def _options_of(request: httpx2.Request) -> dict[str, object]:
-    with suppress(ValueError):
-        if request.url.path.endswith(_REPLY_PATHS) and isinstance(body := json.loads(request.content), dict):
-            return body
-    return {}
-
-
-def _seconds(milliseconds: str | None) -> float | None:
-    with suppress(ValueError):
-        if milliseconds and 1 <= float(milliseconds) < math.inf:
-            return float(milliseconds) / 1000
-    return None
-
-
-def _allowed_s(request: httpx2.Request) -> float:
-    """There is no limit on other routes, or if the header is invalid, which is for the scheduler to refuse."""
-    if not request.url.path.endswith(_REPLY_PATHS):
-        return math.inf
-    header = request.headers.get("x-deadline-ms")
-    return DEFAULT_DEADLINE_S if header is None else _seconds(header) or math.inf
 
 
 def _call_of(request: httpx2.Request) -> _Call:

@@ -156,6 +156,11 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     # that it has a parser. Turn on: for an engine that has one and does not show it.
     # See journal/the-engine-makes-the-prompt.md.
     engines_parse_reasoning: bool = False  # They run with a reasoning parser, so every chat is a passthrough.
+    # Gain: pages of those origins can call the API from a browser. Why off: such a page holds a key. Turn on: for
+    # your own web applications. See journal/one-path-for-every-dialect.md.
+    cors_origins: tuple[
+        Annotated[str, Meta(pattern=r"\A(\*|[a-z][-+.a-z0-9]*://[-.:a-z0-9\[\]]+)\Z")], ...
+    ] = ()
     stores: Count = 3
     store_regions: tuple[Name, ...] = ()  # One for each store node. By default, the first regions in turn.
     controllers: Size = 2

@@ -24,6 +24,8 @@ def answer_of(request: RequestRef, verdict: Verdict, *, is_final: bool) -> Answe
         return msgspec.json.decode(verdict.answer, type=Answer) | named
     legs = sorted(decode_facts(verdict.legs), key=lambda leg: (bool(leg.leg), leg.opened_ms))
     deciding = next((leg for leg in legs if leg.leg == verdict.deciding_leg), None)
+    if client_request_id := next(filter(None, [leg.client_request_id for leg in legs]), None):
+        named["client_request_id"] = client_request_id
     return {
         **blank_answer(request),
         **named,

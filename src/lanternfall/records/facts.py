@@ -131,6 +131,7 @@ class Fact(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
     ending: Ending | None = None
     reason: str = ""  # The finish reason, or the error's code.
     keeper: str = ""  # Of a completion: the second scheduler that was given the reply, if any.
+    client_request_id: str = ""
 
     @property
     def is_last_word(self) -> bool:

@@ -30,6 +30,7 @@ class RequestTrace:
     ended_s: float
     plans: list[tuple[float, Placement]]  # The first, and one for each failover or migration.
     model: str
+    client_request_id: str = ""
 
     @property
     def status(self) -> str:

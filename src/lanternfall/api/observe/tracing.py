@@ -144,6 +144,7 @@ def _trace(stream: ResponseStream, event: Ending, reason: str) -> RequestTrace:
         ended_s=time.monotonic(),
         plans=stream.outcome.plans,
         model=stream.parsed.model.name,
+        client_request_id=parsed.client_request_id,
     )
 
 
@@ -153,6 +154,7 @@ def _line(trace: RequestTrace) -> dict[str, object]:
 
     return {
         "request_id": trace.request_id,
+        **({"client_request_id": trace.client_request_id} if trace.client_request_id else {}),
         "trace_id": context_of(trace.request_id, trace.traceparent).trace_id.hex(),
         "tenant": trace.tenant,
         "status": trace.status,

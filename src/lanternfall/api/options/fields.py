@@ -87,7 +87,7 @@ _REFUSED = {
 _FOR_CHAT = ("tools", "chat_template_kwargs", "documents", "reasoning_effort", "continue_final_message")
 # These change no reply. `parallel_tool_calls` matters only with tools, and is passed on with them.
 LABELS = {
-    *("user", "metadata", "safety_identifier", "session_id", "request_id", "store", "parallel_tool_calls"),
+    *("user", "metadata", "safety_identifier", "session_id", "store", "parallel_tool_calls"),
     *("prompt_cache_key", "prompt_cache_retention", "prediction", "stream_interval"),  # Hints about speed.
     "verbosity",  # vLLM gives it to no template.
 }
@@ -122,6 +122,7 @@ class RequestOptions(Struct):
     max_completion_tokens: Limit | None = None
     min_tokens: Annotated[int, Meta(ge=0)] = 0
     stop: Stop | Annotated[list[Stop], Meta(max_length=MAX_STOPS)] = []
+    request_id: Annotated[str, Meta(max_length=512)] = ""  # vLLM's name for `X-Client-Request-Id`.
     echo: bool = False
     truncate_prompt_tokens: Annotated[int, Meta(ge=-1)] | None = (
         None  # -1 is as many as leave room for the reply.

@@ -23,6 +23,7 @@ from lanternfall.api.errors import BUG, CROWDED, ApiError
 from lanternfall.api.http.connection import MAX_WAIT_FOR_CPU_S, HttpConnection
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.intake import ParsedRequest, Preprocessor
+from lanternfall.api.models import ApiModel
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.api.tenants.quotas import PoolUsage, Quota
 from lanternfall.protocol.request import RenderedPrompt
@@ -217,11 +218,16 @@ class EngineRendering:
         scheduler.handlers[Rendered] = self._on_rendered
 
     async def parse(
-        self, connection: HttpConnection, http: HttpRequest, account: Account, dialect: Dialect
+        self,
+        connection: HttpConnection,
+        http: HttpRequest,
+        account: Account,
+        dialect: Dialect,
+        model: ApiModel | None = None,
     ) -> ParsedRequest:
         chat = dialect.is_chat
         work = self._worker(connection, http, self._preprocessor.most_renderings(http, account))
-        model, body = await work(partial(self._preprocessor.to_render, http, account, dialect))
+        model, body = await work(partial(self._preprocessor.to_render, http, account, dialect, model))
         parsed = partial(self._preprocessor.parse, http, account, dialect, model=model)
         if body is None:
             return await work(parsed)

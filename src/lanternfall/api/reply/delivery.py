@@ -19,6 +19,7 @@ from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.observe.tracing import Tracer
 from lanternfall.api.prompt.tokenizer import Tokenizer
+from lanternfall.api.reply.batch import MakeStream
 from lanternfall.api.reply.counting import ReplyCounter
 from lanternfall.api.reply.limits import StreamLimits
 from lanternfall.api.reply.outcome import Outcome
@@ -104,7 +105,9 @@ class OutputProcessor:
         self._pace = Pace()
         metrics.count_open_streams = self._count_open_streams
 
-    def begin(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
+    def begin(
+        self, connection: HttpConnection, parsed: ParsedRequest, make: MakeStream = ResponseStream
+    ) -> None:
         request = parsed.request
         if not parsed.resume_token and request.give_up_s <= time.monotonic():
             raise replace(errors.BUSY)  # Its time went by before it could be read.
@@ -116,9 +119,8 @@ class OutputProcessor:
         if earlier and (len(earlier) >= MAX_CONNECTIONS_PER_REQUEST or parsed.account.is_at_stream_limit):
             earlier[0].fail(errors.SUPERSEDED, "cancelled")
         self.limits.open(connection, parsed)
-        stream = request.client = connection.responder = ResponseStream(
-            self, self._services, connection, parsed
-        )
+        stream = request.client = make(self, self._services, connection, parsed)
+        connection.responder = stream.responder
         self.open[stream.sse_encoder] = stream
         self.limits.count_tokens_of(stream)
         if request.heartbeat_s == FAST_HEARTBEAT_S:

@@ -74,6 +74,7 @@ class Outcome:
             model=request.adapter or request.model,
             resumes=Resumes.NEVER,
             call=parsed.call_key,
+            client_request_id=parsed.client_request_id,
             prompt_tokens=self.prompt_tokens,
             scheduler=node.io.me.name,
             leg=random.randrange(1, 2**63) if token else 0,

@@ -17,7 +17,7 @@ from typing import Protocol
 
 from lanternfall.api.dialects.base import Frame
 from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, MISMATCH, UNREAD, ApiError
-from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.http.connection import HttpConnection, Responder
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.source import source_for
@@ -74,7 +74,12 @@ class ResponseStream:
     """
 
     def __init__(
-        self, owner: StreamOwner, services: ReplyServices, connection: HttpConnection, parsed: ParsedRequest
+        self,
+        owner: StreamOwner,
+        services: ReplyServices,
+        connection: HttpConnection,
+        parsed: ParsedRequest,
+        writer: EventWriter | None = None,
     ) -> None:
         self.parsed = parsed
         self.connection = connection
@@ -86,7 +91,7 @@ class ResponseStream:
         )  # In the metrics, here or at an earlier scheduler.
         self.move_to = ""  # The hint that goes with its refusal, if it is refused.
         self.source = source_for(parsed)
-        self.writer = EventWriter(connection, parsed, services.id_signer)
+        self.writer = writer or EventWriter(connection, parsed, services.id_signer)
         self.sse_encoder = self.writer.sse_encoder
         self.stall_watch = StallWatch(parsed)
         self.outcome = Outcome(services.node, services.records, parsed, self.sse_encoder)
@@ -104,6 +109,15 @@ class ResponseStream:
     @property
     def accepted(self) -> bool:
         return self.accepted_s > 0
+
+    @property
+    def responder(self) -> Responder:
+        return self
+
+    @property
+    def deadline_header(self) -> bytes:
+        signed_id = self.parsed.signed_id
+        return b"X-Deadline-Ms: %d\r\n" % (signed_id.deadline_ms - signed_id.arrived_ms)
 
     @property
     def is_held(self) -> bool:
@@ -268,7 +282,7 @@ class ResponseStream:
         log.exception("a reply could not be written", extra={"request": self.parsed.request.id})
         if not self.closed:
             self.fail(BUG)
-        elif self.connection.responder is self:
+        elif self.connection.responder is self.responder:
             self.connection.transport.abort()
 
     def break_off(self, reason: str) -> None:
@@ -465,8 +479,7 @@ class ResponseStream:
         )
 
     def _reply_headers(self) -> bytes:
-        signed_id = self.parsed.signed_id
-        deadline = b"X-Deadline-Ms: %d\r\n" % (signed_id.deadline_ms - signed_id.arrived_ms)
+        deadline = self.deadline_header
         if not self.outcome.plans:
             return deadline
         plan = self.outcome.plans[-1][1]

@@ -2,6 +2,7 @@
 
 import time
 from array import array
+from typing import Protocol
 
 from lanternfall.api.dialects.base import Frame
 from lanternfall.api.http.connection import HttpConnection
@@ -17,10 +18,23 @@ KEEP_ALIVE = b": keep-alive\n"
 END_OF_COMMENT = b":\n\n"
 
 
+class EventResponse(Protocol):
+    def begin_events(self, request_id: str, headers: bytes, data: bytes) -> None: ...
+    def end_events(self, data: bytes) -> None: ...
+
+
 class EventWriter:
     """Writes one reply's events. Its `sse_encoder` holds the position and digest of all that has been sent."""
 
-    def __init__(self, connection: HttpConnection, parsed: ParsedRequest, id_signer: IdSigner) -> None:
+    def __init__(
+        self,
+        connection: HttpConnection,
+        parsed: ParsedRequest,
+        id_signer: IdSigner,
+        shared: EventResponse | None = None,
+    ) -> None:
+        """`shared` begins and ends the response, if that carries other replies too."""
+        self._response = shared or connection
         self._connection = connection
         self._parsed = parsed
         self._id_signer = id_signer
@@ -84,7 +98,7 @@ class EventWriter:
         else:  # Benchmarks time TTFT to the first event, so the opening waits for the first token, as in vLLM.
             self._preamble, opening = opening, b""
             self.sse_encoder.written_s = time.monotonic()
-        self._connection.begin_events(parsed.request.id, headers, opening)
+        self._response.begin_events(parsed.request.id, headers, opening)
 
     def send_keep_alive(self, now_s: float) -> None:
         self.sse_encoder.written_s = now_s
@@ -94,7 +108,7 @@ class EventWriter:
             self.sse_encoder.write = None
 
     def end(self, last_events: bytes) -> None:
-        self._connection.end_events(self._after_preamble(self._numbered(last_events)))
+        self._response.end_events(self._after_preamble(self._numbered(last_events)))
 
     def _numbered(self, events: bytes) -> bytes:
         if NUMBER not in events:

@@ -90,6 +90,12 @@ class Account:
                 )
             self._paid_until_s = paid_until_s + 1 / rate
 
+    def count_more_requests(self, count: int) -> None:
+        """Counts the further prompts of a call that was admitted. They are a debt, which later calls wait out."""
+        self.totals.offered += count
+        if rate := self.tenant.max_requests_per_s:
+            self._paid_until_s += count / rate
+
 
 class Keyring:
     """Finds the account that an API key belongs to.

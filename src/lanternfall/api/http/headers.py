@@ -1,0 +1,76 @@
+"""The headers that any route takes: a caller's own request id, a body's encoding, and a browser's origin."""
+
+import re
+import zlib
+from collections.abc import Collection
+
+from lanternfall.api.errors import ApiError, invalid
+from lanternfall.api.http.connection import MAX_BODY_BYTES, HttpConnection
+from lanternfall.api.http.request import HttpRequest
+
+_MAX_ID_BYTES = 512  # As at OpenAI.
+_CLIENT_ID = re.compile(rb"[ -~]{1,%d}" % _MAX_ID_BYTES)
+_HEADER_NAMES = re.compile(rb"[-\w, ]*")
+_GZIP = 16 + zlib.MAX_WBITS
+
+
+def client_request_id(http: HttpRequest) -> bytes:
+    """vLLM's callers and proxies send theirs as `X-Request-Id`, which in a response is always ours."""
+    name = http.headers.get(b"x-client-request-id") or http.headers.get(b"x-request-id")
+    return name.strip() if name and _CLIENT_ID.fullmatch(name) else b""
+
+
+def problem_with_headers(http: HttpRequest) -> ApiError | None:
+    if b"x-client-request-id" in http.headers and not client_request_id(http):
+        return invalid("X-Client-Request-Id", f"must be 1 to {_MAX_ID_BYTES} printable ASCII characters")
+    if _encoding(http) not in (b"", b"identity", b"gzip"):
+        return ApiError(
+            415, "unsupported_encoding", "`Content-Encoding` must be gzip, or none.", "Content-Encoding"
+        )
+    return None
+
+
+def headers_to_return(http: HttpRequest, cors_origins: Collection[str]) -> bytes:
+    headers = b"X-Client-Request-Id: %b\r\n" % name if (name := client_request_id(http)) else b""
+    if not cors_origins:
+        return headers
+    origin = b"*" if "*" in cors_origins else http.headers.get(b"origin", b"")
+    if origin.decode("latin-1") in cors_origins:
+        headers += b"Access-Control-Allow-Origin: %b\r\nAccess-Control-Expose-Headers: *\r\n" % origin
+    return headers + b"Vary: Origin\r\n"
+
+
+def is_preflight(http: HttpRequest) -> bool:
+    return http.method == b"OPTIONS" and b"access-control-request-method" in http.headers
+
+
+def answer_preflight(method: bytes, connection: HttpConnection, http: HttpRequest) -> None:
+    """A browser goes on only if `headers_to_return` has allowed its origin too."""
+    asked = http.headers.get(b"access-control-request-headers", b"")
+    allowed = method, asked if _HEADER_NAMES.fullmatch(asked) else b""
+    headers = b"Access-Control-Allow-Methods: %b\r\nAccess-Control-Allow-Headers: %b\r\n" % allowed
+    connection.respond(
+        200, b"", headers=headers + b"Access-Control-Max-Age: 600\r\n", content_type=b"text/plain"
+    )
+
+
+def inflate_body(http: HttpRequest) -> None:
+    """The limit on a body's size applies to what it becomes, and no more than that is ever made."""
+    if _encoding(http) != b"gzip" or not http.body:
+        return
+    inflater = zlib.decompressobj(_GZIP)
+    try:
+        body = inflater.decompress(http.body, MAX_BODY_BYTES + 1)
+    except zlib.error:
+        body = b""
+    if len(body) > MAX_BODY_BYTES:
+        raise ApiError(
+            413, "body_too_large", f"The body is over {MAX_BODY_BYTES} bytes once it is decompressed."
+        )
+    if not inflater.eof or inflater.unused_data:
+        raise invalid("Content-Encoding", "is gzip, but the body is not one whole gzip member")
+    http.body = bytearray(body)
+
+
+def _encoding(http: HttpRequest) -> bytes:
+    return http.headers.get(b"content-encoding", b"").strip().lower()

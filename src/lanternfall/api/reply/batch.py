@@ -1,0 +1,209 @@
+"""Several prompts in one call to `/v1/completions`.
+
+Each prompt is a request of its own, with its own id, plan, failover and bill. They share a connection and a fate:
+none is accepted until pods have granted all, and if one fails, the unfinished ones are cancelled.
+"""
+
+import asyncio
+import re
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+from typing import cast
+
+from lanternfall.api.dialects.base import to_json
+from lanternfall.api.dialects.completions import CompletionsEncoder
+from lanternfall.api.errors import UNREAD, ApiError, invalid, unsupported
+from lanternfall.api.http.connection import MAX_BODY_BYTES, HttpConnection, Responder
+from lanternfall.api.http.request import HttpRequest
+from lanternfall.api.intake import ParsedRequest
+from lanternfall.api.options.body import read_fields
+from lanternfall.api.reply.stream import ReplyServices, ResponseStream, StreamOwner
+from lanternfall.api.reply.writer import EventWriter
+from lanternfall.protocol.reply import Usage, WholeReply
+from lanternfall.records.facts import Resumes
+
+MAX_PROMPTS = 128
+_LIST_OF_PROMPTS = re.compile(rb'"prompt"\s*:\s*\[\s*["\[]')
+_FOR_RESUMING = ("X-Resumable", "X-Resumable-Whole", "Last-Event-ID")
+
+MakeStream = Callable[[StreamOwner, ReplyServices, HttpConnection, ParsedRequest], ResponseStream]
+
+
+def may_be_batch(http: HttpRequest) -> bool:
+    return _LIST_OF_PROMPTS.search(http.body) is not None
+
+
+def split_batch(http: HttpRequest, max_streams: int | None) -> list[HttpRequest]:
+    """Returns a request for each prompt."""
+    fields = read_fields(http.body)
+    prompts = fields.pop("prompt", None)
+    if not (isinstance(prompts, list) and len(prompts) > 1 and isinstance(prompts[0], str | list)):
+        return [http]
+    if len(prompts) > (most := min(MAX_PROMPTS, max_streams or MAX_PROMPTS)):
+        raise invalid("prompt", f"may hold at most {most} prompts for this key")
+    if len(to_json(fields)) * len(prompts) > MAX_BODY_BYTES:
+        raise invalid("prompt", "holds too many prompts for other fields that are so large")
+    for header in _FOR_RESUMING:
+        if http.headers.get(header.lower().encode(), b"0").strip() != b"0":
+            raise unsupported(header, "a call with several prompts cannot be resumed")
+    parts = []
+    for number, prompt in enumerate(prompts):
+        headers = http.headers
+        if key := headers.get(
+            b"x-call-key"
+        ):  # Or two equal prompts would be billed as two tries of one call.
+            headers = headers | {b"x-call-key": b"%b\n%d" % (key, number)}
+        parts.append(replace(http, headers=headers, body=bytearray(to_json(fields | {"prompt": prompt}))))
+    return parts
+
+
+class Batch:
+    """Owes the connection one response, which it makes from its members' replies."""
+
+    def __init__(self, connection: HttpConnection, requests: list[ParsedRequest]) -> None:
+        self.id = "batch-" + requests[0].request.id.removeprefix("req-")
+        self.members: list[_Member] = []
+        self._connection = connection
+        self._requests = requests
+        self._ended = 0  # The members that have no more to send.
+        self._has_begun = False
+        self._error: ApiError | None = None
+        self._body = b""
+        sampling = requests[0].request.sampling
+        for number, parsed in enumerate(requests):
+            first_choice = number * (sampling.choices if sampling else 1)
+            parsed.reply_options = parsed.reply_options._replace(batch_id=self.id, first_choice=first_choice)
+
+    def start(self, begin: Callable[[HttpConnection, ParsedRequest, MakeStream], None]) -> None:
+        for parsed in self._requests:
+            try:
+                begin(self._connection, parsed, partial(_Member, self))
+            except ApiError as error:
+                self.fail(replace(error))
+            if self._error:
+                return
+
+    def on_flow(self) -> None:
+        for member in self.members:
+            member.on_flow()
+
+    def on_disconnect(self) -> None:
+        members, self.members = self.members, []
+        for member in members:
+            member.on_disconnect()
+
+    def accept_if_granted(self) -> None:
+        if not self._error and sum(member.is_granted for member in self.members) == len(self._requests):
+            for member in self.members:
+                if not member.closed:
+                    ResponseStream.accept(member, Resumes.NEVER)
+
+    def begin_events(self, request_id: str, headers: bytes, data: bytes) -> None:
+        if not self._has_begun:
+            self._has_begun = True
+            self._connection.begin_events(self.id, headers, data)
+
+    def end_events(self, data: bytes) -> None:
+        if data:
+            self._connection.send(data)
+        self.note_ended()
+
+    def complete_if_whole(self) -> None:
+        """No reply is recorded as completed before all are sure to be sent."""
+        replies = [(member, member.whole) for member in self.members if member.whole]
+        if self._error or len(replies) < len(self._requests):
+            return
+        choices = b",".join([member.encoder.whole_choices(reply) for member, reply in replies])
+        self._body = self.members[0].encoder.body_with(choices, self._usage())
+        if not self._connection.reserve_unread(len(self._body)):
+            self.fail(UNREAD)
+            return
+        for member, reply in replies:
+            member.complete_whole(reply)
+
+    def fail(self, error: ApiError) -> None:
+        if not self._error:  # Not at once: the core may be in the middle of its queue.
+            asyncio.get_running_loop().call_soon(self._cancel_the_rest, error)
+            self._error = error
+
+    def note_ended(self) -> None:
+        self._ended += 1
+        self._respond_if_ended()
+
+    def _cancel_the_rest(self, error: ApiError) -> None:
+        if not (self.members or self._ended):
+            self._connection.refuse(error)
+        for member in self.members:
+            if not member.closed:
+                member.fail(error, "cancelled")
+
+    def _respond_if_ended(self) -> None:
+        connection, error = self._connection, self._error
+        if not self.members or self._ended < len(self.members if error else self._requests):
+            return
+        first = self.members[0]
+        if self._has_begun:
+            last = first.parsed.dialect.errors.event(error) if error else first.encoder.closing(self._usage())
+            connection.end_events(last)
+        elif error:
+            connection.refuse(error)
+        else:
+            connection.respond(200, self._body, self.id, first.deadline_header)
+        self.members = []  # They point back here, and the garbage collector seldom runs.
+
+    def _usage(self) -> Usage:
+        """A count that is not known for one prompt is not known for the call."""
+        cached = [member.outcome.cached_tokens for member in self.members]
+        return Usage(
+            sum(member.outcome.prompt_tokens for member in self.members),
+            None if None in cached else sum(filter(None, cached)),
+            sum(len(each.whole.tokens) if each.whole else each.sse_encoder.position for each in self.members),
+        )
+
+
+class _Member(ResponseStream):
+    """Writes its own events, and leaves the start and the end of the response to its batch."""
+
+    def __init__(
+        self,
+        batch: Batch,
+        owner: StreamOwner,
+        services: ReplyServices,
+        connection: HttpConnection,
+        parsed: ParsedRequest,
+    ) -> None:
+        self.is_granted = False
+        self.whole: WholeReply | None = None
+        self._batch = batch
+        super().__init__(
+            owner, services, connection, parsed, EventWriter(connection, parsed, services.id_signer, batch)
+        )
+        self.encoder = cast(CompletionsEncoder, self._encoder)
+        batch.members.append(self)
+
+    @property
+    def responder(self) -> Responder:
+        return self._batch
+
+    def accept(self, resumes: Resumes, *, is_latest: bool = False) -> None:
+        self.is_granted = True
+        self._batch.accept_if_granted()
+
+    def pad(self) -> None:
+        self.connection.pad(self._batch.id, self.deadline_header)
+
+    def complete_whole(self, reply: WholeReply) -> None:
+        self.writer.count_whole(reply.tokens)
+        self._complete(reply.finish.reason, self._batch.note_ended)
+
+    def _write_whole(self) -> None:
+        self.whole = self.whole or self.source.whole()
+        self._batch.complete_if_whole()
+
+    def _send_error(self, error: ApiError) -> None:
+        self._batch.fail(error)
+        self._batch.note_ended()
+
+    def _reply_headers(self) -> bytes:
+        return self.deadline_header

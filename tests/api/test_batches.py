@@ -1,0 +1,99 @@
+"""Several prompts in one call are several requests with one response."""
+
+import asyncio
+
+import pytest
+
+from lanternfall.protocol.reply import Ending, Refusal
+from tests.api.rig import TOKENIZER, completion, eventually, expected
+from tests.api.test_one_call import ASK, call_async
+from tests.engine.vllm.agents import added_up
+
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
+
+PROMPTS = [[1, 2, 3], [4, 5], [1, 2, 3]]
+either_way = pytest.mark.parametrize("streams", [True, False])
+
+
+def ask(site, streams=True, key="ada", **fields):
+    body = completion(prompt=PROMPTS, stream=streams, stream_options={"include_usage": True}) | fields
+    return asyncio.create_task(site.run(body, key, x_resumable="0", x_call_key="one"))
+
+
+def holds_nothing(site):
+    return not (site.core.jobs or site.api_server.streams.open or site.api_server.quotas.prompt_bytes.used)
+
+
+@either_way
+async def test_each_prompt_has_its_own_choice_and_its_own_bill(rig, site, streams):
+    heard = await ask(site, streams)
+    events = heard.events[:-1] if streams else [heard.response.json()]
+    choices = added_up(events)
+    assert [choices[index]["token_ids"] for index in range(3)] == [expected(each, 20) for each in PROMPTS]
+    assert {event["id"] for event in events} == {heard.id}
+    assert (events[-1]["usage"]["prompt_tokens"], events[-1]["usage"]["completion_tokens"]) == (8, 60)
+    ids = {choice["request_id"] for event in events for choice in event["choices"]}
+    await rig.pass_time(700)
+    finals = [await rig.final(site, each) for each in ids]
+    billed = [(each["status"], each.get("waived"), each["usage"]["completion_tokens"]) for each in finals]
+    assert billed == [("completed", None, 20)] * 3 and holds_nothing(site)
+
+
+@either_way
+@pytest.mark.parametrize("granted", [0, 2])
+async def test_one_prompt_that_is_refused_refuses_the_call_and_nothing_is_billed(rig, streams, granted):
+    site, requests = await rig.start(stepping=True), []
+
+    def submit(request, usual=site.core.submit):
+        site.core.refusal = Refusal.BUSY if len(requests) == granted else None
+        requests.append(request)
+        usual(request)
+
+    site.core.submit = submit
+    assert (await ask(site, streams)).response.status_code == 429
+    assert holds_nothing(site)
+    assert [await rig.legs(site, each.id) for each in requests] == [[]] * (granted + 1)
+
+
+@either_way
+async def test_one_prompt_that_fails_ends_the_call_and_none_is_recorded_as_completed(rig, streams):
+    site = await rig.start(stepping=True)
+    asking = ask(site, streams)
+    await eventually(lambda: len(site.core.jobs) == 3)
+    requests = list(site.core.jobs)
+    site.core.emit(5)
+    if not streams:
+        site.core.end(requests[0], Ending.STOP)
+    site.core.end(requests[1], Ending.DEADLINE)
+    heard = await asking
+    assert (heard.events[-1] if streams else heard.response.json())["error"]["code"] == "deadline_exceeded"
+    await rig.pass_time(700)
+    assert [(await rig.final(site, each.id))["status"] for each in requests] == [
+        "cancelled",
+        "failed",
+        "cancelled",
+    ]
+    assert holds_nothing(site)
+
+
+async def test_hanging_up_cancels_every_prompt(rig):
+    site = await rig.start(stepping=True)
+    heard = await site.open(completion(prompt=PROMPTS), x_resumable="0")
+    assert len(site.core.jobs) == 3
+    await heard.response.aclose()
+    await eventually(lambda: holds_nothing(site))
+
+
+async def test_each_prompt_counts_against_its_tenants_limits(site):
+    assert (await ask(site, key="narrow")).response.json()["error"]["param"] == "prompt"
+    account = site.api_server._keyring.account_named("slow")
+    await ask(site, key="slow")
+    assert account.is_in_use(account.opened_s + 299) and account.totals.offered == 3
+
+
+@either_way
+async def test_it_is_not_resumable_and_the_shipped_client_does_not_ask_for_that(site, streams):
+    assert (await site.open(completion(prompt=PROMPTS))).response.json()["error"]["param"] == "X-Resumable"
+    chunks = await call_async([site.url], ASK | {"prompt": PROMPTS, "stream": streams, "echo": True})
+    texts = [choice["text"] for _, choice in sorted(added_up([each.model_dump() for each in chunks]).items())]
+    assert texts == [TOKENIZER.decode(each + expected(each, 20)) for each in PROMPTS]
