@@ -59,6 +59,23 @@ def compile_patterns(patterns: Sequence[str]) -> tuple[bytes, list[bytes]]:
         raise Unsupported("a repeat of something that may be empty") from None
 
 
+def always_splits(classes: bytes, tables: list[bytes], pair: str) -> bool:
+    """Whether every text has the same words if it is first cut between those two ASCII characters.
+
+    That holds if each pattern takes the second as it would the end of the text, and one must match from there.
+    """
+    before, after = (classes[ord(character)] for character in pair)
+    is_matched = False
+    for table in tables:
+        moves = np.frombuffer(table, np.uint16).reshape(-1, CLASSES)
+        at_cut = moves[moves[:, before] % MATCHED]
+        if (at_cut[:, after] != at_cut[:, END]).any():
+            return False
+        following = moves[moves[START, after], [*range(max(classes) + 1), END]]
+        is_matched |= bool((following & MATCHED).all())
+    return is_matched
+
+
 class _Parser:
     def __init__(self, pattern: str) -> None:
         lexemes = _LEXEME.findall(pattern)

@@ -1,4 +1,4 @@
-"""Turns text into token ids, with nothing kept from one text that would speed up another.
+"""Turns text into token ids, with nothing kept from one tenant's text that would speed up another's.
 
 Tokenizer libraries cache the words that they have seen, encode those 10 to 20 times as fast, and cannot be told not
 to. Whoever shared one could time what the others had sent. So byte-level BPE, which most chat models use, is done
@@ -13,6 +13,7 @@ import re
 import time
 import unicodedata
 from array import array
+from functools import partial
 from hashlib import sha256
 from itertools import groupby
 from random import Random
@@ -23,7 +24,8 @@ from typing import Any, Protocol
 import msgspec
 import numpy as np
 
-from lanternfall.api.prompt.automata import Unsupported, compile_patterns
+from lanternfall.api.prompt.automata import Unsupported, always_splits, compile_patterns
+from lanternfall.api.prompt.history import CUT, TokenHistory
 from lanternfall.native.bpe import BytePairEncoder
 from lanternfall.runtime.process import return_free_memory
 
@@ -36,13 +38,14 @@ _GPT2_WORDS = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+
 
 
 class Encoder(Protocol):
-    def encode(self, text: str, *, add_special_tokens: bool = False) -> bytes:
+    def encode(self, text: str, *, add_special_tokens: bool = False, scope: bytes = b"") -> bytes:
         """Returns packed ids. Control tokens spelled out in the text become control tokens.
 
-        `add_special_tokens` adds those that the tokenizer's file puts around any text, such as BOS.
+        `add_special_tokens` adds those that the tokenizer's file puts around any text, such as BOS. With a
+        `scope`, the text goes through the `TokenHistory`.
         """
 
-    def encode_untrusted(self, texts: list[str]) -> list[bytes]:
+    def encode_untrusted(self, texts: list[str], scope: bytes = b"") -> list[bytes]:
         """Returns packed ids for each text alone. Nothing in them can become a control token."""
 
 
@@ -78,17 +81,20 @@ class ByteLevelEncoder:
             from_byte_level(piece): ids[piece] for piece in filter(_BYTE_LEVEL_PIECE.fullmatch, ids)
         }
         ignores_merges = bool(model.get("ignore_merges"))
-        self._encode_plain = BytePairEncoder(classes, tables, vocabulary, merges, ignores_merges).encode
+        encode = BytePairEncoder(classes, tables, vocabulary, merges, ignores_merges).encode
+        self._encode_plain = TokenHistory(encode, may_cut=always_splits(classes, tables, CUT)).encode
 
-    def encode(self, text: str, *, add_special_tokens: bool = False) -> bytes:
+    def encode(self, text: str, *, add_special_tokens: bool = False, scope: bytes = b"") -> bytes:
         parts: list[str] = []  # Plain text and added tokens alternate.
         for number, part in enumerate(self._raw_tokens.split(text)):
             parts += [part] if number % 2 else self._normalized_tokens.split(self._normalize(part))
-        ids = [self._added[part] if n % 2 else self._encode_plain(part) for n, part in enumerate(parts)]
+        ids = [
+            self._added[part] if n % 2 else self._encode_plain(part, scope) for n, part in enumerate(parts)
+        ]
         return b"".join([self._before, *ids, self._after] if add_special_tokens else ids)
 
-    def encode_untrusted(self, texts: list[str]) -> list[bytes]:
-        return [self._encode_plain(self._normalize(text)) for text in texts]
+    def encode_untrusted(self, texts: list[str], scope: bytes = b"") -> list[bytes]:
+        return [self._encode_plain(self._normalize(text), scope) for text in texts]
 
     def _normalize(self, text: str) -> str:
         return unicodedata.normalize("NFC", text) if self._composes else text
@@ -168,12 +174,14 @@ class PacedEncoder:
         self._compile = tokenizers.Tokenizer.from_str(source.decode()).compile
         self._library = self._compile()
         self._s_per_byte = _PACE_MARGIN * sorted(map(self._time_unseen_words, range(5)))[2]
+        untrusted = partial(self._encode, add_special_tokens=False, is_untrusted=True)
+        self._history = TokenHistory(untrusted, may_cut=False)
 
-    def encode(self, text: str, *, add_special_tokens: bool = False) -> bytes:
+    def encode(self, text: str, *, add_special_tokens: bool = False, scope: bytes = b"") -> bytes:
         return self._encode(text, add_special_tokens, is_untrusted=False)
 
-    def encode_untrusted(self, texts: list[str]) -> list[bytes]:
-        return [self._encode(text, add_special_tokens=False, is_untrusted=True) for text in texts]
+    def encode_untrusted(self, texts: list[str], scope: bytes = b"") -> list[bytes]:
+        return [self._history.encode(text, scope) for text in texts]
 
     def _encode(self, text: str, add_special_tokens: bool, is_untrusted: bool) -> bytes:
         def encode_with(library: Any) -> bytes:

@@ -118,6 +118,7 @@ class ChatEncoder(Protocol):
         add_special_tokens: bool,
         now: Moment,
         inputs: TemplateInputs = NO_INPUTS,
+        scope: bytes = b"",
     ) -> bytes: ...
 
 
@@ -194,6 +195,7 @@ class ModelTemplate:
         add_special_tokens: bool,
         now: Moment,
         inputs: TemplateInputs = NO_INPUTS,
+        scope: bytes = b"",
     ) -> bytes:
         """Packed ids. `now` is the time that the template is told. Raises `TemplateError` for a bad chat."""
         if not self._knows_developer and any(message.role == "developer" for message in messages):
@@ -204,7 +206,7 @@ class ModelTemplate:
             [self._as_dict(message) for message in messages], add_generation_prompt, now, inputs
         )
         text = _up_to_marked_end(text) if inputs.continues_last else text
-        return self._encoder.encode(text, add_special_tokens=add_special_tokens)
+        return self._encoder.encode(text, add_special_tokens=add_special_tokens, scope=scope)
 
     def _as_dict(self, message: ChatMessage) -> Message:
         role, content = message.role, message.content
@@ -345,6 +347,7 @@ class ChatTemplate:
         add_special_tokens: bool,
         now: Moment,
         inputs: TemplateInputs = NO_INPUTS,
+        scope: bytes = b"",
     ) -> bytes:
         if add_special_tokens and self._encoder.encode("", add_special_tokens=True):
             raise TemplateError(
@@ -358,14 +361,18 @@ class ChatTemplate:
         contents = [_with_calls(message) if message.tool_calls else message.text for message in messages]
         if inputs.tools:
             roles, contents = ("system", *roles), [msgspec.json.encode(inputs.tools).decode(), *contents]
-        return self.encode(roles, contents, add_generation_prompt)
+        return self.encode(roles, contents, add_generation_prompt, scope)
 
     def encode(
-        self, roles: tuple[str, ...], contents: list[str], add_generation_prompt: bool = True
+        self,
+        roles: tuple[str, ...],
+        contents: list[str],
+        add_generation_prompt: bool = True,
+        scope: bytes = b"",
     ) -> bytes:
         """Packed ids."""
         parts = [self._start]
-        for role, said in zip(roles, self._encoder.encode_untrusted(contents), strict=True):
+        for role, said in zip(roles, self._encoder.encode_untrusted(contents, scope), strict=True):
             before, after = self._around.get(role) or self._around["user"]
             parts += before, said, after
         return b"".join([*parts, self._generation_prompt] if add_generation_prompt else parts)
