@@ -5,7 +5,15 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.native.events import HOLE, KEY_BYTES, NUMBER, SseEncoder, digest_of, write_rows
+from lanternfall.native.events import (
+    HOLE,
+    KEY_BYTES,
+    NUMBER,
+    SseEncoder,
+    digest_of,
+    write_rows,
+    written_before,
+)
 from lanternfall.protocol.tokens import ROW_TOKENS, ROW_WORDS, pack_row, unpack_rows
 from tests.native.fallbacks import fallback_of
 
@@ -20,6 +28,7 @@ SSE_ENCODER = st.tuples(st.integers(0, 2**31), LONG, LONG, TIME_S, KEY, PATTERN)
 def make(kind, position, digest, digest_key, deadline_s, key, pattern):
     sse_encoder = kind(position, digest, digest_key, deadline_s)
     sse_encoder.key, sse_encoder.pattern = key, pattern
+    sse_encoder.texts = [b"a"]
     return sse_encoder
 
 
@@ -64,12 +73,18 @@ def test_rows_are_written_as_by_the_fallback(sse_encoders, rows, texts, fragment
         own, written = {slot: make(kind, *facts) for slot, (facts, _) in enumerate(sse_encoders)}, []
         for slot, (_, may_write) in enumerate(sse_encoders):
             own[slot].write = written.append if may_write else None
-        result = write(own, np.array(rows, np.uint32).reshape(-1, ROW_WORDS), texts + fragment, now_s)
+            own[slot].texts = texts + fragment
+        result = write(own, np.array(rows, np.uint32).reshape(-1, ROW_WORDS), now_s)
         return (
             result,
             written,
             [
-                (sse_encoder.position, sse_encoder.digest, sse_encoder.written_s)
+                (
+                    sse_encoder.position,
+                    sse_encoder.digest,
+                    sse_encoder.written_s,
+                    sse_encoder.uncounted_tokens,
+                )
                 for sse_encoder in own.values()
             ],
         )
@@ -79,14 +94,24 @@ def test_rows_are_written_as_by_the_fallback(sse_encoders, rows, texts, fragment
 
 def test_a_write_may_close_every_stream():
     sse_encoders = {slot: make(SseEncoder, 0, 0, 0, 9.0, bytes(KEY_BYTES), HOLE) for slot in range(3)}
+    every = list(sse_encoders.values())
     for slot in sse_encoders:
         sse_encoders[slot].write = lambda chunk: sse_encoders.clear()
     rows = unpack_rows(b"".join(pack_row(slot, 0, bytes(4), 0) for slot in range(3)))
-    assert write_rows(sse_encoders, rows, [b"a"], 0.0) == (3, [1, 2])
+    assert write_rows(sse_encoders, rows, 0.0) == []
+    assert [each.position for each in every] == [1, 0, 0]
+
+
+def test_quiet_streams_are_found_as_by_the_fallback():
+    sse_encoders = {SseEncoder(0, 0, 0, 9.0): written_s for written_s in (3.0, 1.0, 2.0, 0.0)}
+    for each, written_s in sse_encoders.items():
+        each.written_s = written_s
+    for find in written_before, fallback_of(written_before):
+        assert [sse_encoders[each] for each in find(sse_encoders, 2.0)] == [1.0, 0.0]
 
 
 def test_a_writes_exception_is_the_callers():
     sse_encoder = make(SseEncoder, 0, 0, 0, 9.0, bytes(KEY_BYTES), HOLE)
     sse_encoder.write = lambda chunk: 1 / 0
     with pytest.raises(ZeroDivisionError):
-        write_rows({0: sse_encoder}, unpack_rows(pack_row(0, 0, bytes(4), 0)), [b"a"], 0.0)
+        write_rows({0: sse_encoder}, unpack_rows(pack_row(0, 0, bytes(4), 0)), 0.0)

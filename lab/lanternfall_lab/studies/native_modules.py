@@ -91,7 +91,9 @@ def time_events(sse_encoder_kind: Function, write: Function, has_ids: bool) -> f
     tables = rng.integers(0, _VOCABULARY, (_EVENTS, ROWS_AT_ONCE, ROW_WORDS), np.uint32)
     tables[..., 0], tables[..., 3], tables[..., 4] = range(ROWS_AT_ONCE), _EVENT_TOKENS, 0
     texts = [b"t%d" % token for token in range(_VOCABULARY)]
-    return time_call(lambda: [write(sse_encoders, rows, texts, 1.0) for rows in tables], ROWS_AT_ONCE)
+    for sse_encoder in sse_encoders.values():
+        sse_encoder.texts = texts
+    return time_call(lambda: [write(sse_encoders, rows, 1.0) for rows in tables], ROWS_AT_ONCE)
 
 
 def time_narrowing(function: Function) -> float:

@@ -268,11 +268,11 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
             return wait_ms / 1000
         return _REAL_ENGINES_ADMISSION_WAIT_S if self.has_real_engines else 0.0
 
-    @property
+    @cached_property
     def has_real_engines(self) -> bool:
         return self.rents_engines or self.discovers_engines or any(region.engines for region in self.regions)
 
-    @property
+    @cached_property
     def default_profile(self) -> Profile:
         """The profile that latency limits are stated in."""
         return self.profiles[DEFAULT_PROFILE]

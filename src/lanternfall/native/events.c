@@ -4,6 +4,7 @@
 #include <Python.h>
 #include <structmember.h>
 
+#include "lists.h"
 #include "rows.h"
 
 #define KEY_BYTES 32
@@ -13,14 +14,15 @@
 #define SIGNED_BYTES 64 /* At most: a mark of two 8-digit numbers and a 3-digit one, its MAC and its digest. */
 #define ID_BYTES 11     /* At most: ten digits and a comma. */
 #define CHUNK_HEAD_BYTES 18
+#define PREFETCHED_ROWS 32
 #define NUMBER 1
 
 typedef struct {
     PyObject_HEAD
     uint32_t position, number;
-    unsigned long long digest, digest_key;
+    unsigned long long digest, digest_key, uncounted_tokens;
     double deadline_s, written_s;
-    PyObject *key, *pattern, *write;
+    PyObject *key, *pattern, *write, *texts;
 } SseEncoder;
 
 static const char DIGITS[] = "0123456789abcdef";
@@ -151,6 +153,7 @@ static void sse_free(SseEncoder *sse) {
     Py_XDECREF(sse->key);
     Py_XDECREF(sse->pattern);
     Py_XDECREF(sse->write);
+    Py_XDECREF(sse->texts);
     Py_TYPE(sse)->tp_free(sse);
 }
 
@@ -164,21 +167,53 @@ static PyTypeObject SseEncoderType = {
     .tp_methods = (PyMethodDef[]){{"event", (PyCFunction)sse_event, METH_VARARGS}, {NULL}},
     .tp_members = (PyMemberDef[]){MEMBER(position, T_UINT), MEMBER(digest, T_ULONGLONG), MEMBER(deadline_s, T_DOUBLE),
                                   MEMBER(written_s, T_DOUBLE), MEMBER(key, T_OBJECT), MEMBER(pattern, T_OBJECT),
+                                  MEMBER(texts, T_OBJECT), MEMBER(uncounted_tokens, T_ULONGLONG),
                                   MEMBER(write, T_OBJECT), MEMBER(number, T_UINT), {NULL}},
 };
 
+/* A borrowed reference, or NULL. */
+static inline SseEncoder *encoder_of(PyObject *encoders, const Row *row) {
+    PyObject *slot = PyLong_FromUnsignedLong(row->slot), *sse = slot ? PyDict_GetItemWithError(encoders, slot) : NULL;
+    Py_XDECREF(slot);
+    return (SseEncoder *)sse;
+}
+
+static inline PyObject **text_of(const SseEncoder *sse, uint32_t token) {
+    PyObject *texts = sse->texts;
+    return texts && PyList_Check(texts) && token < PyList_GET_SIZE(texts) ? &PyList_GET_ITEM(texts, token) : NULL;
+}
+
+static inline void prefetch(const void *start, int size) {
+    for (int at = 0; at < size; at += 64) __builtin_prefetch((const char *)start + at);
+}
+
+/* A stream is written five times a second, and by then all that it needs has left the processor's caches. Each
+   pass here follows one pointer of every row, so that the rows wait for memory together. */
+static void prefetch_rows(PyObject *encoders, const Row *rows, size_t count) {
+    SseEncoder *found[PREFETCHED_ROWS];
+    for (size_t i = 0; i < count; i++)
+        if ((found[i] = encoder_of(encoders, rows + i))) prefetch(found[i], sizeof(SseEncoder) + 63);
+    for (int pass = 0; pass < 2; pass++) {
+        for (size_t i = 0; i < count; i++) {
+            SseEncoder *sse = found[i];
+            if (!sse || !Py_IS_TYPE(sse, &SseEncoderType) || !sse->write) continue;
+            if (!pass) prefetch(sse->write, 128), prefetch(sse->key, 128), prefetch(sse->pattern, 512);
+            else if (PyMethod_Check(sse->write)) prefetch(PyMethod_GET_SELF(sse->write), 384);
+            for (uint32_t j = 0; j < Py_MIN(rows[i].count, ROW_TOKENS); j++) {
+                PyObject **text = text_of(sse, rows[i].tokens[j]);
+                if (text) pass ? prefetch(*text, 128) : prefetch(text, 1);
+            }
+        }
+    }
+}
+
 /* 1 if it was written, 0 if it is left, -1 on an error. A write may run any code, so nothing is kept across it. */
-static int write_row(PyObject *encoders, const Row *row, uint32_t count, PyObject *texts, double now_s) {
-    PyObject *slot = PyLong_FromUnsignedLong(row->slot), *spelled[ROW_TOKENS];
-    if (!slot) return -1;
-    SseEncoder *sse = (SseEncoder *)PyDict_GetItemWithError(encoders, slot);
-    Py_DECREF(slot);
-    if (!sse) return PyErr_Occurred() ? -1 : 0;
-    if (row->end || !Py_IS_TYPE(sse, &SseEncoderType) || !sse->write || sse->write == Py_None) return 0;
+static int write_row(SseEncoder *sse, const Row *row, uint32_t count, double now_s) {
+    PyObject *spelled[ROW_TOKENS];
+    if (row->end || !sse->write || sse->write == Py_None) return 0;
     for (uint32_t i = 0; i < count; i++) {
-        if (row->tokens[i] >= PyList_GET_SIZE(texts)) return 0;
-        spelled[i] = PyList_GET_ITEM(texts, row->tokens[i]);
-        if (!PyBytes_Check(spelled[i])) return 0;
+        PyObject **text = text_of(sse, row->tokens[i]);
+        if (!text || !PyBytes_Check(spelled[i] = *text)) return 0;
     }
     const unsigned char *tokens = (const unsigned char *)row + offsetof(Row, tokens);
     PyObject *chunk = make_event(sse, tokens, count, spelled, count, 0, now_s, 1);
@@ -191,24 +226,44 @@ static int write_row(PyObject *encoders, const Row *row, uint32_t count, PyObjec
     return 1;
 }
 
+static PyObject *unwritten(const Row *row, uint32_t count) {
+    PyObject *tokens = PyList_New(0);
+    for (uint32_t i = 0; tokens && i < count; i++)
+        if (append(tokens, PyLong_FromUnsignedLong(row->tokens[i]))) Py_CLEAR(tokens);
+    return Py_BuildValue("INI", row->slot, tokens, row->end);
+}
+
 static PyObject *write_rows(PyObject *module, PyObject *args) {
-    PyObject *encoders, *texts;
+    PyObject *encoders;
     Py_buffer table;
     double now_s;
-    if (!PyArg_ParseTuple(args, "O!y*O!d", &PyDict_Type, &encoders, &table, &PyList_Type, &texts, &now_s)) return NULL;
+    if (!PyArg_ParseTuple(args, "O!y*d", &PyDict_Type, &encoders, &table, &now_s)) return NULL;
     PyObject *left = PyList_New(0);
-    Py_ssize_t total = 0;
-    for (size_t index = 0; left && index < table.len / sizeof(Row); index++) {
+    size_t rows = table.len / sizeof(Row);
+    for (size_t index = 0; left && index < rows; index++) {
         const Row *row = (const Row *)table.buf + index;
+        if (index % PREFETCHED_ROWS == 0) prefetch_rows(encoders, row, Py_MIN(rows - index, PREFETCHED_ROWS));
+        SseEncoder *sse = encoder_of(encoders, row);
+        if (PyErr_Occurred()) Py_CLEAR(left);
+        if (!left || !sse || !Py_IS_TYPE(sse, &SseEncoderType)) continue;
         uint32_t count = Py_MIN(row->count, ROW_TOKENS);
-        total += count;
-        int written = write_row(encoders, row, count, texts, now_s);
-        PyObject *number = written ? NULL : PyLong_FromSize_t(index);
-        if (written <= 0 && (!number || PyList_Append(left, number))) Py_CLEAR(left);
-        Py_XDECREF(number);
+        sse->uncounted_tokens += count;
+        int written = write_row(sse, row, count, now_s);
+        if (written < 0 || (!written && append(left, unwritten(row, count)))) Py_CLEAR(left);
     }
     PyBuffer_Release(&table);
-    return left ? Py_BuildValue("nN", total, left) : NULL;
+    return left;
+}
+
+static PyObject *written_before(PyObject *module, PyObject *args) {
+    PyObject *encoders, *each;
+    double time_s;
+    if (!PyArg_ParseTuple(args, "O!d", &PyDict_Type, &encoders, &time_s)) return NULL;
+    PyObject *quiet = PyList_New(0);
+    for (Py_ssize_t position = 0; quiet && PyDict_Next(encoders, &position, &each, NULL);)
+        if (Py_IS_TYPE(each, &SseEncoderType) && ((SseEncoder *)each)->written_s < time_s && PyList_Append(quiet, each))
+            Py_CLEAR(quiet);
+    return quiet;
 }
 
 static PyObject *digest_of(PyObject *module, PyObject *args) {
@@ -222,7 +277,8 @@ static PyObject *digest_of(PyObject *module, PyObject *args) {
 
 static PyModuleDef definition = {
     PyModuleDef_HEAD_INIT, "_events", .m_size = -1,
-    .m_methods = (PyMethodDef[]){{"write_rows", write_rows, METH_VARARGS}, {"digest_of", digest_of, METH_VARARGS}, {NULL}}};
+    .m_methods = (PyMethodDef[]){{"write_rows", write_rows, METH_VARARGS}, {"digest_of", digest_of, METH_VARARGS},
+                                 {"written_before", written_before, METH_VARARGS}, {NULL}}};
 
 PyMODINIT_FUNC PyInit__events(void) {
     PyObject *hashlib = PyImport_ImportModule("hashlib");

@@ -13,6 +13,7 @@ from array import array
 from collections.abc import Callable
 from hashlib import blake2s
 from hmac import compare_digest
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -63,6 +64,8 @@ class SseEncoder:
         self.key = b""  # Of `KEY_BYTES`, or empty if events have no id and so no hole for one.
         self.pattern = b""  # An event with holes: for the end of its id, its text and, if wanted, its ids.
         self.write: Callable[[bytes], None] | None = None  # Only while `write_rows` may use it.
+        self.texts: list[bytes | None] = []  # By token, as JSON spells it.
+        self.uncounted_tokens = 0  # `write_rows` adds those of every row, written or not.
 
     def event(self, tokens: "array[int]", text: bytes, end: int, now_s: float) -> bytes:
         """The event for these tokens. The stream's position and digest advance past them."""
@@ -82,21 +85,28 @@ class SseEncoder:
 
 @compiled
 def write_rows(
-    sse_encoders: dict[int, SseEncoder], rows: NDArray[np.uint32], texts: list[bytes | None], now_s: float
-) -> tuple[int, list[int]]:
+    sse_encoders: dict[int, SseEncoder], rows: NDArray[np.uint32], now_s: float
+) -> list[tuple[int, list[int], int]]:
     """Writes each token row as one HTTP chunk, with the SSE encoder in its slot.
 
-    Returns how many tokens the rows hold, and the indexes of those left unwritten: last rows, rows whose SSE
-    encoder may not write, and rows with a token that has no text of its own.
+    Returns the slot, tokens and end of each that is left unwritten: last rows, rows whose SSE encoder may not
+    write, and rows with a token that has no text of its own.
     """
-    total, left = 0, []
-    for index, (slot, _, _, count, end, *columns) in enumerate(rows.tolist()):
-        tokens, sse_encoder = array("I", columns[:count]), sse_encoders.get(slot)
-        total += len(tokens)
-        spelled = [text for token in tokens if token < len(texts) and (text := texts[token]) is not None]
-        if end or sse_encoder is None or sse_encoder.write is None or len(spelled) < len(tokens):
-            left.append(index)
+    left = []
+    for slot, _, _, count, end, *columns in rows.tolist():
+        if (sse_encoder := sse_encoders.get(slot)) is None:
             continue
-        event = sse_encoder.event(tokens, b"".join(spelled), end, now_s)
+        tokens, texts = columns[:count], sse_encoder.texts
+        sse_encoder.uncounted_tokens += len(tokens)
+        spelled = [text for token in tokens if token < len(texts) and (text := texts[token]) is not None]
+        if end or sse_encoder.write is None or len(spelled) < len(tokens):
+            left.append((slot, tokens, end))
+            continue
+        event = sse_encoder.event(array("I", tokens), b"".join(spelled), end, now_s)
         sse_encoder.write(b"%x\r\n%b\r\n" % (len(event), event))
-    return total, left
+    return left
+
+
+@compiled
+def written_before(sse_encoders: dict[SseEncoder, Any], time_s: float) -> list[SseEncoder]:
+    return [each for each in sse_encoders if each.written_s < time_s]

@@ -146,7 +146,8 @@ class Request:
     @property
     def allowed_s(self) -> float:
         """Rounded, so that every resume falls on the same side of a threshold as the first try did."""
-        return round(self.deadline_s - self.arrived_s + (self.resume.spent_s if self.resume else 0.0), 6)
+        exact_s = self.deadline_s - self.arrived_s + (self.resume.spent_s if self.resume else 0.0)
+        return (exact_s * 1e6 + 0.5) // 1 / 1e6 if exact_s < inf else inf  # `round` would go by way of text.
 
     @property
     def give_up_s(self) -> float:

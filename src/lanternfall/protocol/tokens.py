@@ -7,7 +7,7 @@ join into one table, which is checked in a few calls.
 
 import struct
 from hashlib import sha256
-from typing import Protocol
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -108,10 +108,11 @@ GOES_ON, STOPPED, AT_LENGTH = 0, 1, 2  # The values of END.
 FINISH_REASON_OF = {STOPPED: "stop", AT_LENGTH: "length"}
 
 _HEAD = struct.Struct("<QIII")
+_ROW: np.dtype[Any] = np.dtype((np.uint32, ROW_WORDS))
 
 
 def unpack_rows(packed: bytes) -> Rows:
-    return np.frombuffer(packed, np.uint32).reshape(-1, ROW_WORDS)
+    return np.frombuffer(packed, _ROW)
 
 
 def pack_row(attempt: int, position: int, tokens: bytes, end: int) -> bytes:

@@ -29,22 +29,25 @@ _NOBODY = asyncio.Protocol()
 class Inlet(asyncio.BufferedProtocol):
     """Gives a protocol at most one buffer's worth at a time. One buffer serves all connections of a listener.
 
-    A protocol may have a method `before_read`, in which to call `unread_s`.
+    A protocol may have a method `before_read`, in which to call `unread_s`, and a method `use_socket`. That is given
+    the accepted socket, since uvloop's stand-in for it builds a new socket object for every option that is read.
     """
 
-    def __init__(self, protocol: asyncio.Protocol, buffer: memoryview) -> None:
-        self._protocol, self._buffer = protocol, buffer
+    _before_read: Callable[[], None] | None = None
+
+    def __init__(self, protocol: asyncio.Protocol, buffer: memoryview, sock: socket.socket) -> None:
+        self._protocol, self._buffer, self._socket = protocol, buffer, sock
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._before_read = getattr(self._protocol, "before_read", None)
         self._protocol.connection_made(transport)
+        if use_socket := getattr(self._protocol, "use_socket", None):
+            use_socket(self._socket)
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        self._announce_read()
+        if self._before_read:
+            self._before_read()
         return self._buffer
-
-    def _announce_read(self) -> None:
-        if before_read := getattr(self._protocol, "before_read", None):
-            before_read()
 
     def buffer_updated(self, nbytes: int) -> None:
         self._protocol.data_received(bytes(self._buffer[:nbytes]))
@@ -64,14 +67,14 @@ def read_at_s(transport: asyncio.BaseTransport | None) -> float:
     return (isinstance(transport, TlsInlet) and transport.read_at_s) or monotonic()
 
 
-def unread_s(transport: asyncio.BaseTransport) -> float:
+def unread_s(sock: socket.socket) -> float:
     """How long the bytes that are about to be read have waited. The kernel still takes them for a frozen process.
 
     It knows only when the latest came, and a read lets in more of a body that had filled its buffer.
     """
-    if sys.platform != "linux" or transport.is_closing():
+    if sys.platform != "linux":
         return 0.0
-    info = transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
     since_data_ms: int = struct.unpack_from("I", info, 52)[0]  # `tcpi_last_data_recv`, in whole ticks.
     return since_data_ms / 1000 if since_data_ms > _TICK_MS else 0.0
 
@@ -118,7 +121,9 @@ class TlsInlet(Inlet, asyncio.Transport):
         buffer: memoryview,
         context: ssl.SSLContext,
         queue: HandshakeQueue,
+        sock: socket.socket,
     ) -> None:
+        self._socket = sock
         self.settled = asyncio.Event()  # The handshake has ended, well or badly, or is to be given up.
         self.is_secure = self._has_ended = False
         self.read_at_s = 0.0
@@ -151,6 +156,7 @@ class TlsInlet(Inlet, asyncio.Transport):
     def connection_lost(self, exc: Exception | None) -> None:
         self.settled.set()
         protocol, self._protocol = self._protocol, _NOBODY  # It points back here.
+        self._before_read = None
         protocol.connection_lost(exc)
 
     def _shake_hands(self) -> None:
@@ -169,9 +175,10 @@ class TlsInlet(Inlet, asyncio.Transport):
             self._flush()
             self.is_secure, self._protocol = True, self._accept()
             self.settled.set()
-            self._protocol.connection_made(self)
+            super().connection_made(self)
             if self._incoming.pending:  # A request may have come with the end of the handshake.
-                self._announce_read()
+                if self._before_read:
+                    self._before_read()
                 self._decrypt(0)
 
     def _decrypt(self, nbytes: int) -> None:

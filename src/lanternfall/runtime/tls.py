@@ -187,14 +187,16 @@ class Acceptor:
             elif self._ssl:
                 await self._shake_hands(client, self._ssl)
             else:
-                await self._loop.connect_accepted_socket(lambda: Inlet(self._accept(), self._buffer), client)
+                await self._loop.connect_accepted_socket(
+                    lambda: Inlet(self._accept(), self._buffer, client), client
+                )
 
     async def _shake_hands(self, client: socket.socket, ssl: SSLContext) -> None:
         if len(self._handshakes) >= self._limit:
             oldest = next(iter(self._handshakes))
             del self._handshakes[oldest]
             oldest.settled.set()
-        inlet = TlsInlet(self._accept, self._buffer, ssl, self._queue)
+        inlet = TlsInlet(self._accept, self._buffer, ssl, self._queue, client)
         self._handshakes[inlet] = None
         transport = None
         try:

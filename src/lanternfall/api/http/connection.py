@@ -12,6 +12,7 @@ served nor read beyond a request's headers.
 import asyncio
 import logging
 import random
+import socket
 import time
 from collections import deque
 from dataclasses import replace
@@ -111,7 +112,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
 
     def has_hung_up(self) -> bool:
         """Asks the kernel, since a process that was frozen or busy has not yet seen the close."""
-        return has_hung_up(self.transport)
+        return self.transport.is_closing() or has_hung_up(self.socket)
 
     def check_path(self) -> bool:
         """Counts it as congested while the client's machine acknowledges nothing. True if that has changed.
@@ -120,7 +121,7 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
         """
         if self.transport.is_closing():
             return False
-        was_unheard, self.is_unheard = self.is_unheard, is_unanswered(self.transport)
+        was_unheard, self.is_unheard = self.is_unheard, is_unanswered(self.socket)
         self.congested = self._is_full or self.is_unheard
         return self.is_unheard is not was_unheard
 
@@ -426,12 +427,17 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self.use_socket(transport.get_extra_info("socket"))
         limit_buffers(self.transport)
         self._listener.connections.add(self)
         self._listener.add_unauthenticated(self)
 
+    def use_socket(self, sock: socket.socket) -> None:
+        self.socket = sock
+
     def before_read(self) -> None:
-        self._came_s = inf if self._receiving else time.monotonic() - unread_s(self.transport)
+        is_new = not (self._receiving or self.transport.is_closing())
+        self._came_s = time.monotonic() - unread_s(self.socket) if is_new else inf
 
     def data_received(self, data: bytes) -> None:
         started_s = read_at_s(self.transport)

@@ -14,22 +14,22 @@ _TCP_ESTABLISHED = 1
 _TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else 0x201
 
 
-def has_hung_up(transport: asyncio.Transport) -> bool:
-    if transport.is_closing():
-        return True
-    if sys.platform != "linux":
-        return False
-    info = transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
-    return bool(info[0] != _TCP_ESTABLISHED)
+def has_hung_up(sock: socket.socket) -> bool:
+    return (
+        sys.platform == "linux"
+        and sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED
+    )
 
 
-def is_unanswered(transport: asyncio.Transport) -> bool:
+def is_unanswered(sock: socket.socket) -> bool:
     """Whether the peer's machine has stopped acknowledging both data and the kernel's probes."""
     if sys.platform != "linux":
         return False
-    info = transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
-    _, _, retransmits, unanswered_probes = info
-    return bool(retransmits > 0 or unanswered_probes > 1)
+    try:
+        _, _, retransmits, unanswered_probes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
+    except OSError:  # It has been closed.
+        return False
+    return retransmits > 0 or unanswered_probes > 1
 
 
 def unsent_bytes(transport: asyncio.Transport) -> int:

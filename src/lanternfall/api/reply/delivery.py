@@ -9,16 +9,14 @@ import time
 from collections import deque
 from dataclasses import replace
 from random import random
-from typing import NamedTuple
-
-import numpy as np
+from socket import socket
 
 from lanternfall.api import errors
 from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.http.sockets import is_unanswered
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.observe.tracing import Tracer
-from lanternfall.api.prompt.tokenizer import Tokenizer
 from lanternfall.api.reply.batch import MakeStream
 from lanternfall.api.reply.counting import ReplyCounter
 from lanternfall.api.reply.limits import StreamLimits
@@ -27,12 +25,12 @@ from lanternfall.api.reply.stream import ReplyServices, ResponseStream
 from lanternfall.api.resume.resolver import Pace, Resolver
 from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.token_limits import TokenLimits
-from lanternfall.native.events import SseEncoder, write_rows
+from lanternfall.native.events import SseEncoder, write_rows, written_before
 from lanternfall.protocol.interfaces import ANY_OTHER, SchedulerInterface
 from lanternfall.protocol.placement import Placement
 from lanternfall.protocol.reply import CUT_OFF, TAKEN_OVER, Delta, Ending, EngineFailure, Refusal
 from lanternfall.protocol.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S, Request
-from lanternfall.protocol.tokens import AT_LENGTH, COUNT, SLOT, STOPPED, PackedPrompt, Rows, grown
+from lanternfall.protocol.tokens import AT_LENGTH, SLOT, STOPPED, PackedPrompt, Rows
 from lanternfall.records import facts
 from lanternfall.records.facts import Fact, Resumes
 
@@ -56,13 +54,6 @@ def _keeps_proxy_waiting(stream: ResponseStream, now_s: float) -> bool:
     connection, parsed = stream.connection, stream.parsed
     is_silent = stream.accepted and not (parsed.has_events or connection.chunked or connection.congested)
     return is_silent and now_s - parsed.request.arrived_s > MAX_PROXIED_WAIT_S
-
-
-class _Vocabulary(NamedTuple):
-    """What the native writer needs for the streams of one tokenizer."""
-
-    texts: list[bytes | None]
-    sse_encoders: dict[int, SseEncoder]  # By slot.
 
 
 class OutputProcessor:
@@ -93,14 +84,14 @@ class OutputProcessor:
         self._metrics = metrics
         self._tracer = tracer
         self._nearly_quiet: list[SseEncoder] = []
-        self._unchecked: list[SseEncoder] = []
+        self._sockets: dict[ResponseStream, socket] = {}
+        self._unchecked: list[tuple[ResponseStream, socket]] = []
         self._scan_at_s = 0.0
         self._check_at_s = 0.0
         self._fast_heartbeats: set[SseEncoder] = set()  # The streams that were promised the fast heartbeat.
         self._slots: dict[int, ResponseStream] = {}
-        self._vocabularies: dict[Tokenizer, _Vocabulary] = {}  # Those of the streams that have slots.
+        self._sse_encoders: dict[int, SseEncoder] = {}  # By slot.
         self._streams_by_request: dict[str, list[ResponseStream]] = {}
-        self._uncounted_tokens = np.zeros(0, np.uint32)  # By slot: delivered, and not yet in the metrics.
         self._resolvers: dict[ResponseStream, Resolver] = {}
         self._pace = Pace()
         metrics.count_open_streams = self._count_open_streams
@@ -122,6 +113,7 @@ class OutputProcessor:
         stream = request.client = make(self, self._services, connection, parsed)
         connection.responder = stream.responder
         self.open[stream.sse_encoder] = stream
+        self._sockets[stream] = connection.socket
         self.limits.count_tokens_of(stream)
         if request.heartbeat_s == FAST_HEARTBEAT_S:
             self._fast_heartbeats.add(stream.sse_encoder)
@@ -169,7 +161,7 @@ class OutputProcessor:
     def forget(self, stream: ResponseStream, ending: facts.Ending, reason: str) -> None:
         request = stream.parsed.request
         self._free_slot(stream)
-        del self.open[stream.sse_encoder]
+        del self.open[stream.sse_encoder], self._sockets[stream]
         self._fast_heartbeats.discard(stream.sse_encoder)
         self._resolvers.pop(stream, None)
         self._streams_by_request[request.id].remove(stream)
@@ -192,7 +184,7 @@ class OutputProcessor:
         # Reading every SSE encoder is most of a sweep's cost, so only every second sweep does it.
         if now_s >= self._scan_at_s:
             self._scan_at_s, soon_s = now_s + _SCAN_S, quiet_since_s + _SCAN_S
-            self._nearly_quiet = [sse_encoder for sse_encoder in self.open if sse_encoder.written_s < soon_s]
+            self._nearly_quiet = written_before(self.open, soon_s)
         quiet = [
             sse_encoder
             for sse_encoder in self._nearly_quiet
@@ -221,13 +213,21 @@ class OutputProcessor:
             elif _keeps_proxy_waiting(stream, now_s):
                 stream.sse_encoder.written_s = now_s
                 stream.pad()
+            elif stream.accepted and not stream.parsed.has_events:  # Only its deadline needs a punctual look.
+                next_look_s = min(now_s + _CHECK_PATHS_S, stream.sse_encoder.deadline_s)
+                stream.sse_encoder.written_s = next_look_s - QUIET_S
 
     def _check_paths(self, now_s: float) -> None:
         """Stops writing, and so billing, to connections that have died in silence. Each takes a system call."""
         if not self._unchecked and now_s > self._check_at_s:
-            self._unchecked, self._check_at_s = list(self.open), now_s + _CHECK_PATHS_S
-        for sse_encoder in self._unchecked[-_PATHS_AT_ONCE:]:
-            if (stream := self.open.get(sse_encoder)) and stream.accepted and stream.connection.check_path():
+            self._unchecked, self._check_at_s = list(self._sockets.items()), now_s + _CHECK_PATHS_S
+        for stream, sock in self._unchecked[-_PATHS_AT_ONCE:]:
+            if (
+                is_unanswered(sock)
+                and stream.accepted
+                and not stream.closed
+                and stream.connection.check_path()
+            ):
                 stream.on_flow()
         del self._unchecked[-_PATHS_AT_ONCE:]
 
@@ -276,35 +276,27 @@ class OutputProcessor:
     def deliver(self, rows: Rows) -> None:
         now_s = time.monotonic()
         try:
-            unwritten = self._write_natively(rows, now_s)
+            unwritten = write_rows(self._sse_encoders, rows, now_s)
         except Exception:  # Which of the rows were written is not known.
             for affected in filter(None, map(self._slots.get, rows[:, SLOT].tolist())):
                 affected.fail_for_a_bug()
             return
         self._metrics.deliveries += len(rows)
-        self._uncounted_tokens[rows[:, SLOT]] += rows[:, COUNT]
         # Rows cost alike, so charging them all to the tenant of one, taken at random, is right on average.
-        if len(rows) and (stream := self._slots.get(rows.item(int(random() * len(rows)), SLOT))):
+        if len(rows) > len(unwritten) and (
+            stream := self._slots.get(rows.item(int(random() * len(rows)), SLOT))
+        ):
             stream.parsed.account.quota.cpu.charge_delivery(now_s)
-        for slot, _, _, count, end, *tokens in unwritten:
+        for slot, tokens, end in unwritten:
             if stream := self._slots.get(slot):
                 if not stream.outcome.first_token_s:
                     self._first_token(stream, now_s)
                 started_s = time.monotonic()
                 try:
-                    stream.take(tokens[:count], end)
+                    stream.take(tokens, end)
                 except Exception:  # The other streams must still get their rows.
                     stream.fail_for_a_bug()
                 stream.parsed.account.quota.cpu.charge_delivery(started_s)
-
-    def _write_natively(self, rows: Rows, now_s: float) -> list[list[int]]:
-        """Returns the rows that are left. Each vocabulary's call passes over the rows of the others."""
-        for vocabulary in list(self._vocabularies.values()):
-            _, left = write_rows(vocabulary.sse_encoders, rows, vocabulary.texts, now_s)
-            if not left:
-                return []
-            rows = rows.take(left, axis=0)
-        return list(rows.tolist())
 
     def ended(self, request: Request, ending: Ending) -> None:
         if not (stream := request.client):
@@ -375,32 +367,23 @@ class OutputProcessor:
             model = models[stream.parsed.request.model]
             model.running += stream.accepted
             model.waiting += not stream.accepted
-        for slot, stream in self._slots.items():
-            self._count_tokens(stream, slot)
+        for stream in self._slots.values():
+            self._count_tokens(stream)
 
-    def _count_tokens(self, stream: ResponseStream, slot: int) -> None:
+    def _count_tokens(self, stream: ResponseStream) -> None:
         if not stream.parsed.resume_token:  # A resume's tokens are counted when it ends.
-            self._metrics.of_model[
-                stream.parsed.request.model
-            ].generation_tokens += self._uncounted_tokens.item(slot)
-        self._uncounted_tokens[slot] = 0
+            metrics = self._metrics.of_model[stream.parsed.request.model]
+            metrics.generation_tokens += stream.sse_encoder.uncounted_tokens
+        stream.sse_encoder.uncounted_tokens = 0
 
     def _take_slot(self, stream: ResponseStream, slot: int) -> None:
         stream.slot = slot
         self._slots[slot] = stream
-        if slot >= len(self._uncounted_tokens):
-            self._uncounted_tokens = grown(self._uncounted_tokens, 2 * slot + 1)
-        self._uncounted_tokens[slot] = 0
-        model = stream.parsed.model
-        if model.tokenizer not in self._vocabularies:
-            self._vocabularies[model.tokenizer] = _Vocabulary(model.escaped_texts, {})
-        self._vocabularies[model.tokenizer].sse_encoders[slot] = stream.sse_encoder
+        self._sse_encoders[slot] = stream.sse_encoder
+        stream.sse_encoder.texts = stream.parsed.model.escaped_texts
 
     def _free_slot(self, stream: ResponseStream) -> None:
         if stream.slot is not None and self._slots.get(stream.slot) is stream:
-            self._count_tokens(stream, stream.slot)
-            sse_encoders = self._vocabularies[stream.parsed.model.tokenizer].sse_encoders
-            del self._slots[stream.slot], sse_encoders[stream.slot]
-            if not sse_encoders:
-                del self._vocabularies[stream.parsed.model.tokenizer]
+            self._count_tokens(stream)
+            del self._slots[stream.slot], self._sse_encoders[stream.slot]
         stream.slot = None

@@ -30,6 +30,7 @@ _MAX_LEFT_MS = 2**32 - 1  # An event id carries this when 49 days or more are le
 _EXPIRY_SLACK_MS = 60_000  # For clocks that disagree.
 _REQUEST_ID_MAC_BYTES = 12
 _REQUEST_ID_PATTERN = "req-[A-Za-z0-9_-]{48}"
+_REQUEST_ID = re.compile(_REQUEST_ID_PATTERN)
 _EVENT_ID_VERSION = 2
 _EVENT_ID = re.compile(
     rf"(?P<stem>(?P<request>{_REQUEST_ID_PATTERN})\.{_EVENT_ID_VERSION}\.(?P<rank>[0-9]{{1,9}})"
@@ -161,7 +162,7 @@ def _with_checksum(number: int) -> int:
 
 def read_unverified(request_id: str) -> RequestRef | None:
     """What an id claims. Its signature cannot be checked without its tenant's name."""
-    if not re.fullmatch(_REQUEST_ID_PATTERN, request_id):
+    if not _REQUEST_ID.fullmatch(request_id):
         return None
     page, _, word, low = _REQUEST_ID_FIELDS.unpack_from(urlsafe_b64decode(request_id.removeprefix("req-")))
     high, arrived_ms = divmod(word, 2**_ARRIVAL_BITS)

@@ -31,6 +31,7 @@ if TYPE_CHECKING:
     from lanternfall.scheduler.pool import Pool
 
 _SAMPLED_STREAMS = 500  # To add up all of a busy scheduler's would stall it for milliseconds.
+_SAMPLED_OF_ONE_TENANT = 50  # Its figures matter only once a second is added.
 
 
 class Verdict(Enum):
@@ -70,7 +71,7 @@ class Admission:
         """Called each second."""
         self.retry_debt.review()
         streams = self._sequencer.by_request.values()
-        step = len(streams) // _SAMPLED_STREAMS + 1
+        step = len(streams) // (_SAMPLED_STREAMS if self.tenants.has_several else _SAMPLED_OF_ONE_TENANT) + 1
         for stream in islice(streams, 0, None, step):
             if stream.live:
                 stream.pool.fair_share.note_running(stream, self._sequencer.position(stream), step)

@@ -55,6 +55,8 @@ class RegionBackpressure:
 
     def room_tokens(self, urgency: Urgency, now_s: float) -> float:
         """The most that an offer may carry now. New work waits behind recoveries, and never the reverse."""
+        if not self._pause_s and len(self._pending) < 2:
+            return inf
         pause_s, quiet_s = self.pause_s(now_s), now_s - self._offered_s
         if urgency <= Urgency.MIGRATE:
             pause_s, quiet_s = pause_s * _RECOVERY_SHARE, now_s - self._recovered_s
