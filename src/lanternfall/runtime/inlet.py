@@ -29,7 +29,7 @@ _NOBODY = asyncio.Protocol()
 class Inlet(asyncio.BufferedProtocol):
     """Gives a protocol at most one buffer's worth at a time. One buffer serves all connections of a listener.
 
-    A protocol may have a method `before_read`, in which to call `unread_s`, and a method `use_socket`. That is given
+    A protocol may have a method `before_read`, in which to call `unread_s`, and a method `use_socket`. That gets
     the accepted socket, since uvloop's stand-in for it builds a new socket object for every option that is read.
     """
 

@@ -17,7 +17,7 @@ from lanternfall_lab.studies.peers.stairs import climb
 from lanternfall_lab.studies.peers.stands import CONTENDERS, one_region, set_up
 
 MODES = ("regular", "prefill-decode")
-TRIALS = ("stairs", "latency", "busy", "probe")
+TRIALS = ("stairs", "latency", "busy", "probe", "cost", "turns")
 PODS = 4
 
 # By trial: the figures to show, with their headings and formats. The JSON has a few more.
@@ -46,6 +46,12 @@ _COLUMNS = {
         "streams": ("Open streams", ".0f"),
         "kb_per_stream": ("KB/stream", ".0f"),
     },
+    "cost": {
+        "cpu_ms": ("CPU ms/request", ".2f"),
+        "events": ("Events/request", ".0f"),
+        "probe_failures": ("Failed", ".0f"),
+    },
+    "turns": {"cpu_ms": ("CPU ms/turn", ".1f"), "probe_failures": ("Failed", ".0f")},
     "probe": {
         "cpu_ms": ("CPU ms/request", ".1f"),
         "tokens_per_event": ("Tokens/event", ".1f"),
@@ -97,16 +103,21 @@ def measure(run: Run, tools: Path) -> dict[str, float]:
     gc.disable()  # Its pauses would be blamed on the contender.
     # `peak` needs about three prefill lanes for each that decodes. A kill needs a second decode pod.
     prefill_pods = 0 if run.mode == "regular" else PODS * 3 // 4 if run.trial == "stairs" else PODS // 2
-    profile = {"stairs": Profile(), "probe": STEADY_PODS}.get(run.trial, INSTANT_PODS)
+    profile = {"stairs": Profile(), "probe": STEADY_PODS, "cost": STEADY_PODS}.get(run.trial, INSTANT_PODS)
     fleet = one_region(
-        prefill_pods, PODS - prefill_pods, profile, schedulers=2 if run.trial == "probe" else 1
+        prefill_pods, PODS - prefill_pods, profile, schedulers=2 if run.trial in ("probe", "cost") else 1
     )
     with set_up(CONTENDERS[run.contender], fleet, tools) as stand:
         if run.trial == "stairs":
             figures = uvloop.run(climb(stand, fleet, run.seed))
         else:
             prober = Prober(stand, fleet.model, run.seed)
-            trials = {"latency": prober.latency, "busy": prober.latency_when_busy}
+            trials = {
+                "latency": prober.latency,
+                "busy": prober.latency_when_busy,
+                "cost": prober.steady_cost,
+                "turns": prober.long_turns,
+            }
             figures = uvloop.run(trials.get(run.trial, prober.cost_and_survival)())
         return figures | {"machine_load": os.getloadavg()[0]}
 

@@ -30,6 +30,8 @@ STEADY_PODS = msgspec.convert(_FREE | {"decode_d_ms": 45, "kv_bytes_per_token": 
 
 _PREFIXES, _PREFIX_TOKENS, _OWN_TOKENS = 32, 5000, 1000
 _STREAMS_AT_A_KILL = 200
+_STEADY_PER_S, _FILL_S, _STEADY_S = 300, 16, 12  # A reply lasts 14 s.
+_HISTORY_TOKENS, _TURN_TOKENS, _TURNS = 116_000, 40, 200
 _PEAK_WRITES = 70  # For each request. An instant pod fills every row.
 
 
@@ -91,6 +93,38 @@ class Prober:
             "survived_router": await self._survivors(stand.kill_router),
         }
 
+    async def steady_cost(self) -> dict[str, float]:
+        """On `STEADY_PODS`, with Poisson arrivals, once as many streams end as begin."""
+        stand, count = self._stand, _STEADY_PER_S * (_FILL_S + _STEADY_S + 1)
+        times_s = self._rng.exponential(1 / _STEADY_PER_S, count).cumsum()
+        sending = asyncio.create_task(self._send_at(stand, times_s.tolist(), 300))
+        await asyncio.sleep(0)  # It makes its bodies first.
+        await asyncio.sleep(_FILL_S)
+        before_s = stand.cpu_s()
+        await asyncio.sleep(_STEADY_S)
+        requests = int(((times_s > _FILL_S) & (times_s < _FILL_S + _STEADY_S)).sum())
+        cpu_ms = 1000 * (stand.cpu_s() - before_s) / requests
+        outcomes = await sending
+        return {
+            "cpu_ms": cpu_ms,
+            "events": sum(outcome.events for outcome in outcomes) / count,
+            "probe_failures": sum(not outcome.whole for outcome in outcomes),
+        }
+
+    async def long_turns(self) -> dict[str, float]:
+        """On `INSTANT_PODS`. Each turn adds a little to a cached context of about 120,000 tokens."""
+        stand, decode = self._stand, self._tokenizer.decode
+        prompt = self._rng.choice(self._words, _HISTORY_TOKENS)
+        cpu_s, failures = [], 0
+        async with _session_for(stand) as session:
+            for _ in range(_TURNS + 1):
+                prompt = np.hstack([prompt, self._rng.choice(self._words, _TURN_TOKENS)])
+                outcome = await _ask(session, stand.urls, self._body(prompt, 2))
+                wanted, _ = reference.reply(prompt, self._tokenizer.alphabet, 2, ignore_eos=True)
+                failures += not outcome.finished or (stand.exact and outcome.text != decode(wanted))
+                cpu_s.append(stand.cpu_s())
+        return {"cpu_ms": 1000 * (cpu_s[-1] - cpu_s[0]) / _TURNS, "probe_failures": failures}
+
     async def _survivors(self, kill: Callable[[], object]) -> float:
         """The share of the streams open at the kill that still came whole."""
         outcomes = await self._send(self._stand, _STREAMS_AT_A_KILL, 200, 150, kill)
@@ -100,9 +134,11 @@ class Prober:
     def _make(self, count: int, reply_tokens: int) -> tuple[Tokens, list[bytes]]:
         prefixes = self._prefixes[self._rng.integers(_PREFIXES, size=count)]
         prompts = np.hstack([prefixes, self._rng.choice(self._words, (count, _OWN_TOKENS))])
+        return prompts, [self._body(prompt, reply_tokens) for prompt in prompts]
+
+    def _body(self, prompt: Tokens, reply_tokens: int) -> bytes:
         asked = {"model": self._model, "max_tokens": reply_tokens, "ignore_eos": True, "stream": True}
-        texts = (self._tokenizer.decode(prompt.tolist()) for prompt in prompts)
-        return prompts, [msgspec.json.encode(asked | {"prompt": text}) for text in texts]
+        return msgspec.json.encode(asked | {"prompt": self._tokenizer.decode(prompt.tolist())})
 
     async def _send(
         self,
@@ -112,13 +148,17 @@ class Prober:
         reply_tokens: int,
         kill: Callable[[], object] | None = None,
     ) -> list[Outcome]:
-        prompts, bodies = self._make(count, reply_tokens)
-        headers = {"Authorization": f"Bearer {stand.key}", "Content-Type": "application/json"}
-        connector, timeout = aiohttp.TCPConnector(limit=0), aiohttp.ClientTimeout(total=60)
-        async with aiohttp.ClientSession(connector=connector, headers=headers, timeout=timeout) as session:
+        return await self._send_at(stand, [number / per_s for number in range(count)], reply_tokens, kill)
+
+    async def _send_at(
+        self, stand: Stand, times_s: list[float], reply_tokens: int, kill: Callable[[], object] | None = None
+    ) -> list[Outcome]:
+        prompts, bodies = self._make(len(times_s), reply_tokens)
+        async with _session_for(stand) as session:
             start_s, asks = monotonic(), []
-            for number, body in enumerate(bodies):
-                await asyncio.sleep(start_s + number / per_s - monotonic())
+            for at_s, body in zip(times_s, bodies, strict=True):
+                if (early_s := start_s + at_s - monotonic()) > 0:
+                    await asyncio.sleep(early_s)
                 asks.append(asyncio.create_task(_ask(session, stand.urls, body)))
             if kill:
                 await asyncio.sleep(2)
@@ -130,6 +170,12 @@ class Prober:
                 not stand.exact or outcome.text == self._tokenizer.decode(wanted)
             )
         return outcomes
+
+
+def _session_for(stand: Stand) -> aiohttp.ClientSession:
+    headers = {"Authorization": f"Bearer {stand.key}", "Content-Type": "application/json"}
+    connector, timeout = aiohttp.TCPConnector(limit=0), aiohttp.ClientTimeout(total=60)
+    return aiohttp.ClientSession(connector=connector, headers=headers, timeout=timeout)
 
 
 async def _ask(session: aiohttp.ClientSession, urls: list[str], body: bytes) -> Outcome:
