@@ -49,8 +49,9 @@ def _measure_machine(setup: Setup, supervisor: Supervisor) -> MachineUsage:
         if child.pipe:
             with suppress(psutil.Error):
                 process = psutil.Process(child.pid)
-                # Its relay shards.
-                family = [process, *(process.children() if child.spec.far_region else ())]
+                # A link has relay shards, and a store node has helpers.
+                has_children = child.spec.far_region or child.spec.role == "store"
+                family = [process, *(process.children(recursive=True) if has_children else ())]
                 usage.cpu_s[name] = supervisor.spent_cpu_s[name] + sum(sum(p.cpu_times()[:4]) for p in family)
                 usage.rss_bytes[name] = sum(p.memory_info().rss for p in family)
     usage.tallies = {path.name: read_counters(path) for path in setup.directory("tallies").glob("[!.]*")}
