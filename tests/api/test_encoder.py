@@ -12,8 +12,8 @@ import tokenizers
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanternfall.api.prompt import encoder
-from lanternfall.api.prompt.automata import Unsupported, compile_patterns
+from lanternfall.api.prompt import encoder, history
+from lanternfall.api.prompt.automata import Unsupported, always_splits, compile_patterns
 from lanternfall.api.prompt.encoder import ByteLevelEncoder, PacedEncoder, build_encoder
 from lanternfall.native import FALLBACK_OF
 from lanternfall.native.bpe import BytePairEncoder
@@ -65,6 +65,7 @@ PIECES = [
     "e\u0301",
     "\u0338",
     "aaaa",
+    "e ",
     "<think>",
     "<",
 ]
@@ -89,6 +90,9 @@ def test_both_versions_give_the_ids_that_hugging_face_does(style, monkeypatch):
     theirs, compiled = library_for(spec), ByteLevelEncoder(spec)
     monkeypatch.setattr(encoder, "BytePairEncoder", FALLBACK_OF.get(BytePairEncoder, BytePairEncoder))
     versions = compiled, ByteLevelEncoder(spec)
+    assert always_splits(*compile_patterns(encoder._patterns(spec)), history.CUT)
+    monkeypatch.setattr(history, "_PIECE_CHARACTERS", 1)
+    monkeypatch.setattr(history, "_MIN_CHARACTERS", 0)
 
     @settings(max_examples=300, derandomize=True)
     @given(TEXTS, st.booleans())
@@ -98,6 +102,8 @@ def test_both_versions_give_the_ids_that_hugging_face_does(style, monkeypatch):
         for ours in versions:
             assert ids(ours.encode(text, add_special_tokens=adds)) == whole
             assert [*map(ids, ours.encode_untrusted([text, ""]))] == [plain, []]
+            assert ids(ours.encode(text, add_special_tokens=adds, scope=b"a")) == whole
+            assert [*map(ids, ours.encode_untrusted([text, text], b"a"))] == [plain, plain]
 
     check()
 

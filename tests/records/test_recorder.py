@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import closing
+from functools import partial
 
 import pytest
 
@@ -51,6 +52,24 @@ def test_an_end_waits_for_another_region_and_is_shipped_once(rig):
     rig.wait(10.0)
     assert rig.stored() == [end]
     assert all(set(rig.platter(name).files) == {MARK_FILE} for name in TRIO)
+
+
+def test_ends_that_may_linger_share_batches_and_still_wait_for_another_region(rig):
+    held_s, released_s = [], set()
+
+    def release(began_s):
+        held_s.append(rig.clock.now_s - began_s)
+        released_s.add(rig.clock.now_s)
+
+    for _ in range(100):
+        end = partial(rig.records[FIRST].writer.end, may_linger=True)
+        rig.hosts[FIRST].enter(end, an_end(rig), partial(release, rig.clock.now_s))
+        rig.wait(0.01)
+    assert rig.end(FIRST, an_end(rig)) < NEAREST_RTT_S + 0.06
+    rig.wait(10.0)
+    assert len(held_s) == 100 and len(released_s) <= 12
+    assert NEAREST_RTT_S < min(held_s) < max(held_s) < NEAREST_RTT_S + 0.15
+    assert len(rig.stored()) == 101
 
 
 def test_an_end_outlives_its_whole_region(rig):

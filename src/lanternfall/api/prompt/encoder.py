@@ -34,6 +34,7 @@ Spec = dict[str, Any]  # A parsed `tokenizer.json`, or a part of one.
 # Byte-level vocabularies move the unprintable bytes, in order, to the characters from U+0100 up.
 _UNPRINTABLE_BYTES = dict(enumerate([*range(33), *range(127, 161), 173], start=256))
 _BYTE_LEVEL_PIECE = re.compile("[!-~\xa1-\xac\xae-\u0143]*")
+_MAX_SEARCHES = 8
 _GPT2_WORDS = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+"
 
 
@@ -69,8 +70,8 @@ class ByteLevelEncoder:
         self._composes = bool(normalizers)
         self._before, self._after = _special_tokens_around(spec)
         self._added = {each["content"]: _pack([each["id"]]) for each in added if each["content"]}
-        self._raw_tokens = _any_of([each["content"] for each in added if not each["normalized"]])
-        self._normalized_tokens = _any_of([each["content"] for each in added if each["normalized"]])
+        self._raw_tokens = _AddedTokens([each["content"] for each in added if not each["normalized"]])
+        self._normalized_tokens = _AddedTokens([each["content"] for each in added if each["normalized"]])
         if any(self._normalize(content) != content for content in self._added):
             raise Unsupported("an added token that the normalizer changes")
         classes, tables = compile_patterns(_patterns(spec))
@@ -133,6 +134,22 @@ def _special_tokens_around(spec: Spec) -> tuple[bytes, bytes]:
             if len(sides) == 2:
                 return _pack(sides[0]), _pack(sides[1])
     raise Unsupported("its post-processor")
+
+
+class _AddedTokens:
+    """Finds added tokens in a text. A search is ten times as quick if they all begin with one character."""
+
+    def __init__(self, tokens: list[str]) -> None:
+        tokens = sorted(filter(None, tokens))
+        self._any = _any_of(tokens)
+        self._by_first = {first: _any_of(list(some)) for first, some in groupby(tokens, lambda each: each[0])}
+
+    def split(self, text: str) -> list[str]:
+        """Returns plain text and added tokens, alternately."""
+        if len(self._by_first) > _MAX_SEARCHES:
+            return self._any.split(text)
+        possible = [pattern for first, pattern in self._by_first.items() if first in text]
+        return (self._any if possible[1:] else possible[0]).split(text) if possible else [text]
 
 
 def _any_of(texts: list[str]) -> re.Pattern[str]:
