@@ -200,7 +200,8 @@ class Preprocessor:
         # A template may print the date, and a resume after midnight must still get the same prompt.
         resumed = self.resumed_id(http, account)
         first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
-        tokens = rendered.tokens if rendered else tokenize(model, options, chat, first_arrived_s)
+        root = self._hasher.root(account.cache_domain, options.cache_salt, model.adapter, model.spec.salt)
+        tokens = rendered.tokens if rendered else tokenize(model, options, chat, first_arrived_s, root)
         refuse_other_routes_fields(options, chat)
         tokens = truncated(tokens, options, self._models.window_tokens(model))
         if options.echo:
@@ -217,7 +218,6 @@ class Preprocessor:
             not resumed or resumed.deadline_ms - resumed.arrived_ms == allowed_ms
         )
         ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
-        root = self._hasher.root(account.cache_domain, options.cache_salt, model.adapter, model.spec.salt)
         hashes = self._hasher.chain(root, tokens)
         ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
         asked = passthrough = None

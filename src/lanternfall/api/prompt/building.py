@@ -16,18 +16,19 @@ from lanternfall.protocol.tokens import TOKEN_BYTES
 _MAX_ROLE_CHARACTERS = 64
 
 
-def tokenize(model: ApiModel, options: RequestOptions, chat: bool, now: Moment) -> bytes:
+def tokenize(model: ApiModel, options: RequestOptions, chat: bool, now: Moment, scope: bytes = b"") -> bytes:
+    """`scope` is the root of the prompt's block hashes, under which its tokens may be remembered."""
     if chat:
-        return tokenize_chat(model, options, now)
+        return tokenize_chat(model, options, now, scope)
     prompt = one_prompt(options.prompt)
     if isinstance(prompt, str):
         return model.tokenizer.encoder.encode(
-            prompt, add_special_tokens=options.add_special_tokens is not False
+            prompt, add_special_tokens=options.add_special_tokens is not False, scope=scope
         )
     return array("I", convert(prompt, model.token_ids, "prompt")).tobytes()
 
 
-def tokenize_chat(model: ApiModel, options: RequestOptions, now: Moment) -> bytes:
+def tokenize_chat(model: ApiModel, options: RequestOptions, now: Moment, scope: bytes = b"") -> bytes:
     try:
         return model.template.encode_chat(
             messages_of(options),
@@ -35,6 +36,7 @@ def tokenize_chat(model: ApiModel, options: RequestOptions, now: Moment) -> byte
             bool(options.add_special_tokens),
             now,
             template_inputs(options),
+            scope,
         )
     except TemplateError as error:
         raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None
