@@ -1,15 +1,20 @@
 """`up --engine` makes a fleet file from running engines. `tests/real` runs the whole command on vLLM."""
 
+import time
+import tomllib
 from contextlib import nullcontext
+from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.calibration import probe
-from lanternfall.calibration.fit import DecodePoint, Points, PrefillPoint, describe, fit_phases
+from lanternfall.calibration.fit import Points, describe
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet
 from lanternfall_lab.emulation.fake_vllm import FakeVllm
+from lanternfall_lab.fuzz.api.world import engine_url, run_in_virtual_time
 from tests.api.rig import TOKENIZER
 from tests.calibration.test_calibrate import timings
 
@@ -49,19 +54,55 @@ async def test_the_file_names_what_the_engines_serve_and_has_objectives_that_the
     assert fleet.objectives.tpot_s > fleet.default_profile.step_s(16, 16_000) > 0.12
 
 
-async def test_a_slow_engine_is_timed_on_as_few_and_as_short_prompts_as_a_fit_needs():
-    class Slow:
-        async def time_prefill(self, new_tokens, prefix_tokens=0):
-            return PrefillPoint(
-                new_tokens=new_tokens, cached_tokens=prefix_tokens, latency_ms=30 + 5 * new_tokens
-            )
+async def test_each_data_parallel_rank_gets_a_pod(engines):
+    first, second = engines
+    engines[first].ranks = engines[second].ranks = 2
+    written = await probe.fleet_file_for([f"{first}?device=gpu", f"{second}?rank=1"], None, print)
+    (region,) = tomllib.loads(written)["regions"]
+    assert region["engines"] == [
+        f"{first}?device=gpu&rank=0",
+        f"{first}?device=gpu&rank=1",
+        f"{second}?rank=1",
+    ]
+    assert region["decode_pods"] == 3
+    with pytest.raises(InputError, match="twice"):
+        await probe.fleet_file_for([first, f"{first}?rank=1"], None, print)
 
-        async def time_decode(self, batch, prompt_tokens, _):
-            return DecodePoint(batch=batch, context_tokens=batch * prompt_tokens, step_ms=100 + batch)
 
-    points = await probe._time_everything(Slow(), 4096, 16, print, within_s=0.0)
-    assert (len(points.prefill), len(points.decode), points.prefill[-1].new_tokens) == (5, 5, 512)
-    assert fit_phases(points)["prefill"].coefficients["prefill_b_ms"] == 5
+def timed_in_virtual_time(step_s: float, prompt_token_s: float) -> tuple[str, float]:
+    """Returns the fleet file, and how long the timing took."""
+
+    async def story(world):
+        said_s, engine = {}, FakeVllm()
+        engine.token_s, engine.prompt_token_s = step_s, prompt_token_s
+        world.engines.append(engine)
+        await engine.start()
+        written = await probe.fleet_file_for(
+            [engine_url(len(world.engines) - 1)],
+            Path(TOKENIZER.path),
+            lambda line: said_s.setdefault(line.split()[0], time.monotonic()),
+        )
+        return written, time.monotonic() - said_s["Timing"]
+
+    with patch.object(probe, "_check_tokenizer"):
+        return run_in_virtual_time(0, story)
+
+
+@pytest.mark.parametrize(
+    ("step_s", "prompt_token_s"), [(0.02, 0.0001), (0.1, 0.005), (0.5, 0.05), (2.0, 0.3)]
+)
+def test_an_engine_of_any_speed_is_timed_within_a_minute(step_s, prompt_token_s, tmp_path):
+    written, took_s = timed_in_virtual_time(step_s, prompt_token_s)
+    (path := tmp_path / "fleet.toml").write_text(written)
+    profile = load_fleet(str(path)).default_profile
+    assert took_s < 60
+    assert profile.step_s(1, 100) == pytest.approx(step_s, rel=0.05)
+    assert profile.work_s(2000, 0) == pytest.approx(2000 * prompt_token_s, rel=0.05)
+
+
+def test_one_that_is_too_slow_to_be_timed_is_refused_with_a_way_out():
+    with pytest.raises(InputError, match=r"too few tokens in 45 s.*calibrate"):
+        timed_in_virtual_time(30.0, 0.0)
 
 
 async def test_an_engine_that_can_load_weights_is_refused_before_it_is_timed(engines):

@@ -12,11 +12,12 @@ assumed.
 import asyncio
 import csv
 import json
+import math
 import statistics
 import time
 from array import array
 from collections.abc import Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
 from itertools import combinations
 from pathlib import Path
@@ -29,12 +30,13 @@ from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
 from lanternfall.config.cost_model import Profile
+from lanternfall.config.engines import without_v1
 from lanternfall.config.errors import InputError
 from lanternfall.config.objectives import Objectives
-from lanternfall.engine.remote.client import Generation
+from lanternfall.engine.backends import client_for
+from lanternfall.engine.remote.client import EngineClient, Generation
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.remote.leases import LEASE_S, Handoff
-from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.protocol.sampling import Sampling
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 
@@ -129,10 +131,11 @@ async def describe(
     max_context: int,
     kv_bytes_per_token: int | None,
     usd_per_hour: float | None,
+    within_s: float = 600.0,
 ) -> list[ProfileSetting]:
     """The settings that timings cannot give. Empty if the engine's metrics lack the size of its KV cache."""
-    async with aclosing(_client(url, key)) as engine:
-        metrics = (await engine.metrics()).stats()
+    async with aclosing(client_for(without_v1(url), key)) as engine:
+        metrics = await engine.stats()
         if not (tokens := metrics.capacity_tokens):
             if peer_url or kv_bytes_per_token or usd_per_hour:
                 raise InputError(f"--engine {url} does not report the size of its KV cache, as vLLM does")
@@ -146,10 +149,19 @@ async def describe(
             source = "Assumed. Plans use only its ratios to `memory_bytes` and `fabric_bytes_per_s`."
         fabric = _ASSUMED_FABRIC_BYTES_PER_S, "Assumed: 10 Gb/s. Give --peer to measure it."
         if peer_url:
-            async with aclosing(_client(peer_url, key)) as peer:
-                tokens_per_s = await _time_transfers(peer, engine, max_context)
-            fabric = float(f"{tokens_per_s * token_bytes:.3g}"), "Measured, with the request's own overhead."
-        request_ms = await _time_request_ms(engine, max_context // 2) if metrics.caches_prefixes else 0.0
+            async with aclosing(client_for(without_v1(peer_url), key)) as peer:
+                tokens_per_s = await _time_transfers(peer, engine, max_context, within_s / 2)
+            if tokens_per_s:
+                fabric = (
+                    float(f"{tokens_per_s * token_bytes:.3g}"),
+                    "Measured, with the request's own overhead.",
+                )
+        request_ms = (
+            await _time_request_ms(engine, max_context // 2, within_s / 2)
+            if metrics.caches_prefixes
+            else None
+        )
+    basis = "Assumed" if request_ms is None else "Measured"
     price = (
         (usd_per_hour, "Given.") if usd_per_hour else (_ASSUMED_USD_PER_HOUR, "Assumed. See --usd-per-hour.")
     )
@@ -162,18 +174,14 @@ async def describe(
         ),
         ProfileSetting("fabric_bytes_per_s", *fabric),
         ProfileSetting(
-            "request_ms", request_ms, "Measured: how long a running stream waits for one more request."
+            "request_ms", request_ms or 0.0, f"{basis}: how long a running stream waits for one more request."
         ),
         ProfileSetting("on_demand_usd_per_hour", *price),
         ProfileSetting("spot_usd_per_hour", *price),
     ]
 
 
-def _client(url: str, key: str | None) -> VllmClient:
-    return VllmClient(url.partition("?")[0].rstrip("/").removesuffix("/v1"), key)
-
-
-async def _time_request_ms(engine: VllmClient, prompt_tokens: int) -> float:
+async def _time_request_ms(engine: EngineClient, prompt_tokens: int, within_s: float) -> float | None:
     """Times a stream alone, and then beside one-token requests on a cached prompt, like prefill chunks.
 
     A request's own latency would not do. With cores to spare, an engine parses one while it runs the others.
@@ -189,13 +197,13 @@ async def _time_request_ms(engine: VllmClient, prompt_tokens: int) -> float:
             async for output in outputs:
                 tokens += len(output.tokens)
 
-    async def next_token() -> tuple[float, int]:
+    async def next_token(stream: asyncio.Task[None]) -> tuple[float, int]:
         seen = tokens
         while tokens == seen and not stream.done():
             await asyncio.sleep(0.001)
         return time.monotonic(), tokens
 
-    try:
+    async def time_rounds() -> None:
         await engine.check()
         # One token past a block, so that there is next to nothing to compute.
         prompt = fresh(min(prompt_tokens, engine.window_tokens // 2) // BLOCK_TOKENS * BLOCK_TOKENS + 1)
@@ -206,12 +214,12 @@ async def _time_request_ms(engine: VllmClient, prompt_tokens: int) -> float:
         )
         try:
             for _ in range(_REQUEST_ROUNDS):
-                start_s, start = await next_token()
+                start_s, start = await next_token(stream)
                 for _ in range(2 * _REQUESTS_A_ROUND):
-                    alone_s, alone = await next_token()
+                    alone_s, alone = await next_token(stream)
                 for _ in range(_REQUESTS_A_ROUND):
                     await engine.prefill(prompt, _SALT)
-                end_s, end = await next_token()
+                end_s, end = await next_token(stream)
                 if stream.done():
                     stream.result()
                     break
@@ -220,15 +228,22 @@ async def _time_request_ms(engine: VllmClient, prompt_tokens: int) -> float:
         finally:
             stream.cancel()
             await asyncio.gather(stream, return_exceptions=True)
+
+    try:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(time_rounds(), within_s)
     except EngineError as error:
         raise InputError(f"--engine {engine.url}: {error}") from None
-    return round(1000 * max(statistics.median(costs_s or [0.0]), 0.0), 1)
+    return round(1000 * max(statistics.median(costs_s), 0.0), 1) if costs_s else None
 
 
-async def _time_transfers(sender: VllmClient, receiver: VllmClient, max_context: int) -> float:
+async def _time_transfers(
+    sender: EngineClient, receiver: EngineClient, max_context: int, within_s: float
+) -> float | None:
     """In tokens a second. The first transfer also pays for the engines' handshake, so the median counts."""
-    rng, times_s = Random(), []
-    try:
+    rng, rates = Random(), list[float]()
+
+    async def time_each() -> None:
         await sender.check()
         await receiver.check()
         tokens = min(max_context, sender.window_tokens, receiver.window_tokens) - 1
@@ -237,18 +252,19 @@ async def _time_transfers(sender: VllmClient, receiver: VllmClient, max_context:
             if not (params := (await sender.prefill(prompt, _SALT, export=True)).transfer_params):
                 raise InputError(f"--peer {sender.url} has no KV connector")
             started_s = time.monotonic()
-            await asyncio.wait_for(
-                receiver.prefill(prompt, _SALT, fetch=Handoff(params, time.monotonic(), LEASE_S)),
-                _MAX_TRANSFER_S,
-            )
-            times_s.append(time.monotonic() - started_s)
-    except TimeoutError:
-        raise InputError(
-            f"--peer {sender.url}: its KV cache did not arrive in {_MAX_TRANSFER_S:.0f} s"
-        ) from None
+            try:
+                async with asyncio.timeout(_MAX_TRANSFER_S):
+                    await receiver.prefill(prompt, _SALT, fetch=Handoff(params, time.monotonic(), LEASE_S))
+            except TimeoutError:
+                raise EngineError(f"its KV cache did not arrive in {_MAX_TRANSFER_S:.0f} s") from None
+            rates.append(tokens / (time.monotonic() - started_s))
+
+    try:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(time_each(), within_s)
     except EngineError as error:
         raise InputError(f"--peer {sender.url}: {error}") from None
-    return tokens / statistics.median(times_s)
+    return statistics.median_high(rates) if rates else None
 
 
 FOLDS = 5
@@ -280,6 +296,37 @@ def fit_phases(points: Points) -> dict[str, Fit]:
     return fits
 
 
+def fit_roughly_if_need_be(points: Points) -> dict[str, Fit]:
+    """As `fit_phases`, but a phase whose timings are too few for three terms gets a line through the outer two."""
+    prefills = [(each.new_tokens, each.latency_ms) for each in points.prefill]
+    steps = [(each.batch, each.step_ms) for each in points.decode]
+    token_ms = _slope(prefills) or max(prefills)[1] / max(prefills)[0]
+    rough = {
+        "prefill": (
+            Points(prefill=points.prefill),
+            "abc",
+            max(min(prefills)[1] - token_ms * min(prefills)[0], 0),
+            token_ms,
+        ),
+        "decode": (Points(decode=points.decode), "def", min(steps)[1], _slope(steps)),
+    }
+    fits: dict[str, Fit] = {}
+    for phase, (own, letters, *values) in rough.items():
+        try:
+            fits |= fit_phases(own)
+        except InputError:
+            named = {
+                f"{phase}_{letter}_ms": round(x, 4) for letter, x in zip(letters, [*values, 0.0], strict=True)
+            }
+            fits[phase] = Fit(named, len(own.prefill) + len(own.decode), math.inf, math.inf)
+    return fits
+
+
+def _slope(timings: list[tuple[float, float]]) -> float:
+    (small, small_ms), (large, large_ms) = min(timings), max(timings)
+    return max((large_ms - small_ms) / (large - small), 0.0) if large > small else 0.0
+
+
 def cautions(fits: dict[str, Fit]) -> list[str]:
     warnings = [f"No {phase} timings were given." for phase in ("prefill", "decode") if phase not in fits]
     poor = [phase for phase, fit in fits.items() if fit.held_out_mean_pct > _POOR_ERROR_PCT]
@@ -296,6 +343,7 @@ def as_toml(name: str, fits: dict[str, Fit], settings: Sequence[ProfileSetting] 
     lines = [f"[profiles.{name}]", *(f"# Caution: {caution}" for caution in cautions(fits))]
     for phase, fit in fits.items():
         errors = f"mean {fit.held_out_mean_pct:.1f}%, worst {fit.held_out_max_pct:.1f}%"
+        errors = errors if fit.held_out_mean_pct < math.inf else "not known"
         lines.append(
             f"# {phase.capitalize()}: {fit.points} points. Held-out error ({FOLDS} folds): {errors}."
         )

@@ -279,7 +279,7 @@ def calibrate(
         fit_phases,
         read_points,
     )
-    from lanternfall.calibration.probe import measure
+    from lanternfall.calibration.timing import measure
 
     if bool(files) == bool(engine):
         raise InputError("give either CSV files or an --engine")

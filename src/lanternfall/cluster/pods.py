@@ -17,11 +17,10 @@ from lanternfall.cluster.settings.copies import newest_copy_in
 from lanternfall.config.catalog import founder_of
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import Settings
+from lanternfall.engine.backends import backend_for, client_for
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.engine.remote.errors import EngineError, Refused
 from lanternfall.engine.remote.identity_records import IdentityRecords
-from lanternfall.engine.vllm.backend import VllmBackend
-from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.process import read_if_present, write_if_room
@@ -45,7 +44,7 @@ class _DiskCopy:
 
 
 class VllmPod(Pod):
-    """A pod for one vLLM server. It runs one model for as long as it lives, and refuses an engine of another."""
+    """A pod for one real engine. It runs one model for as long as it lives, and refuses an engine of another."""
 
     engine: RemoteEngine
 
@@ -58,7 +57,7 @@ class VllmPod(Pod):
         copy = _DiskCopy(disk / "identities.json") if disk else None
         records = IdentityRecords(spec, io.store, copy, launched_ms)
         super().__init__(
-            io, config, partial(RemoteEngine, VllmBackend, url, records, self._check_served_name)
+            io, config, partial(RemoteEngine, backend_for(url), url, records, self._check_served_name)
         )
 
     def _check_served_name(self, served_name: str) -> None:
@@ -96,7 +95,7 @@ async def starting_config(setup: Setup, engine_url: str) -> ClusterConfig:
             config = replace(config, fleet=newest.catalog.over(config.fleet))
     if engine_url and list(config.fleet.model_named) != [founder_of(config.fleet)]:
         with suppress(EngineError, TimeoutError):
-            async with asyncio.timeout(_ASK_ENGINE_S), aclosing(VllmClient(engine_url)) as client:
+            async with asyncio.timeout(_ASK_ENGINE_S), aclosing(client_for(engine_url)) as client:
                 await client.check()
                 config = replace(config, pod_model=model_of_engine(config, client.model))
     return config

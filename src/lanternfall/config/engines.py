@@ -6,7 +6,7 @@ from urllib.parse import parse_qs, urlsplit
 
 from lanternfall.config.errors import InputError
 
-_OTHER_SETTINGS = ("rank", "device", "step_tokens", "model_dir", "weights")
+_OTHER_SETTINGS = ("backend", "rank", "device", "step_tokens", "model_dir", "weights")
 
 
 class EngineEndpoints(NamedTuple):
@@ -23,6 +23,17 @@ def _settings_in(url: str) -> dict[str, str]:
     return {
         name: values[-1] for name, values in parse_qs(urlsplit(url).query, keep_blank_values=True).items()
     }
+
+
+def backend_in(url: str) -> str:
+    """From `http://host:8000?backend=vllm`: the kind of server, which is a module of `engine.backends`."""
+    return _settings_in(url).get("backend", "vllm")
+
+
+def without_v1(url: str) -> str:
+    """People know an engine by the address that they give to OpenAI's SDK."""
+    base, mark, query = url.partition("?")
+    return base.rstrip("/").removesuffix("/v1") + mark + query
 
 
 def rank_in(url: str) -> int | None:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer
 from lanternfall.config.cost_model import Profile
-from lanternfall.engine.vllm.client import KEY_VARIABLE
+from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.protocol import reference
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.studies.peers.stands import one_region
@@ -35,7 +35,7 @@ def frontends() -> Iterator[Cluster]:
 @pytest.fixture
 def wrap(frontends, start_cluster, monkeypatch):
     def start(prefill_pods: int) -> Cluster:
-        monkeypatch.setenv(KEY_VARIABLE, frontends.api_key)
+        monkeypatch.setenv(VllmClient.key_variable, frontends.api_key)
         pods = frontends.nodes("prefill")[:prefill_pods] + frontends.nodes("decode")
         cluster = start_cluster(wrapping([pod.url for pod in pods], Profile(), prefill_pods))
         await_engines(cluster)
@@ -118,7 +118,7 @@ def test_a_pod_added_by_hand_serves_and_finishes_its_stream_when_stopped(fronten
     own, added = frontends.nodes("decode")
     eventually(lambda: fetch(frontends, f"{own.url}/health") and fetch(frontends, f"{added.url}/health"))
     with pytest.MonkeyPatch.context() as patch:
-        patch.setenv(KEY_VARIABLE, frontends.api_key)
+        patch.setenv(VllmClient.key_variable, frontends.api_key)
         cluster = start_cluster(wrapping([own.url], Profile()))
         manifest = json.loads(cluster.path.read_text())
         command = [sys.executable, "-m", "lanternfall", "node", "decode", "--region=us-east", "--name=added"]

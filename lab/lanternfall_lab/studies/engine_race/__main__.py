@@ -20,7 +20,7 @@ import uvloop
 from msgspec.structs import replace
 
 from lanternfall.calibration.fit import Points, describe, fit_phases
-from lanternfall.calibration.probe import measure
+from lanternfall.calibration.timing import measure
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.objectives import Objectives

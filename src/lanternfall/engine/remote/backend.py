@@ -6,30 +6,16 @@ abstract has the answer of a server that shows nothing.
 
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+from typing import ClassVar, NamedTuple
 
 from lanternfall.engine.remote.cache_index import CacheIndex
-from lanternfall.engine.remote.client import EngineClient
+from lanternfall.engine.remote.client import EngineClient, Stats
 from lanternfall.engine.remote.evidence import Evidence
 from lanternfall.engine.remote.leases import Leases
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.request import RenderedPrompt
 from lanternfall.protocol.serving import Render
 from lanternfall.protocol.tokens import PrefixHasher
-
-
-class Stats(NamedTuple):
-    """What an engine reports of its KV cache and its requests. Whatever it leaves out is `None`."""
-
-    capacity_tokens: int | None = None
-    capacity_bytes: int | None = None  # Reported only if it was configured.
-    used: float | None = None  # The share that requests hold, which leaves out what is only cached.
-    caches_prefixes: bool = True
-    sliding_window: str = ""
-    running: float | None = None
-    waiting: float | None = None
-    made_tokens: float | None = None  # Since it started.
-    may_draft: bool = True  # False once it is known not to use speculative decoding.
 
 
 class Start(NamedTuple):
@@ -52,7 +38,10 @@ class BackendParts(NamedTuple):
 
 
 class Backend(ABC):
-    client: EngineClient
+    client_class: ClassVar[type[EngineClient]]
+
+    def __init__(self, parts: BackendParts) -> None:
+        self.client = self.client_class(parts.url, leases=parts.leases, on_answer=parts.on_answer)
 
     @abstractmethod
     async def render(self, ask: Render) -> RenderedPrompt:
@@ -70,11 +59,11 @@ class Backend(ABC):
 
     async def stats(self, *, is_new: bool) -> Stats:
         """Scrapes the engine. With `is_new`, it may have been started with other flags since the last scrape."""
-        return Stats()
+        return await self.client.stats()
 
     async def progress(self) -> Stats:
         """Returns at least the counts of requests and tokens, quickly."""
-        return Stats()
+        return await self.client.stats()
 
     async def expired_exports(self) -> float | None:
         """Returns how many hand-offs it has given up because nobody fetched them."""
@@ -86,17 +75,13 @@ class Backend(ABC):
 
     # Its model.
 
-    @abstractmethod
-    async def why_mutable(self, *, with_adapters: bool) -> str:
-        """Says how its weights could be replaced while it runs, and how to stop that. Empty if they cannot."""
-
-    @abstractmethod
     async def fingerprint(self, noise: float | None = None) -> Evidence:
         """Returns what short prompts show of its base model. It measures the `noise`, unless that is given."""
+        return Evidence(source=self.client.model_source)
 
-    @abstractmethod
     async def fingerprint_adapter(self, name: str, noise: float) -> Evidence:
         """Returns the same for an adapter. Raises an error with no `status` if adapters cannot be used safely."""
+        return Evidence(source=self.client.adapters.get(name, ""))
 
     async def with_long_prompts(self, evidence: Evidence) -> Evidence:
         """Adds what only long prompts show."""

@@ -31,6 +31,21 @@ _CHECK_S = 5.0
 _MAX_ERROR_BYTES = 16_384
 
 
+class Stats(NamedTuple):
+    """What an engine reports of its KV cache and its requests. Whatever it leaves out is `None`."""
+
+    capacity_tokens: int | None = None
+    capacity_bytes: int | None = None  # Reported only if it was configured.
+    used: float | None = None  # The share that requests hold, which leaves out what is only cached.
+    caches_prefixes: bool = True
+    sliding_window: str = ""
+    running: float | None = None
+    waiting: float | None = None
+    made_tokens: float | None = None  # Since it started.
+    may_draft: bool = True  # False once it is known not to use speculative decoding.
+    ranks: int = 1  # The server's data-parallel ranks. All else is of the one that the client drives.
+
+
 class Generation(NamedTuple):
     """One request to the engine."""
 
@@ -128,6 +143,21 @@ class EngineClient(ABC):
     @abstractmethod
     def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
         """Generates each choice in turn. The first choice's cache hit is reported as the request's."""
+
+    async def stats(self) -> Stats:
+        return Stats()
+
+    async def why_mutable(self, *, with_adapters: bool) -> str:
+        """Says how its weights could be replaced while it runs, and how to stop that. Empty if they cannot."""
+        return ""
+
+    @abstractmethod
+    async def detokenize(self, tokens: list[int]) -> str:
+        """Returns those tokens' text, so that the fleet's tokenizer can be checked against the engine's."""
+
+    async def shows_text_of(self, token: int) -> bool | None:
+        """Whether that token has any text in a reply, as a special one has not. `None` if that is not known."""
+        return None
 
     async def max_reply_tokens(self) -> int:
         """Returns the engine's cap on `max_tokens`, which an operator may have set for every request."""

@@ -19,8 +19,9 @@ import msgspec
 from lanternfall.config.cost_model import Profile
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, PrefillChunk, Progress
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.remote.backend import Backend, BackendParts, Stats
+from lanternfall.engine.remote.backend import Backend, BackendParts
 from lanternfall.engine.remote.cache_index import CacheIndex
+from lanternfall.engine.remote.client import Stats
 from lanternfall.engine.remote.errors import (
     OTHER_IDENTITY,
     EngineError,

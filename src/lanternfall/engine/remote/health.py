@@ -16,7 +16,8 @@ from contextlib import suppress
 from math import inf
 from typing import Protocol
 
-from lanternfall.engine.remote.backend import Backend, Start, Stats
+from lanternfall.engine.remote.backend import Backend, Start
+from lanternfall.engine.remote.client import Stats
 from lanternfall.engine.remote.errors import EngineAborted, EngineAway, EngineError, Refused
 from lanternfall.engine.remote.identity import IdentityCheck, Unrecorded
 from lanternfall.engine.remote.identity_records import BASE

@@ -108,7 +108,7 @@ class IdentityCheck:
         """Takes the base model's fingerprint. With `is_new`, the engine may have been replaced without a trace."""
         self._shown.pop(BASE, None)
         if not weights_are_fixed(self._url) and (
-            why := await self._backend.why_mutable(with_adapters=bool(self.adapter_names))
+            why := await self._client.why_mutable(with_adapters=bool(self.adapter_names))
         ):
             raise Refused(why)
         self._check_declared(self._with_digests(BASE, Evidence(source=self._client.model_source)))

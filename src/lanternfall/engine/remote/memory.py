@@ -8,7 +8,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.engine.remote.backend import Stats
+from lanternfall.engine.remote.client import Stats
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 
 

@@ -29,6 +29,7 @@ from lanternfall.engine.remote.client import (
     Generation,
     Output,
     PrefillResult,
+    Stats,
 )
 from lanternfall.engine.remote.errors import EngineAway, EngineError
 from lanternfall.engine.remote.leases import Handoff
@@ -61,7 +62,7 @@ T = TypeVar("T")
 TOO_LARGE = EngineFailure(
     400, "reply_too_large", "The reply's JSON is over 24 MiB. Ask for fewer logprobs or tokens."
 )
-KEY_VARIABLE = "VLLM_API_KEY"
+RANK_HEADER = "X-data-parallel-rank"
 _OFFLOAD_LIMIT = "max_offload_tokens"  # vLLM's OffloadingConnector reads it, and NIXL ignores it.
 _MARK_S = 1.0
 _ONE_GREEDY_TOKEN = {"max_tokens": 1, "temperature": 0}
@@ -83,6 +84,20 @@ class _Models(Struct):
     data: list[_Model]
 
 
+class _Said(Struct):
+    text: str = ""
+    token_ids: list[int] | None = None
+    finish_reason: str | None = None
+
+
+class _Forced(Struct):
+    choices: list[_Said]
+
+
+class _Detokenized(Struct):
+    prompt: str
+
+
 class VllmClient(EngineClient):
     """The calls that a pod makes to a vLLM server.
 
@@ -90,14 +105,14 @@ class VllmClient(EngineClient):
     goes as token ids too: see `passthrough_body`. The cache salt keeps tenants' prefixes apart inside the engine.
     """
 
-    key_variable = KEY_VARIABLE
+    key_variable = "VLLM_API_KEY"
 
     def __init__(self, url: str, *args: Any, **options: Any) -> None:
         super().__init__(url, *args, **options)
         # Each data-parallel rank has its own cache. Unless told, vLLM spreads a prompt's chunks over them.
         self._named_rank = rank_in(url)
         self.rank = self._named_rank or 0
-        self._session.headers["X-data-parallel-rank"] = str(self.rank)
+        self._session.headers[RANK_HEADER] = str(self.rank)
         self._max_reply_tokens = 0  # It is looked up when first needed.
         self._named_device = device_in(url)
         self._step_tokens = step_tokens_in(url)
@@ -123,6 +138,9 @@ class VllmClient(EngineClient):
         with suppress(EngineError):
             return Metrics(await self.get("/metrics"), self.rank)
         return Metrics(b"")
+
+    async def stats(self) -> Stats:
+        return (await self.metrics()).stats()
 
     async def some_metrics(self, *names: str) -> Metrics:
         """Scrapes at least those. The last slash leads to a handler that takes a tenth of the time.
@@ -191,6 +209,17 @@ class VllmClient(EngineClient):
         async with turn, self._call("POST", path, queues=queues, data=data, headers=JSON_HEADERS) as response:
             self.answered_posts += path == COMPLETIONS
             return msgspec.json.decode(await response.read(), type=kind)
+
+    async def detokenize(self, tokens: list[int]) -> str:
+        return (await self.post("/detokenize", {"tokens": tokens}, _Detokenized)).prompt
+
+    async def shows_text_of(self, token: int) -> bool | None:
+        body = {"prompt": [0], "logit_bias": {token: 100}, "ignore_eos": True, "return_token_ids": True}
+        with suppress(EngineError):  # The model may have no such token.
+            said = (await self.post(COMPLETIONS, body | _ONE_GREEDY_TOKEN, _Forced)).choices[0]
+            if said.token_ids == [token] and said.finish_reason == "length":
+                return bool(said.text)
+        return None
 
     async def token_limit(self, path: str, body: dict[str, Any]) -> int | None:
         """The engine's cap on that request's reply. No route shows it, but the error for `min_tokens` names it."""
@@ -375,7 +404,6 @@ class VllmClient(EngineClient):
         yield ending._replace(cached_tokens=cached_tokens, delta=delta)
 
     async def why_mutable(self, *, with_adapters: bool) -> str:
-        """As in `Backend`."""
         remedy = "Start it without {}, or add `?weights=fixed` to its URL if nothing ever does that"
         if await self.has_route("/collective_rpc"):
             return "its weights can be replaced while it runs. " + remedy.format("VLLM_SERVER_DEV_MODE")

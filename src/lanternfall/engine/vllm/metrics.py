@@ -6,7 +6,7 @@ from contextlib import suppress
 from prometheus_client.parser import text_string_to_metric_families
 from prometheus_client.samples import Sample
 
-from lanternfall.engine.remote.backend import Stats
+from lanternfall.engine.remote.client import Stats
 
 STARTED = "process_start_time_seconds"
 READY = "http_request_duration_highr_seconds_created"  # Its HTTP server is built once the model is loaded.
@@ -103,6 +103,7 @@ class Metrics:
             running=self.total(_RUNNING),
             waiting=self.total(_WAITING),
             made_tokens=self.total(_MADE),
+            ranks=self.ranks,
             may_draft=self.total(_DRAFTS) is not None or self.total(_MADE) is None,
         )
 

@@ -1,7 +1,8 @@
-"""vLLM as a `Backend`."""
+"""vLLM, whose parts are in `engine.vllm`."""
 
 from lanternfall.config.engines import endpoints_in
-from lanternfall.engine.remote.backend import Backend, BackendParts, Start, Stats
+from lanternfall.engine.remote.backend import Backend, BackendParts, Start
+from lanternfall.engine.remote.client import Stats
 from lanternfall.engine.remote.evidence import Evidence
 from lanternfall.engine.vllm import fingerprint
 from lanternfall.engine.vllm.client import VllmClient
@@ -13,10 +14,11 @@ from lanternfall.protocol.serving import Render
 
 
 class VllmBackend(Backend):
+    client_class = VllmClient
     client: VllmClient
 
     def __init__(self, parts: BackendParts) -> None:
-        self.client = VllmClient(parts.url, leases=parts.leases, on_answer=parts.on_answer)
+        super().__init__(parts)
         self._alphabet = parts.alphabet
         self._renderer = Renderer(self.client)
         self._blocks = BlockIndex(parts.cache_index, parts.hasher, parts.subscribers)
@@ -54,9 +56,6 @@ class VllmBackend(Backend):
         self._events.start_again()
         self._renderer.forget()
 
-    async def why_mutable(self, *, with_adapters: bool) -> str:
-        return await self.client.why_mutable(with_adapters=with_adapters)
-
     async def fingerprint(self, noise: float | None = None) -> Evidence:
         return await fingerprint.identify(self.client, self._alphabet, noise)
 
@@ -79,3 +78,6 @@ class VllmBackend(Backend):
 
     def start_era(self, era: bytes) -> None:
         self._blocks.start_era(era)
+
+
+BACKEND = VllmBackend
