@@ -237,8 +237,10 @@ async def _decode_points(
 
     batches = sorted({1, max_batch // 4 or 1, max_batch // 2, max_batch})
     prompts = sorted({min(_SHORT_PROMPTS[0], context // 32), context // 32, context // 8, context // 2})
-    step_s = 0.0
-    for batch, prompt in sorted(product(batches, prompts), key=start_s):
+    sizes, step_s = sorted(product(batches, prompts), key=start_s), 0.0
+    # The cost of context is lost in the noise of short ones, so one long context comes early.
+    long = [(1, prompt) for prompt in prompts if start_s((1, prompt)) < (end_s - time.monotonic()) / 3][-1:]
+    for batch, prompt in dict.fromkeys([sizes[0], *long, *sizes]):
         left_s = end_s - time.monotonic()
         if step_s and start_s((batch, prompt)) + (batch + _FEWEST_STEPS) * step_s > left_s:
             continue
