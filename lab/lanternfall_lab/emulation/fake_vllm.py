@@ -444,7 +444,7 @@ class FakeVllm:
         usage = {"prompt_tokens_details": {"cached_tokens": cached_tokens} if self.reports_hits else None}
         if body.get("stream"):
             try:
-                return await self._stream(http, body, usage)
+                return await self._stream(http, body, usage, rank)
             finally:
                 self.running_blocks.pop(id(body), None)
         if body.get("return_token_ids"):
@@ -505,14 +505,16 @@ class FakeVllm:
         choice = whole_choice_for(body, made, self.whole_tool) | ({} if made == tokens else _ABORTED)
         return web.json_response({"choices": [choice], "usage": usage, "prompt_token_ids": body["prompt"]})
 
-    def _cache_reply(self, prompt: list[int], tokens: list[int], start: int, end: int) -> None:
+    def _cache_reply(self, rank: int, prompt: list[int], tokens: list[int], start: int, end: int) -> None:
         """A block is cached once the token after it has been made."""
         for made in range(start, end):
             if (len(prompt) + made) % BLOCK_TOKENS == 0 and self.caches_replies:
-                self._cached.add(context := (*prompt, *tokens[:made]))
-                self._decoded.add(context)
+                self._decoded.add(context := (*prompt, *tokens[:made]))
+                self._cached.add((rank, *context))
 
-    async def _stream(self, http: web.Request, body: dict[str, Any], usage: Any) -> web.StreamResponse:
+    async def _stream(
+        self, http: web.Request, body: dict[str, Any], usage: Any, rank: int
+    ) -> web.StreamResponse:
         async def send(event: Any) -> None:
             await response.write(b"data: %b\n\n" % json.dumps(event).encode())
 
@@ -534,7 +536,7 @@ class FakeVllm:
                 count = min(start + step, len(tokens))
                 await self._take_time(self.token_s)
                 self.made_tokens += count - start
-                self._cache_reply(body["prompt"], tokens, start, count)
+                self._cache_reply(rank, body["prompt"], tokens, start, count)
                 self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
                 self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
                 await send({"choices": [choice_for(body, tokens, start, count, self.spelling)]})
