@@ -27,6 +27,7 @@ SAYS_SPARE_TOKENS, SPARE_TOKENS = 99_001, 200_000  # After that prompt, its ids 
 CPU_CONFIG = 'block_size="128",kv_cache_memory_bytes="1073741824",user_specified_block_size="False"'
 GPU_CONFIG = 'block_size="16",kv_cache_memory_bytes="None",user_specified_block_size="False"'
 _QUIRKS = itertools.count(1)
+_RANK = "X-data-parallel-rank"
 _ABORTED = {"finish_reason": "abort"}
 
 
@@ -422,7 +423,7 @@ class FakeVllm:
         prompt, is_probe = body["prompt"], body["prompt"] == [0]
         await self._fetch(body)
         ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
-        rank = int(http.headers.get("X-data-parallel-rank", next(self._turns) % self.ranks))
+        rank = int(http.headers.get(_RANK, next(self._turns) % self.ranks))
         if rank >= self.ranks:
             return web.json_response(_error(f"data_parallel_rank {rank} is out of range"), status=400)
         cached_tokens = max((end for end in ends if (rank, *prompt[:end]) in self._cached), default=0)
@@ -444,7 +445,7 @@ class FakeVllm:
         usage = {"prompt_tokens_details": {"cached_tokens": cached_tokens} if self.reports_hits else None}
         if body.get("stream"):
             try:
-                return await self._stream(http, body, usage, rank)
+                return await self._stream(http, body, usage)
             finally:
                 self.running_blocks.pop(id(body), None)
         if body.get("return_token_ids"):
@@ -512,9 +513,7 @@ class FakeVllm:
                 self._decoded.add(context := (*prompt, *tokens[:made]))
                 self._cached.add((rank, *context))
 
-    async def _stream(
-        self, http: web.Request, body: dict[str, Any], usage: Any, rank: int
-    ) -> web.StreamResponse:
+    async def _stream(self, http: web.Request, body: dict[str, Any], usage: Any) -> web.StreamResponse:
         async def send(event: Any) -> None:
             await response.write(b"data: %b\n\n" % json.dumps(event).encode())
 
@@ -536,7 +535,7 @@ class FakeVllm:
                 count = min(start + step, len(tokens))
                 await self._take_time(self.token_s)
                 self.made_tokens += count - start
-                self._cache_reply(rank, body["prompt"], tokens, start, count)
+                self._cache_reply(int(http.headers.get(_RANK, 0)), body["prompt"], tokens, start, count)
                 self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
                 self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
                 await send({"choices": [choice_for(body, tokens, start, count, self.spelling)]})
