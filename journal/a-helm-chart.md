@@ -41,7 +41,7 @@ Job at an install, and a `pre-upgrade` hook afterwards. It carries the fleet in 
 ## Results
 
 [The docs](../docs/kubernetes.md#what-has-been-tested) have the counts. On two cores, the drain took 90 s until a new engine was ready, and the whole upgrade 271 s, nearly all of it
-vLLM's starts.
+vLLM's starts. A second run took 89 and 242 s, with 204 exact replies and no error.
 
 The first test of scaling took three streams with no pause for a surge. The controller kept one engine for the two minutes or so that we watched, since that met the test's SLO. The test now sends long, new prompts.
 With those, `dpp` added an engine, and had drained it 25 s into the lull. When a new model was then asked for, the controllers had just restarted. They gave it the first model's only pod,
