@@ -82,6 +82,16 @@ def test_a_home_prefills_a_turn_itself_and_is_not_taken_for_slow(policy, is_in_p
     rig.finish()
 
 
+def test_a_turn_queues_at_its_home_behind_another_rather_than_fetch_its_context():
+    rig = busy_rig()
+    first = turn(rig, PROMPT)
+    evict(rig, first.placements[0].prefill_pod)
+    rig.run_for(1)
+    turns = [rig.ask(longer(PROMPT, 1500), 2) for _ in range(2)]
+    rig.run_for(6)
+    assert [each.placements[0].prefill_pod for each in turns] == [pod_of(first)] * 2
+
+
 @pytest.mark.parametrize(("policy", "is_served"), [("lanternfall", True), ("few-tries", False)])
 def test_a_request_goes_on_asking_while_it_could_still_be_on_time(policy, is_served):
     rig = busy_rig(policy)
@@ -156,10 +166,10 @@ def test_a_pool_that_is_bound_by_memory_is_roomy_and_shrinks_only_after_a_lastin
     assert reports.size <= 8
 
 
-def test_such_a_pool_leaves_prefill_a_fifth_of_the_servers_only_if_that_needs_them():
+def test_such_a_pool_leaves_prefill_its_share_of_the_servers_only_if_that_needs_them():
     reports = Reports()
     reports.run(200, memory=19, prefill=6)
-    assert reports.roles.count(CurrentRole.PREFILL) == 4
+    assert reports.roles.count(CurrentRole.PREFILL) == 3
     reports.run(200, memory=19, prefill=0.3)
     assert reports.size == 19
 

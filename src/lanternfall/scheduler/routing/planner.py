@@ -109,8 +109,6 @@ class JointPlanner(Planner):
     def _plan(self, routing: RoutingRequest, overlap: OverlapScores) -> Plan | None:
         cluster_state = self.cluster_state
         pods = [*overlap.best_from(cluster_state.local), *self._some(cluster_state.local.light_pods)]
-        if cluster_state.local.split.is_bound_by_memory:
-            pods += self._emptiest_decoder(routing, cluster_state.local)
         if pods and pods[0].knowledge is Knowledge.HEARSAY:  # Its neighbours can fetch the prefix from it.
             pods += self._some(pods[0].region.light_pods)
         if not cluster_state.local.pods:  # It must travel, and may have time for only one offer.
@@ -138,12 +136,6 @@ class JointPlanner(Planner):
             across = routing.may_pay_egress or self.pricing.links_are_cheap
             options = self._options(routing, overlap, pods, across=across)
         return self._choose(routing, overlap, options)
-
-    def _emptiest_decoder(self, routing: RoutingRequest, region: RegionState) -> list[PodState]:
-        """It could prefill in place, which leaves the few prefill servers to the longest cold prompts."""
-        able = [pod for pod in self.draw_from_pool(region) if prefills_in_place(routing, pod)]
-        able = [pod for pod in able if _decodes(routing, pod)]
-        return sorted(able, key=lambda pod: pod.load.memory_fill + pod.wait_s)[:1]
 
     def server_to_vacate(self) -> PodState | None:
         """A stream halves a prefill server's speed, and where memory binds it may stay there for many minutes."""
@@ -176,7 +168,7 @@ class JointPlanner(Planner):
         plan = plan_from(options, routing.context_tokens, reason, decode_keeps=decode_keeps)
         if stay is not Stay.PASSING:
             plan.route = structs.replace(plan.route[0], stay=stay), *plan.route[1:]
-        if prefills_in_place(routing, prefill.pod):
+        if prefills_in_place(routing, prefill.pod, prefill.own_blocks):
             plan.kv_owner = self._kv_owner_for(routing, overlap, prefill.pod).name
         if alternates := self._alternates(routing, options[0]):
             plan.alternates, plan.first_block = alternates, 0
@@ -272,7 +264,7 @@ class JointPlanner(Planner):
             # A server has no replicas, so the prefill pod's copy is all that would outlive the decode pod.
             must_leave = is_long and pod.is_server and pod.region.has_prefill_pool
             decoders = [own if pod.load.decodes else pod.partner, decoder_in[pod.region], again, *remote]
-            if prefills_in_place(routing, pod):
+            if prefills_in_place(routing, pod, prefill.own_blocks):
                 must_leave = False
                 decoders = [pod]
             for decode in dict.fromkeys(decoders):
@@ -317,10 +309,7 @@ class JointPlanner(Planner):
         def fits(pod: PodState) -> bool:
             return pod.has_room(routing.context_tokens * (1 + declines)) and _decodes(routing, pod)
 
-        # Where memory binds, a server that is fuller than the rest turns away the conversations that it is home to.
-        is_levelled = region.split.is_bound_by_memory
-        choices = self.draw_from_pool(region) if is_levelled else self._some(region.light_decoders)
-        if pods := list(filter(fits, choices)):
+        if pods := list(filter(fits, self._some(region.light_decoders))):
             return min(pods, key=attrgetter("decode_usd_per_s"))
         drawn = self.draw_from_pool(region)
         if pod := next(filter(fits, drawn), None):

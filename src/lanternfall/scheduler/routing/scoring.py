@@ -16,7 +16,7 @@ from msgspec import Struct
 from lanternfall.protocol.links import MAX_BACKLOG_S, URGENT_S
 from lanternfall.protocol.placement import Transport
 from lanternfall.protocol.request import Request
-from lanternfall.protocol.serving import LONG_CONTEXT_TOKENS, Urgency, is_warm
+from lanternfall.protocol.serving import Urgency, is_warm
 from lanternfall.protocol.tokens import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS, TOKEN_BYTES, reusable_blocks
 from lanternfall.scheduler.routing.plan import RoutingRequest
 from lanternfall.scheduler.state.decode_pool import CurrentRole
@@ -177,7 +177,6 @@ _UNSPLIT_DUPLICATION_COST = 2.0  # Among servers that do both jobs. Anything fro
 # Streams push a conversation out of such a server long before its next turn.
 _DECODE_POOL_DUPLICATION_COST = 0.5
 
-_GUEST_DUPLICATION_COST = 0.3
 _SHORT_PREFILL_S = 0.3  # A server that is soon to decode takes nothing longer.
 _MAX_IN_PLACE_S = 1.5
 # A turn may queue behind about one other at its home. Elsewhere it would first have to fetch its whole context.
@@ -268,14 +267,13 @@ class Pricing:
             ready_s = max(ready_s, pod.profile.host_load_s(host_blocks * BLOCK_TOKENS))
         work_s = pod.profile.prefill_s(routing.context_tokens - cached_tokens, cached_tokens)
         if pod.is_server:
-            is_in_place = prefills_in_place(routing, pod)
+            is_in_place = prefills_in_place(routing, pod, own_blocks)
             longest_s = _MAX_IN_PLACE_S if is_in_place else _SHORT_PREFILL_S
             if work_s > longest_s and _decodes_soon(pod) and routing.urgency is not Urgency.RECOVERY:
                 return None
             soonest_s, likely_s = _times_on_server(routing, pod, ready_s, work_s)
             if is_in_place:
                 usd += work_s * pod.base_usd_per_lane_s * _IN_PLACE_PREMIUM * pod.load.memory_fill**4
-                usd += self._memory_usd((overlap.max_blocks - own_blocks) * _GUEST_DUPLICATION_COST)
             else:
                 usd += self._server_usd(routing, overlap, pod, ready_s)
         else:
@@ -431,15 +429,15 @@ def _times_on_server(
     return max(ready_s, ahead_s) + running_s, max(ready_s, pod.wait_s) + running_s
 
 
-def prefills_in_place(routing: RoutingRequest, pod: PodState) -> bool:
-    """Whether a server of the decode pool may prefill a long context itself, in time that its streams lend."""
+def prefills_in_place(routing: RoutingRequest, pod: PodState, own_blocks: int) -> bool:
+    """Whether a server of the decode pool may prefill a warm turn itself, in time that its streams lend."""
     return (
         pod.region.split.is_bound_by_memory
         and pod.current_role is CurrentRole.DECODE
         and pod.load.lent_s > 0
         and pod.wait_s <= _MAX_IN_PLACE_WAIT_S
         and routing.urgency is Urgency.NEW
-        and routing.context_tokens > LONG_CONTEXT_TOKENS
+        and is_warm(routing.context_tokens, own_blocks * BLOCK_TOKENS)
     )
 
 

@@ -25,7 +25,9 @@ _AVERAGE_S = 30.0
 _GROW_ABOVE_FILL, _SHRINK_BELOW_FILL = 0.75, 0.67
 # If waiting prompts add more than this to the streams' memory, it is prefill that is short.
 _MAX_WAITING_MEMORY = 0.1
-_PREFILL_SHARE = 0.2  # So many servers are left to prefill if it can use them, since a cold prompt needs one.
+# So many servers are left to prefill if it can use them, since a cold prompt needs one. Each that is left makes the
+# others fuller, and a full server can neither take its own conversations' turns nor export them.
+_PREFILL_SHARE = 0.15
 _IN_PLACE_SHARE = 0.6  # Of a server's time, while it prefills in place. Its streams' steps take the rest.
 _BUSY_PREFILL, _SATURATED_PREFILL = 0.8, 0.95
 
