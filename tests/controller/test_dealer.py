@@ -3,12 +3,14 @@
 from collections import Counter
 from dataclasses import replace as changed
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet, with_models
 from lanternfall.config.models import Model
 from lanternfall.controller.provider import EmulatedProvider
+from lanternfall.controller.sharing import Objective, Table, Weights, share_out
 from lanternfall.protocol.sizing import ListingPage
 from lanternfall.runtime.cores import controller_for
 from lanternfall_lab.studies.sizing.cost import PaperFleet
@@ -88,6 +90,25 @@ def test_a_flood_on_one_model_leaves_the_others_their_pods():
     rig.run(300)
     assert good_share(rig, "quiet", 300) > 0.97
     assert serving(rig)["flooded"] > before
+
+
+def test_a_full_fleet_of_many_small_pools_is_not_taken_for_a_flood_on_its_largest_model():
+    demand = np.array([103, 36, 20, 12, 9, 7, 4, 4, 4, 2.5, 2.5, 2.5])
+    pods = np.full((12, 6), 3.0)
+    table = Table(
+        demand_pods=np.outer(demand, np.full(6, 1 / 6)),
+        rise_pods=np.zeros(12),
+        debt=np.zeros(12),
+        fewest=np.ones(12),
+        movable=pods,
+        fixed=np.zeros_like(pods),
+        may_grow=np.ones_like(pods),
+        kept=np.zeros_like(pods),
+        pod_capacity=np.ones(6),
+        rtt_s=0.1 * (1 - np.eye(6)),
+        lanes=1,
+    )
+    assert share_out(Objective(table, Weights()))[0].sum() > 0.85 * demand[0]
 
 
 def test_a_model_that_nobody_wants_gives_up_its_last_pod_and_gets_one_when_it_is_asked_for():

@@ -52,7 +52,8 @@ class ModelForecast:
         accepted = offered - sum(each.refused_per_s for each in sample)
         work_pods = sum(each.load_pods + each.waiting_pod_s / _QUEUE_CLEARS_S for each in sample)
         self._quick.add([offered, accepted, sum(each.missed_per_s for each in sample)], length_s)
-        self._steady.add([offered, accepted, work_pods], length_s)
+        # While its pods are unheard, the requests that they take say nothing of what a request costs.
+        self._steady.add([offered, accepted if work_pods else 0.0, work_pods], length_s)
         self._arrivals.add([each.offered_per_s for each in sample], length_s)
         self._load.add([each.load_pods for each in sample], length_s)
 

@@ -23,9 +23,9 @@ _MAX_MOVES = 400
 class Weights:
     """journal/dealing-servers-to-models.md says what was tried."""
 
-    pool_lanes: float = 0.7  # What each pool wastes, mostly because its last decode lane is part empty.
+    pool_lanes: float = 1.2  # What each pool wastes, mostly because its last decode lane is part empty.
     pool_cache_lanes: float = 0.5  # Each pool also computes the model's popular prefixes again.
-    spare_lanes: float = 0.8  # Each model needs these too, or one long prompt would hold up all the rest.
+    spare_lanes: float = 1.0  # Each model needs these too, or one long prompt would hold up all the rest.
     swing: float = 0.35  # A model's load swings by this times its square root.
     drift: float = (
         0.015  # It also drifts by this share before pods can follow, which matters in a large fleet.
@@ -33,7 +33,8 @@ class Weights:
     debt: float = 0.5  # The swings of headroom that each second of latency debt adds.
     forwarding: float = 0.6  # The extra work of the last request, if a region forwards all of its own.
     travel: float = 25.0  # Times a round trip's square, which is about the share that it makes late.
-    one_region: float = 0.5  # Of a model's demand, if losing one region would leave it with no pod.
+    # Of a model's demand, if it has one region. It could lose that, and in a surge could grow nowhere else in time.
+    one_region: float = 0.5
     change: float = (
         0.08  # The time and the KV cache that a pod loses, spread over the time that it will stay.
     )
@@ -85,7 +86,9 @@ class Objective:
         rise = table.rise_pods * np.clip(spare / max(table.rise_pods.sum(), 1e-9), _SURE_RISE, 1)
         headroom = (capacity - rise.sum() - demand.sum()) / swing.sum()
         # A small shortage is shared. The largest models bear a deep one, so that a flood on one spares the others.
-        depth = np.interp(demand.sum() / max(capacity, 1e-9), _DEEP_SHORTAGE, (0, 1))
+        # Pools' waste is left out, or a fleet of many small pools that is merely full would seem to be flooded.
+        whole = (pods * table.pod_capacity).sum() + table.growth_pods
+        depth = np.interp(demand.sum() / max(whole, 1e-9), _DEEP_SHORTAGE, (0, 1))
         ample = demand + _SPARED_HEADROOM * swing
         served = demand + (1 - depth) * rise + depth * (_capped(ample, capacity) - ample)
         self._local = table.demand_pods * (served / demand.clip(min=1e-9)).clip(min=0)[:, None]
