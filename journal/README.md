@@ -81,6 +81,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [sizing-rule](sizing-rule.md): drift plus penalty, and how far it gets.
 - [a-cheaper-reserve](a-cheaper-reserve.md): what the sizer did not know, and what learning it saved.
 - [safe-sizing](safe-sizing.md): room for a surge, a floor for each region, and what they cost.
+- [keeping-the-whole-reserve](keeping-the-whole-reserve.md): what it costs to hold every surge that a threshold holds.
+- [a-controller-that-hears-no-pod](a-controller-that-hears-no-pod.md): digests, rosters and a paged listing, up to 34,560 servers.
 - [letting-the-reserve-earn](letting-the-reserve-earn.md): flex work on idle pods, where it waits, and the egress that spoiled the first try.
 - [spot-market](spot-market.md): how hard the market hits, and what a preemption costs.
 - [controller-leadership](controller-leadership.md): spending money safely when the leader can die at any moment.
@@ -343,7 +345,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A disk that was swapped out and back could hide a resume](bugs/bug-new-a-disk-swapped-twice-hides-a-resume.md)
 - [A node reported that the store had refused its secret, which was right](bugs/bug-new-a-false-report-of-a-refused-secret.md)
 - [A crash of the peer that holds a copy can take a completion whose own disk is lost](bugs/bug-new-a-holder-crashes-as-a-disk-is-lost.md)
-- [The first large surge after a long calm is not held](bugs/bug-new-a-large-surge-after-a-calm.md) (**open**)
+- [The first large surge after a long calm is not held](bugs/bug-new-a-large-surge-after-a-calm.md)
 - [A try that arrived late ended the one that its client was waiting for](bugs/bug-new-a-late-try-ends-the-live-one.md)
 - [After the store lost its data, pods and schedulers ignored the controller](bugs/bug-new-a-leader-is-ignored-after-the-store-is-wiped.md)
 - [A lost correction left a false cache hit in the usage](bugs/bug-new-a-lost-correction-leaves-a-false-hit.md)

@@ -1,6 +1,6 @@
 # NEW: The first large surge after a long calm is not held
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the project's developers, in the fluid model and a live test
 
@@ -12,15 +12,10 @@ settings, and was given `surge_share=0` and ten times the misses.
 for half of `surge_share`. In the live test, room for a second surge, or a few misses on a busy machine, can keep pods in
 the dear region.
 
-**Fix.** None: holding a surge is a target and not a promise, and what is not held is refused or late, never wrong.
-Keeping all of the room for ever costs about 10% more rent. No test requires the loss any more.
+**Fix.** `dpp` now [keeps room for 45% at all times](../keeping-the-whole-reserve.md), unless `surge_trial_s` is set.
 
-**Test.** `tests/controller/test_sizing.py::test_the_first_large_surge_after_a_long_calm_is_served` is expected to fail.
-So is the `defaults` case of
-`tests/controller/test_live.py::test_pods_follow_a_surge_then_a_price_spike_then_a_lull_and_no_stream_breaks`, with its
-first settings and limits. That mark is not strict, since the case passes on an idle machine.
+**Test.** `tests/controller/test_sizing.py::test_the_first_large_surge_after_a_long_calm_is_served` passes. The `defaults` case of
+`tests/controller/test_live.py::test_pods_follow_a_surge_then_a_price_spike_then_a_lull_and_no_stream_breaks` is still allowed to fail, since on
+a busy machine a dear region may keep its pods. That costs only rent.
 
-**Cost.** The live case adds 45 s to the tests, or up to 90 s more when it fails.
-
-**Known issue.** After twenty calm minutes the controller keeps room for a surge of only 25%, so set `surge_trial_s = 1e9`
-if a first surge of up to 50% must be held.
+**Cost.** About 8% more rent, in the fluid model.

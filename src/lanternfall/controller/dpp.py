@@ -180,7 +180,7 @@ class _Forecast(Struct, array_like=True):
 class _Demand(NamedTuple):
     later_pods: float  # The demand to order pods for.
     present_pods: float  # The demand that serving pods must be kept for.
-    surge_pods: float  # What a surge would bring, or the models need. It is rented whatever pods cost.
+    surge_pods: float  # What the models would need in a surge. It is rented whatever pods cost.
     kept_surge_pods: float  # The room that serving pods are kept for. A brief dip does not lower it.
 
 
@@ -343,7 +343,7 @@ class DriftPlusPenalty:
         pods_per_decode_pod = sum(r.pods for r in regions) / max(sum(r.decode_pods for r in regions), 1)
         floor_pods = observation.fewest_decode_pods * pods_per_decode_pod * kept.capacity.usable
         surge_pods, kept_surge_pods = (
-            max(pods * rise, floor_pods) for pods in (now_pods, now_pods + dip_pods)
+            max(pods, floor_pods) + pods * (rise - 1) for pods in (now_pods, now_pods + dip_pods)
         )
         return _Demand(later_pods, present_pods, surge_pods, kept_surge_pods)
 
