@@ -156,7 +156,7 @@ def campaign(
             min=0,
             help="The first. Alone, its faults are listed too. Lower ones than the default draw less, and "
             "those from 5000000 draw regions of several cells, and from 9000000 long conversations. "
-            "With --api, those from 6000000 add overload.",
+            "With --api, those from 6000000 add overload, and from 8000000 call Messages and Responses.",
         ),
     ] = 100_000_000,
     policy: o.Policy = "lanternfall",

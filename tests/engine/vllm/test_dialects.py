@@ -1,12 +1,22 @@
 """Reasoning and tool calls as the blocks of Messages and Responses. `tests/real` compares them with vLLM's."""
 
+import json
+
+import msgspec
 import pytest
+from anthropic.types import RawMessageStreamEvent
+from hypothesis import given
+from hypothesis import strategies as st
+from openai.types.responses import ResponseStreamEvent
+from pydantic import TypeAdapter
 
 from lanternfall.api.errors import ApiError
-from lanternfall.api.reply.deltas import BlockOrder
+from lanternfall.api.reply.deltas import BlockOrder, merged
+from lanternfall.protocol.reply import Delta
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, text_of
 from tests.api.dialects import CONVERSATIONS, greeting, limit, read
+from tests.engine.vllm.agents import added_up
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
 both = pytest.mark.parametrize("path", [MESSAGES, RESPONSES])
@@ -24,7 +34,9 @@ async def test_reasoning_and_calls_are_resumed_from_any_event_with_the_same_ids(
     site = await rig.start()
     rig.set_all(event_tokens=event_tokens)
     body = CONVERSATIONS[path] | limit(path, 30) | {"stream": True}
-    whole, earlier = read(await site.run(body, path=path))
+    whole, earlier = read(heard := await site.run(body, path=path))
+    sdk_type = RawMessageStreamEvent if path == MESSAGES else ResponseStreamEvent
+    TypeAdapter(list[sdk_type]).validate_python([each for each in heard.events if each["type"] != "ping"])
     kinds = ["thinking", "tool_use"] if path == MESSAGES else ["reasoning", "function_call"]
     assert ([each["type"] for each in whole.blocks], whole.texts) == ([*kinds, kinds[1]], blocks_made(rig))
     for event_id, reader in earlier.items():
@@ -84,3 +96,29 @@ def test_text_that_interrupts_a_call_follows_it():
     assert list(filter(None, parts)) == [deltas[0], deltas[2], deltas[1], deltas[3]]
     with pytest.raises(ApiError):
         order.parts_of({"index": 0, "delta": call(0, arguments="late")})
+
+
+PIECE = st.text('a"\\\n{}:,é', max_size=5)
+DELTA = st.fixed_dictionaries({}, optional={"content": PIECE, "reasoning": PIECE}) | st.builds(
+    call, st.integers(0, 1), arguments=PIECE
+)
+CHOICE = st.fixed_dictionaries(
+    {"delta": DELTA, "index": st.integers(0, 1)}, optional={"finish_reason": st.just("stop")}
+)
+
+
+def joined(choices):
+    deltas = merged([Delta(bytes(4), msgspec.json.encode(each)) for each in choices])
+    assert sum(len(each.tokens) for each in deltas) == 4 * len(choices)
+    return [json.loads(each.choice) for each in deltas]
+
+
+@given(st.lists(CHOICE, max_size=12))
+def test_joined_deltas_add_up_to_the_same_reply(choices):
+    assert added_up([{"choices": joined(choices)}]) == added_up([{"choices": choices}])
+
+
+def test_a_run_of_one_text_becomes_one_delta():
+    deltas = [{"content": '"a'}, {"content": "\\"}, call(0, arguments="{"), call(0, arguments="}")]
+    found = [each["delta"] for each in joined([{"delta": each, "index": 0} for each in deltas])]
+    assert found == [{"content": '"a\\'}, call(0, arguments="{}")]

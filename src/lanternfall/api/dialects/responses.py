@@ -280,13 +280,12 @@ def _chat_format(form: _Format | None) -> Fields | None:
 # Replies.
 
 _ID_PREFIXES = {Kind.REASONING: "rs", Kind.TEXT: "msg", Kind.CALL: "fc"}
-# What the events about a block's text are called, and those about the part that holds it.
+# What the events about a block's text are called.
 _TEXT_EVENTS = {
     Kind.REASONING: b"reasoning_text",
     Kind.TEXT: b"output_text",
     Kind.CALL: b"function_call_arguments",
 }
-_PART_EVENTS = {Kind.REASONING: b"reasoning_part", Kind.TEXT: b"content_part"}
 _PARTS = {
     Kind.REASONING: b'{"type":"reasoning_text","text":%b}',
     Kind.TEXT: b'{"type":"output_text","text":%b,"annotations":[],"logprobs":[]}',
@@ -327,7 +326,7 @@ class ResponsesEncoder(BlockEncoder):
         events.append(_event(b"output_item.added", b'"output_index":%d,"item":%b' % (block.index, item)))
         if block.kind is not Kind.CALL:
             part = b'%b,"part":%b' % (self._place(block), _PARTS[block.kind] % b'""')
-            events.append(_event(_PART_EVENTS[block.kind] + b".added", part))
+            events.append(_event(b"content_part.added", part))
         return events
 
     def _delta_pattern(self, block: Block) -> bytes | None:
@@ -376,7 +375,7 @@ class ResponsesEncoder(BlockEncoder):
             part = b'%b,"part":%b' % (self._place(block), _PARTS[block.kind] % said)
             events = [
                 self._text_event(block, b".done", b'"text":%b' % said),
-                _event(_PART_EVENTS[block.kind] + b".done", part),
+                _event(b"content_part.done", part),
             ]
         return [*events, _event(b"output_item.done", b'"output_index":%d,"item":%b' % (block.index, item))]
 
