@@ -114,6 +114,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [relayed-replies](relayed-replies.md): tools and grammars through a failover, and an adapter that leaked into other replies.
 - [the-engine-makes-the-prompt](the-engine-makes-the-prompt.md): why our own rendering could not be proved right, and what the engine's costs.
 - [waiting-at-admission](waiting-at-admission.md): a burst that the engine alone would serve, and a queue that costs the same however long it is.
+- [one-path-for-every-dialect](one-path-for-every-dialect.md): Responses and Messages as translations of a chat, how their streams resume, and what they cost.
 - [a-drop-in-front](a-drop-in-front.md): a benchmark that reported false times through us, and starting with no fleet file.
 - [one-agent-on-vllm](one-agent-on-vllm.md): slices, KV events and memory on a real engine, and a first try at a race.
 - [the-race-on-vllm](the-race-on-vllm.md): a cost that the model left out, and no lead over the real routers.

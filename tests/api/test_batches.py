@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from lanternfall.protocol.reply import Ending, Refusal
-from tests.api.rig import TOKENIZER, completion, eventually, expected
+from tests.api.rig import TOKENIZER, completion, eventually, expected, tenant
 from tests.api.test_one_call import ASK, call_async
 from tests.engine.vllm.agents import added_up
 
@@ -97,3 +97,9 @@ async def test_it_is_not_resumable_and_the_shipped_client_does_not_ask_for_that(
     chunks = await call_async([site.url], ASK | {"prompt": PROMPTS, "stream": streams, "echo": True})
     texts = [choice["text"] for _, choice in sorted(added_up([each.model_dump() for each in chunks]).items())]
     assert texts == [TOKENIZER.decode(each + expected(each, 20)) for each in PROMPTS]
+
+
+async def test_prompts_that_together_could_never_be_within_a_token_limit_are_not_to_be_retried(site):
+    await site.publish(tenants=(tenant("ada", max_tokens_per_min=1000),))
+    response = (await ask(site, prompt=[[1] * 400] * 3)).response
+    assert (response.status_code, response.headers["x-should-retry"]) == (429, "false")

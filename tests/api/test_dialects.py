@@ -190,6 +190,9 @@ BAD = [
         "input[0].content[0].type",
     ),
     (RESPONSES, {"previous_response_id": "resp_1"}, "previous_response_id"),
+    (RESPONSES, {"max_completion_tokens": 9}, "max_completion_tokens"),
+    (RESPONSES, {"input": "a " * 128_000, "truncation": "auto"}, "input"),
+    (MESSAGES, {"output_config": {"task_budget": {}}}, "output_config.task_budget"),
     (RESPONSES, {"background": True}, "background"),
     (RESPONSES, {"max_output_tokens": 0}, "max_output_tokens"),
     (RESPONSES, {"max_output_tokens": 10**6}, "max_output_tokens"),
@@ -215,3 +218,10 @@ def test_every_field_of_each_sdk_is_known_here():
         (ResponseCreateParamsStreaming, responses),
     ):
         assert not theirs.__annotations__.keys() - dialect.OWN_FIELDS - KNOWN_FIELDS
+
+
+async def test_an_input_that_fits_is_never_cut_and_a_field_that_is_given_twice_is_refused(site):
+    body = greeting(RESPONSES, 127_999, truncation="auto", sim_output_tokens=1)
+    assert (await site.open(body, path=RESPONSES)).response.json()["error"]["param"] == "max_output_tokens"
+    twice = await site.open(greeting(RESPONSES) | {"messages": []}, path=RESPONSES)
+    assert "`messages`" in twice.response.json()["error"]["message"]

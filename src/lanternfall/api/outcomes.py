@@ -9,6 +9,7 @@ from lanternfall.api.errors import ApiError
 from lanternfall.api.http.connection import HttpConnection
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.prompt.workers import TaskPool
+from lanternfall.api.reply.batch import BATCH_PREFIX
 from lanternfall.api.reply.stream import ReplyServices
 from lanternfall.api.resume.ids import read_unverified
 from lanternfall.api.running import RunningLegs
@@ -21,6 +22,9 @@ _LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop,
 _STEP_CPU_S, _FREE_STEPS = 20e-6, 64  # A tenant can make a timeline long, by resuming again and again.
 _NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
+)
+_OF_A_BATCH = replace(
+    _NOT_FOUND, message="That call had several prompts. Look up each choice's `request_id`."
 )
 _EXPIRED = ApiError(
     404,
@@ -47,7 +51,7 @@ class OutcomeRoute:
             id_signer.read_request_id(account.name, request_id) if account else read_unverified(request_id)
         )
         if request is None:
-            raise replace(_NOT_FOUND)
+            raise replace(_OF_A_BATCH if request_id.startswith(BATCH_PREFIX) else _NOT_FOUND)
 
         async def look_up() -> None:
             try:

@@ -459,6 +459,7 @@ class ApiServer:
             self._begin(connection, http, requests[0])
         else:
             self._check_key_again(requests[0].account, http)
+            self.streams.limits.check_tokens(connection, *requests)
             Batch(connection, requests).start(self.streams.begin)
 
     def _list_models(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:

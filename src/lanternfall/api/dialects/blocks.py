@@ -6,6 +6,7 @@ that begin or end one are written together with the next that has an id, and a r
 
 from abc import ABC, abstractmethod
 from base64 import urlsafe_b64decode, urlsafe_b64encode
+from collections.abc import Collection
 from enum import StrEnum
 from typing import Any, ClassVar
 
@@ -13,7 +14,8 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.api.dialects.base import Frame, ReplyOptions, Said, to_json
-from lanternfall.api.options.body import Fields, Refused
+from lanternfall.api.errors import ApiError
+from lanternfall.api.options.body import Fields, Refused, without_nulls
 from lanternfall.native.events import HOLE
 from lanternfall.protocol.reply import Finish, ReplyEvent, Text, Usage, WholeReply
 
@@ -24,7 +26,20 @@ CHAT_ONLY = {
         ("logprobs", "top_logprobs"), Refused("use /v1/chat/completions for logprobs", (False, 0))
     ),
     "echo": Refused("a reply on this route does not repeat its prompt", (False,)),
+    "max_completion_tokens": Refused("this route has its own name for that limit"),
 }
+
+
+def with_other_fields(translated: Fields, given: Fields, own_fields: Collection[str]) -> Fields:
+    """Adds the fields of a request that its dialect leaves as they are."""
+    translated = without_nulls(translated)
+    others = {name: value for name, value in given.items() if name not in own_fields}
+    if twice := others.keys() & translated.keys():
+        problem = (
+            f"`{min(twice)}` belongs to /v1/chat/completions, and this route's own field for it is given too."
+        )
+        raise ApiError(400, "unsupported_parameter", problem)
+    return others | translated
 
 
 class Kind(StrEnum):

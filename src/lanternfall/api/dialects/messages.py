@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 
 from lanternfall.api.dialects.base import Dialect, Translation, to_json
-from lanternfall.api.dialects.blocks import CHAT_ONLY, Block, BlockEncoder, Kind
+from lanternfall.api.dialects.blocks import CHAT_ONLY, Block, BlockEncoder, Kind, with_other_fields
 from lanternfall.api.errors import ApiError, ErrorFormat, invalid, unsupported
 from lanternfall.api.options.body import Fields, Refused, check_refused, convert, read_json, without_nulls
 from lanternfall.api.options.conversation import call_fields, text_parts, tool_choice_of, tool_fields
@@ -95,6 +95,7 @@ class _Format(Struct):
 class _OutputConfig(Struct, frozen=True):
     effort: str | None = None
     format: _Format | None = None
+    task_budget: None = None
 
 
 class _Body(Struct):
@@ -138,9 +139,8 @@ def _translate(fields: Fields) -> Translation:
         chat["reasoning_effort"] = "none"
     elif body.thinking:
         chat["thinking_token_budget"] = body.thinking.budget_tokens
-    others = {name: value for name, value in fields.items() if name not in OWN_FIELDS}
     has_later_system = any(message.role == "system" for message in body.messages)
-    return Translation(others | without_nulls(chat), may_join_system_messages=has_later_system)
+    return Translation(with_other_fields(chat, fields, OWN_FIELDS), may_join_system_messages=has_later_system)
 
 
 def _instructions(content: str | list[_Text]) -> list[Fields]:

@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from lanternfall.api.dialects.base import Dialect, Translation, to_json
-from lanternfall.api.dialects.blocks import CHAT_ONLY, Block, BlockEncoder, Kind
+from lanternfall.api.dialects.blocks import CHAT_ONLY, Block, BlockEncoder, Kind, with_other_fields
 from lanternfall.api.errors import ApiError, ErrorFormat, invalid, unsupported
 from lanternfall.api.options.body import Fields, Refused, check_refused, convert, without_nulls
 from lanternfall.api.options.conversation import call_fields, text_parts, tool_choice_of, tool_fields
@@ -46,7 +46,6 @@ _REPEATED: Fields = {
     "text": {"format": {"type": "text"}},
     "tool_choice": "auto",
     "tools": [],
-    "truncation": "disabled",
 }
 # A chat knows only functions, so a custom tool is shown as one with a single argument.
 _CUSTOM_PARAMETERS = {
@@ -165,6 +164,8 @@ class _Body(_Tools, kw_only=True):
     text: _TextConfig = _TextConfig()
     reasoning: dict[str, Any] = {}
     include: list[str] = []
+    # With either, an input that fits is served whole, and one that does not is refused. vLLM would cut off its
+    # instructions, and with a large `max_output_tokens` nearly all of any input.
     truncation: Literal["auto", "disabled"] = "disabled"
 
 
@@ -188,7 +189,6 @@ def _translate(fields: Fields) -> Translation:
         "tool_choice": body.tool_choice,
         "response_format": _chat_format(body.text.format),
         "reasoning_effort": body.reasoning.get("effort"),
-        "truncate_prompt_tokens": -1 if body.truncation == "auto" else None,
     }
     if isinstance(choice := body.tool_choice, _NamedTool):
         names = (
@@ -202,9 +202,8 @@ def _translate(fields: Fields) -> Translation:
     last = body.input[-1] if body.input else None
     if isinstance(last, _Message | _Reasoning) and last.status in ("in_progress", "incomplete"):
         chat |= {"continue_final_message": True, "add_generation_prompt": False}
-    others = {name: value for name, value in fields.items() if name not in OWN_FIELDS}
     repeated = _REPEATED | {name: value for name, value in fields.items() if name in _REPEATED}
-    return Translation(others | without_nulls(chat), to_json(repeated))
+    return Translation(with_other_fields(chat, fields, OWN_FIELDS), to_json(repeated))
 
 
 def _chat_messages(body: _Body) -> list[Fields]:
@@ -297,7 +296,7 @@ _ITEMS = {
 _RESPONSE = (
     b'{"id":"%b","object":"response","created_at":%d,"model":%b,"status":"%b","error":null,'
     b'"incomplete_details":%b,"output":[%b],"usage":%b,"store":false,"background":false,'
-    b'"previous_response_id":null,"service_tier":"%b",%b'
+    b'"previous_response_id":null,"truncation":"disabled","service_tier":"%b",%b'
 )
 _USAGE = (
     b'{"input_tokens":%d,"input_tokens_details":{"cached_tokens":%b,"cache_write_tokens":0},'

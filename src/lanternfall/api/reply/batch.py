@@ -24,6 +24,7 @@ from lanternfall.protocol.reply import Usage, WholeReply
 from lanternfall.records.facts import Resumes
 
 MAX_PROMPTS = 128
+BATCH_PREFIX = "batch-"
 _LIST_OF_PROMPTS = re.compile(rb'"prompt"\s*:\s*\[\s*["\[]')
 _FOR_RESUMING = ("X-Resumable", "X-Resumable-Whole", "Last-Event-ID")
 
@@ -62,7 +63,7 @@ class Batch:
     """Owes the connection one response, which it makes from its members' replies."""
 
     def __init__(self, connection: HttpConnection, requests: list[ParsedRequest]) -> None:
-        self.id = "batch-" + requests[0].request.id.removeprefix("req-")
+        self.id = BATCH_PREFIX + requests[0].request.id.removeprefix("req-")
         self.members: list[_Member] = []
         self._connection = connection
         self._requests = requests

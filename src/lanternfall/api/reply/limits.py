@@ -39,7 +39,7 @@ class StreamLimits:
         account, size_bytes = parsed.account, parsed.held_bytes
         if not parsed.resume_token:
             account.check_streams()  # Again, since others may have opened while it was being tokenised.
-            self._check_tokens(connection, parsed)
+            self.check_tokens(connection, parsed)
         if not account.quota.prompt_bytes.has_room(size_bytes):
             if parsed.resume_token:
                 raise errors.no_room_to_resume(parsed.request.id, parsed.request.give_up_s - time.monotonic())
@@ -47,10 +47,13 @@ class StreamLimits:
         account.quota.prompt_bytes.add(size_bytes)
         account.open_streams += 1
 
-    def _check_tokens(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
+    def check_tokens(self, connection: HttpConnection, parsed: ParsedRequest, *others: ParsedRequest) -> None:
+        """Raises unless its tenant may send that prompt now, and the others of the same call."""
         if limits := limits_of(parsed.account.tenant, parsed.request.model):
             try:
-                self.tokens.check(limits, len(parsed.request.tokens) // TOKEN_BYTES)
+                self.tokens.check(
+                    limits, sum([len(each.request.tokens) for each in (parsed, *others)]) // TOKEN_BYTES
+                )
             except errors.ApiError:
                 parsed.account.totals.rate_limited += 1
                 connection.limit_headers = self.tokens.headers(limits)
