@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from lanternfall.engine.interface import Sequence
 from lanternfall.engine.remote.client import Generation, Output
 from lanternfall.engine.remote.errors import EngineError
+from lanternfall.engine.remote.joining import joined
 from lanternfall.engine.remote.leases import Handoff
 from lanternfall.engine.remote.memory import Reservation
 from lanternfall.native.events import digest_of
@@ -184,7 +185,10 @@ class RemoteSequence(Sequence):
         """A reply that is being made again has no deltas until it has caught up."""
         if not self.deltas or not (self.unsent or self.end != GOES_ON):
             return []
-        first, self.sent_deltas = self.sent_deltas, len(self.deltas)
+        first = self.sent_deltas
+        if not self.is_whole:
+            self.deltas[first:] = joined(self.deltas[first:])
+        self.sent_deltas = len(self.deltas)
         position = len(self.sent) // TOKEN_BYTES if first else 0
         return list(passthrough_messages(self.attempt, self.deltas[first:], self.end, first, position))
 
