@@ -10,6 +10,7 @@ setup(
             f"lanternfall.native._{source.stem}",
             [source.as_posix()],
             extra_compile_args=["-O3"],
+            libraries=["crypto"] if source.stem == "chaining" else [],
             optional=True,
         )
         for source in sorted(Path("src/lanternfall/native").glob("*.c"))

@@ -318,6 +318,7 @@ class ApiServer:
             prefixes = [prefix for prefix in (outcomes.PATH, _MODEL_PATH) if path.startswith(prefix)]
             route = self._routes[prefixes[0]] if prefixes else None
         authorization = http.headers.get(b"authorization", b"")
+        http.keyring_changes = self._keyring.changes
         account = self._keyring.find(authorization)
         if not account and (key := http.headers.get(b"x-api-key")):  # As Anthropic's clients send it.
             authorization = http.headers[b"authorization"] = b"Bearer " + key
@@ -405,7 +406,8 @@ class ApiServer:
 
     def _check_key_again(self, account: Account | None, http: HttpRequest) -> None:
         """A client decides how long its request waits after its headers, and the key may be revoked meanwhile."""
-        if account and self._keyring.find(http.headers[b"authorization"]) is not account:
+        is_stale = account and http.keyring_changes != self._keyring.changes
+        if is_stale and self._keyring.find(http.headers[b"authorization"]) is not account:
             raise replace(BAD_KEY)
 
     def _begin(self, connection: HttpConnection, http: HttpRequest, parsed: ParsedRequest) -> None:

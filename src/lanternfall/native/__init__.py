@@ -39,5 +39,5 @@ def describe_missing() -> str | None:
         return None
     return (
         f"native modules are missing ({', '.join(sorted(_missing))}), so this process will use more CPU; "
-        "install a C compiler and Python's headers, and then install Lanternfall again"
+        "install a C compiler and the headers of Python and OpenSSL, and then install Lanternfall again"
     )

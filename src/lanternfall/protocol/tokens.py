@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.native.buckets import HASH_BYTES as HASH_BYTES
+from lanternfall.native.chaining import chain_hashes
 from lanternfall.native.mixing import BLOCK_TOKENS as BLOCK_TOKENS
 from lanternfall.native.mixing import LAYER_GROUPS as LAYER_GROUPS
 from lanternfall.native.narrowing import narrow, widen
@@ -60,11 +61,7 @@ class PrefixHasher:
 
     def chain(self, previous: bytes, tokens: bytes) -> bytes:
         """The hashes of the whole blocks in `tokens`, which follow the root or block named `previous`."""
-        key, hashes = self._key, []
-        for end in range(BLOCK_BYTES, len(tokens) + 1, BLOCK_BYTES):
-            previous = sha256(key + previous + tokens[end - BLOCK_BYTES : end]).digest()[:HASH_BYTES]
-            hashes.append(previous)
-        return b"".join(hashes)
+        return chain_hashes(self._key, previous, tokens, BLOCK_BYTES, HASH_BYTES)
 
     def extend(self, root: bytes, hashes: bytes, tokens: bytes) -> bytes:
         """The hashes of all of `tokens`, given `hashes` for some prefix of them (or none)."""

@@ -14,10 +14,12 @@ import sys
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from functools import lru_cache
 from time import monotonic
 from typing import Any, cast
 
 RECORD_BYTES = 16 * 1024  # The most that one record of TLS holds.
+_LARGE_READ_BYTES = 128 * 1024
 _MAX_HANDSHAKE_BYTES = 32 * 1024
 _TICK_MS = 10  # The longest that a kernel tick can be.
 # Tiny records, and those with no data, cost time. A caller's may outweigh its data by this much, and no more.
@@ -29,11 +31,13 @@ _NOBODY = asyncio.Protocol()
 class Inlet(asyncio.BufferedProtocol):
     """Gives a protocol at most one buffer's worth at a time. One buffer serves all connections of a listener.
 
-    A protocol may have a method `before_read`, in which to call `unread_s`, and a method `use_socket`. That gets
-    the accepted socket, since uvloop's stand-in for it builds a new socket object for every option that is read.
+    A protocol may have a method `before_read`, in which to call `unread_s`. It returns how many bytes the protocol
+    has already agreed to take, which may then be read at once. A method `use_socket` is given the accepted socket,
+    since uvloop's stand-in for it builds a new socket object for every option that is read.
     """
 
-    _before_read: Callable[[], None] | None = None
+    _before_read: Callable[[], int] | None = None
+    _large: memoryview | None = None  # In place of the shared buffer, for one read.
 
     def __init__(self, protocol: asyncio.Protocol, buffer: memoryview, sock: socket.socket) -> None:
         self._protocol, self._buffer, self._socket = protocol, buffer, sock
@@ -45,12 +49,14 @@ class Inlet(asyncio.BufferedProtocol):
             use_socket(self._socket)
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        if self._before_read:
-            self._before_read()
+        if self._before_read and (size_bytes := self._before_read()) > len(self._buffer):
+            self._large = _large_buffer(asyncio.get_running_loop())[:size_bytes]
+            return self._large
+        self._large = None
         return self._buffer
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._protocol.data_received(bytes(self._buffer[:nbytes]))
+        self._protocol.data_received(bytes((self._large or self._buffer)[:nbytes]))
 
     def pause_writing(self) -> None:
         self._protocol.pause_writing()
@@ -60,6 +66,11 @@ class Inlet(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._protocol.connection_lost(exc)
+
+
+@lru_cache(maxsize=1)
+def _large_buffer(loop: asyncio.AbstractEventLoop) -> memoryview:
+    return memoryview(bytearray(_LARGE_READ_BYTES))
 
 
 def read_at_s(transport: asyncio.BaseTransport | None) -> float:
@@ -139,7 +150,9 @@ class TlsInlet(Inlet, asyncio.Transport):
         self._raw = cast(asyncio.Transport, transport)
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return super().get_buffer(sizehint) if self.is_secure else self._buffer[:RECORD_BYTES]
+        if self._before_read:
+            self._before_read()
+        return self._buffer if self.is_secure else self._buffer[:RECORD_BYTES]
 
     def buffer_updated(self, nbytes: int) -> None:
         if self.is_secure:

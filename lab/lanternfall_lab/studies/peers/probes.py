@@ -5,7 +5,7 @@ was given event ids, as ours does; with none, it could only ask again and hope f
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -31,7 +31,7 @@ STEADY_PODS = msgspec.convert(_FREE | {"decode_d_ms": 45, "kv_bytes_per_token": 
 _PREFIXES, _PREFIX_TOKENS, _OWN_TOKENS = 32, 5000, 1000
 _STREAMS_AT_A_KILL = 200
 _STEADY_PER_S, _FILL_S, _STEADY_S = 300, 16, 12  # A reply lasts 14 s.
-_HISTORY_TOKENS, _TURN_TOKENS, _TURNS = 116_000, 40, 200
+_HISTORY_TOKENS, _TURN_TOKENS, _TURNS, _TURNS_PER_S = 116_000, 40, 200, 50
 _PEAK_WRITES = 70  # For each request. An instant pod fills every row.
 
 
@@ -97,8 +97,7 @@ class Prober:
         """On `STEADY_PODS`, with Poisson arrivals, once as many streams end as begin."""
         stand, count = self._stand, _STEADY_PER_S * (_FILL_S + _STEADY_S + 1)
         times_s = self._rng.exponential(1 / _STEADY_PER_S, count).cumsum()
-        sending = asyncio.create_task(self._send_at(stand, times_s.tolist(), 300))
-        await asyncio.sleep(0)  # It makes its bodies first.
+        sending = asyncio.create_task(self._send_at(stand, times_s.tolist(), *self._make(count, 300), 300))
         await asyncio.sleep(_FILL_S)
         before_s = stand.cpu_s()
         await asyncio.sleep(_STEADY_S)
@@ -113,17 +112,16 @@ class Prober:
 
     async def long_turns(self) -> dict[str, float]:
         """On `INSTANT_PODS`. Each turn adds a little to a cached context of about 120,000 tokens."""
-        stand, decode = self._stand, self._tokenizer.decode
-        prompt = self._rng.choice(self._words, _HISTORY_TOKENS)
-        cpu_s, failures = [], 0
-        async with _session_for(stand) as session:
-            for _ in range(_TURNS + 1):
-                prompt = np.hstack([prompt, self._rng.choice(self._words, _TURN_TOKENS)])
-                outcome = await _ask(session, stand.urls, self._body(prompt, 2))
-                wanted, _ = reference.reply(prompt, self._tokenizer.alphabet, 2, ignore_eos=True)
-                failures += not outcome.finished or (stand.exact and outcome.text != decode(wanted))
-                cpu_s.append(stand.cpu_s())
-        return {"cpu_ms": 1000 * (cpu_s[-1] - cpu_s[0]) / _TURNS, "probe_failures": failures}
+        stand, history = self._stand, self._rng.choice(self._words, _HISTORY_TOKENS + _TURNS * _TURN_TOKENS)
+        prompts = [history[: _HISTORY_TOKENS + turn * _TURN_TOKENS] for turn in range(_TURNS + 1)]
+        bodies = [self._body(prompt, 2) for prompt in prompts]
+        await self._send_at(stand, [0.0], prompts[:1], bodies[:1], 2)
+        before_s, times_s = stand.cpu_s(), [turn / _TURNS_PER_S for turn in range(_TURNS)]
+        outcomes = await self._send_at(stand, times_s, prompts[1:], bodies[1:], 2)
+        return {
+            "cpu_ms": 1000 * (stand.cpu_s() - before_s) / _TURNS,
+            "probe_failures": sum(not outcome.whole for outcome in outcomes),
+        }
 
     async def _survivors(self, kill: Callable[[], object]) -> float:
         """The share of the streams open at the kill that still came whole."""
@@ -148,12 +146,18 @@ class Prober:
         reply_tokens: int,
         kill: Callable[[], object] | None = None,
     ) -> list[Outcome]:
-        return await self._send_at(stand, [number / per_s for number in range(count)], reply_tokens, kill)
+        times_s = [number / per_s for number in range(count)]
+        return await self._send_at(stand, times_s, *self._make(count, reply_tokens), reply_tokens, kill)
 
     async def _send_at(
-        self, stand: Stand, times_s: list[float], reply_tokens: int, kill: Callable[[], object] | None = None
+        self,
+        stand: Stand,
+        times_s: list[float],
+        prompts: Iterable[Tokens],
+        bodies: list[bytes],
+        reply_tokens: int,
+        kill: Callable[[], object] | None = None,
     ) -> list[Outcome]:
-        prompts, bodies = self._make(len(times_s), reply_tokens)
         async with _session_for(stand) as session:
             start_s, asks = monotonic(), []
             for at_s, body in zip(times_s, bodies, strict=True):

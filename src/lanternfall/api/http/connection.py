@@ -435,9 +435,14 @@ class HttpConnection(ResponseWriter, asyncio.Protocol):
     def use_socket(self, sock: socket.socket) -> None:
         self.socket = sock
 
-    def before_read(self) -> None:
+    def before_read(self) -> int:
+        """Returns how much is left of a tenant's body that needs no parsing."""
         is_new = not (self._receiving or self.transport.is_closing())
         self._came_s = time.monotonic() - unread_s(self.socket) if is_new else inf
+        if not (self._routed and self._routed.keeps_body and self._routed.is_new_work):
+            return 0
+        length = self._incoming.headers.get(b"content-length", b"")
+        return int(length) - self._body_bytes if length.isdigit() and len(length) < 10 else 0
 
     def data_received(self, data: bytes) -> None:
         started_s = read_at_s(self.transport)

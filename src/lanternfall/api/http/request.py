@@ -38,6 +38,7 @@ class HttpRequest:
     chunked: bool = True  # Whether the client can read a chunked response.
     head_bytes: int = 0
     style: ResponseStyle = PLAIN_STYLE  # Set when it is routed.
+    keyring_changes: int = -1  # `Keyring.changes`, when its key was found.
 
     @property
     def head_held_bytes(self) -> int:

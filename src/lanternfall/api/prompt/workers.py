@@ -10,12 +10,12 @@ import logging
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from hashlib import blake2s
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from lanternfall.api import errors
 from lanternfall.api.dialects.base import Dialect
@@ -59,6 +59,7 @@ class _Worker:
     def __init__(self) -> None:
         self._thread, self._turn, self._queue = ThreadPoolExecutor(1), asyncio.Lock(), asyncio.Lock()
         self._rested_s = 0.0
+        self._job: Future[Any] | None = None
 
     async def run(self, connection: HttpConnection, quota: Quota, work: Callable[[], T]) -> T:
         def timed() -> T:
@@ -71,13 +72,17 @@ class _Worker:
 
         give_up_s = time.monotonic() + _MAX_WAIT_FOR_THREAD_S
         async with nullcontext() if connection.last_call else self._queue, self._turn:
-            await asyncio.wrap_future(
-                self._thread.submit(int)
-            )  # A job that was given up may still be running.
+            if self._job:  # It was given up, and is still running.
+                await asyncio.wrap_future(self._thread.submit(int))
             if connection.closing or max(self._rested_s, time.monotonic()) > give_up_s:
                 raise replace(CROWDED)
             await asyncio.sleep(self._rested_s - time.monotonic())
-            return await asyncio.wrap_future(self._thread.submit(timed))
+            job = self._job = self._thread.submit(timed)
+            job.add_done_callback(self._forget)  # Its result holds a prompt.
+            return await asyncio.wrap_future(job)
+
+    def _forget(self, job: Future[Any]) -> None:
+        self._job = None
 
 
 class TaskPool:

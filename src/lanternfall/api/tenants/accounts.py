@@ -109,6 +109,7 @@ class Keyring:
         self._recent = OrderedDict[str, Account]()  # The one that has been idle longest is first.
         # A request may outlast its account's place above, and its tenant must not get a second account meanwhile.
         self._alive = WeakValueDictionary[str, Account]()
+        self.changes = 0  # A key that was found needs another look only once this has risen.
         self._is_shared = directory.has_several
         quotas.set_shared(self._is_shared)
         directory.watchers.append(self._update)
@@ -161,6 +162,7 @@ class Keyring:
                 self._recent[name] = account
 
     def _update(self, names: Collection[str]) -> None:
+        self.changes += 1
         if self._is_shared != self._directory.has_several:
             self._is_shared = self._directory.has_several
             self._quotas.set_shared(self._is_shared)
