@@ -1,5 +1,6 @@
 """The latency objectives (SLOs) of a fleet and of its tenants."""
 
+from functools import cached_property
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -16,7 +17,7 @@ Share = Annotated[float, Meta(ge=0, le=1)]
 _STEP_SHARE_OF_TPOT = 0.99
 
 
-class Objectives(Struct, frozen=True, kw_only=True):
+class Objectives(Struct, frozen=True, kw_only=True, dict=True):
     """The latency objectives (SLOs) that an operator sets in the fleet file, and how much load may be shed.
 
     Schedulers refuse a request that cannot meet its TTFT SLO, and pods pack decode batches up to the TPOT
@@ -41,25 +42,25 @@ class Objectives(Struct, frozen=True, kw_only=True):
     shed: Share = 1.0  # The largest share of requests that may be refused to make room for cheaper ones.
     shed_length_factor: Factor = 4.0  # Prompts of any one length may lose this many times that share.
 
-    @property
+    @cached_property
     def tpot_s(self) -> float:
         return self.tpot_ms / 1000
 
-    @property
+    @cached_property
     def delivery_interval_s(self) -> float:
         return self.delivery_interval_ms / 1000
 
-    @property
+    @cached_property
     def step_target_s(self) -> float:
         """The decode step that batches are packed up to, since a step has a large fixed cost."""
         return _STEP_SHARE_OF_TPOT * self.tpot_s
 
-    @property
+    @cached_property
     def first_step_s(self) -> float:
         """The usual time to a new stream's first token: it waits for the step in progress, then takes one."""
         return 1.5 * self.step_target_s
 
-    @property
+    @cached_property
     def shed_of_one_length(self) -> float:
         return min(self.shed * self.shed_length_factor, 1.0)
 

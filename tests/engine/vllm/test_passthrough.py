@@ -214,6 +214,9 @@ def slow_down_replays(monkeypatch: pytest.MonkeyPatch, bytes_per_s: float) -> No
     monkeypatch.setattr("lanternfall.pod.replay.ReplaySender._bytes_per_s", lambda *_: bytes_per_s)
     monkeypatch.setattr("lanternfall.pod.replay._QUEUED_S", 0.0)
     monkeypatch.setattr("lanternfall.protocol.serving._DELTAS_PER_MESSAGE", 2)
+    monkeypatch.setattr(
+        "lanternfall.engine.remote.sequence.joined", list
+    )  # Joined deltas would replay too soon.
 
 
 @pytest.mark.parametrize(

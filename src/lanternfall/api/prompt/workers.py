@@ -77,7 +77,8 @@ class _Worker:
             if connection.closing or max(self._rested_s, time.monotonic()) > give_up_s:
                 raise replace(CROWDED)
             await asyncio.sleep(self._rested_s - time.monotonic())
-            job = self._job = self._thread.submit(timed)
+            job = self._thread.submit(timed)
+            self._job = job
             job.add_done_callback(self._forget)  # Its result holds a prompt.
             return await asyncio.wrap_future(job)
 
