@@ -8,6 +8,9 @@ Where a region has too few servers to disaggregate, all prefill is mixed, and th
 while the streams were seconds ahead of theirs. There the streams lend their slack to prefill, so chunks are longer
 and follow each other at once. So do streams that are bound by memory, since their steps run ahead of the SLO.
 
+On a real engine each chunk is a request, which may cost as much as a short chunk's work. If so, prefill and a light
+decode load *take turns*: chunks are long, and each waits until the streams are far enough ahead to sit it out.
+
 A long reply with a near deadline may need quicker steps than the TPOT SLO gives. It is then promised them, and
 for as long as it is here, all of the above works to that shorter target. Where there are other tenants, such a
 promise takes at most half of the pod from them, and holds in full only against its own tenant's work.
@@ -33,6 +36,9 @@ _SLOWED_STEP_S = 0.1  # Recoveries may slow streams for as long as those could e
 # The streams' slack is lent to prefill over about this long, except for a margin that they keep.
 _LEND_OVER_S, KEPT_SLACK_S = 0.5, 0.1
 _MAX_LENT_SHARE = 0.6  # Of a server's time. Each chunk also waits for one step, and shares the next.
+# Where they take turns: a chunk's work, in requests' fixed costs and at most; and prefill's share of the time.
+_TURN_REQUESTS, _MAX_TURN_S, _TURN_SHARE = 15, 0.35, 0.8
+_MAX_FILL_FOR_TURNS = 0.5  # Streams that need more of each step regain their slack too slowly.
 # With many servers, an urgent request can always find one whose chunk is about to end.
 _ONE_LANE_BATCH_S, _CHUNK_S_PER_SERVER = 0.7, 0.03
 # A running chunk cannot be aborted, and the streams of a lost pod stall at their replica holder until it ends.
@@ -96,6 +102,7 @@ class LaneBudget:
         self._steps, self._steps_at_s = engine.steps(), io.now_s()
         self._meter = SlowdownMeter(io, self._observe)
         self._measured_at_s = self._looked_s = self._mix_from_s = self._wakes_s = io.now_s()
+        self._batch_ended_s = -math.inf
 
     # Decode.
 
@@ -125,7 +132,16 @@ class LaneBudget:
             and pays_to_split(self.profile, self.objectives, self.planned_servers)
         )
 
+    def _turn_s(self) -> float:
+        """The work in a chunk, if prefill and decode take turns. Otherwise 0."""
+        turn_s = min(_TURN_REQUESTS * self.profile.request_s, _MAX_TURN_S)
+        if turn_s <= SMALL_BATCH_S or self._promised_steps_s or not self._mixes_every_prefill():
+            return 0.0
+        return turn_s if self.nominal_fill(0.0) < _MAX_FILL_FOR_TURNS else 0.0
+
     def _lendable_s(self) -> float:
+        if self._turn_s():
+            return max(self.step_target_s * _TURN_SHARE - self._own_spare_s(), 0.0)
         step_s, slack_s = self.step_target_s, self.streams_slack_s() - KEPT_SLACK_S
         return max(min(step_s * slack_s / _LEND_OVER_S, step_s * _MAX_LENT_SHARE - self._own_spare_s()), 0.0)
 
@@ -224,7 +240,7 @@ class LaneBudget:
     def stays_on_time(self, extra_decode_s: float) -> bool:
         """Whether the queued prefills could do without the time that another stream would take."""
         lanes, tasks = self.prefill_lanes(extra_decode_s), self.queue.tasks
-        if lanes or not tasks:
+        if lanes or not tasks or self._turn_s():
             return True
         if self.profile.lanes > 1:
             return not self.prefill_lanes()
@@ -374,6 +390,8 @@ class LaneBudget:
 
     def _chunk_s(self, lanes: int) -> float:
         """Long chunks pay the fixed cost less often, but with few lanes they keep urgent work waiting."""
+        if turn_s := self._turn_s():
+            return turn_s
         if self.profile.lanes == 1:  # A stream that is on its way must wait for the chunk too.
             shared_s = min(_CHUNK_S_PER_SERVER * self.servers_in_region, _ONE_LANE_BATCH_S)
             return SMALL_BATCH_S if self.promised_s else max(shared_s, SMALL_BATCH_S)

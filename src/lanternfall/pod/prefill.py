@@ -23,6 +23,7 @@ _OVERTAKING_MARGIN_S = 0.1
 _WORK_WEIGHT = 5.0  # Shortest first gives the least mean wait, and a finite weight starves nobody.
 _OVERRUN = 1.3  # A batch may be this much longer than usual to finish a prompt, and save it an iteration.
 _MAX_SQUEEZE = 1.15
+_STREAMS_TURN_S, _LOOK_AGAIN_S, _MOMENT_S = 0.12, 0.025, 0.001
 _BORROWED_SHARE = 0.5  # Of the decode lanes. Steps then take up to half as long again, for a moment.
 
 
@@ -215,6 +216,8 @@ class PrefillScheduler(LaneBudget):
     def _next_mixed_batch(self) -> dict[Prefill, float]:
         now_s, ready = self._steps_at_s, [task for task in self.queue.tasks if task.ready]
         shares = {task: task.work_s for task in ready if task.exports}
+        if turn_s := self._turn_s():
+            return self._next_turn(turn_s) or shares
         if now_s < self._mix_from_s - 1e-6:
             if len(shares) < len(ready) and self._wakes_s != self._mix_from_s:
                 self._wakes_s = self._mix_from_s
@@ -228,6 +231,19 @@ class PrefillScheduler(LaneBudget):
                 shares[task] = left_s
                 left_s -= task.work_s
         return shares
+
+    def _next_turn(self, turn_s: float) -> dict[Prefill, float]:
+        """A long batch, once the streams can sit it out, or have had their turn."""
+        now_s, shares = self._steps_at_s, self._fill_the_only_lane(turn_s)
+        waited_s = now_s - self._batch_ended_s
+        # A stream that the last batch began shows its slack only a moment later.
+        has_slack = waited_s > _MOMENT_S and self.streams_slack_s() > sum(shares.values()) * self.slowdown
+        if has_slack or waited_s > _STREAMS_TURN_S or not shares:
+            return shares
+        if self._wakes_s <= now_s + _MOMENT_S:
+            self._wakes_s = now_s + (_LOOK_AGAIN_S if waited_s > _MOMENT_S else 2 * _MOMENT_S)
+            self.io.call_at(self._wakes_s, self._dispatch)
+        return {}
 
     def _submit(self, shares: dict[Prefill, float], *, mixed: bool) -> None:
         chunks, work_s, now_s, spare_s = [], 0.0, self._steps_at_s, self._mixed_spare_s()
@@ -278,6 +294,7 @@ class PrefillScheduler(LaneBudget):
 
     def _finish(self, batch: PrefillBatch) -> None:
         self.settle()
+        self._batch_ended_s = self._steps_at_s
         if batch.stopwatch:
             self.prefill_lane_s += self._meter.stop_prefill(batch.stopwatch, batch.host_wait_s)
         else:

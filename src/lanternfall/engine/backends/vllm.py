@@ -7,7 +7,7 @@ from lanternfall.engine.remote.evidence import Evidence
 from lanternfall.engine.vllm import fingerprint
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.kv_events import BlockIndex, EventSubscriber
-from lanternfall.engine.vllm.metrics import EXPIRED_EXPORTS, PROGRESS_METRICS, READY, STARTED
+from lanternfall.engine.vllm.metrics import EXPIRED_EXPORTS, PROGRESS_METRICS, READY, STARTED, STATS_METRICS
 from lanternfall.engine.vllm.renderer import Renderer
 from lanternfall.protocol.request import RenderedPrompt
 from lanternfall.protocol.serving import Render
@@ -41,7 +41,7 @@ class VllmBackend(Backend):
         return (await self.client.metrics()).total(READY)
 
     async def stats(self, *, is_new: bool) -> Stats:
-        metrics = await self.client.metrics()
+        metrics = await (self.client.metrics() if is_new else self.client.some_metrics(*STATS_METRICS))
         if is_new:
             self.client.learn_device(metrics)
         return metrics.stats()

@@ -26,7 +26,7 @@ from lanternfall.engine.remote.lease_meter import SHORTEST_S, LeaseMeter
 log = logging.getLogger(__name__)
 
 CHECK_INTERVAL_S = 0.5
-SCRAPE_INTERVAL_S = 2.0  # Each costs the engine's HTTP server over 10 ms, during which it sends no token.
+SCRAPE_INTERVAL_S = 2.0
 SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
 _ASK_AGAIN_S = 0.2  # On a new connection each time, while a health check is slow.
 _LOST_S = 1.5  # Once those have been answered for this long, the check's own connection is taken to be lost.
@@ -225,6 +225,15 @@ class EngineHealth:
                 if not self._doubt:
                     self._judge_hand_offs()
             await asyncio.sleep(CHECK_INTERVAL_S)
+            while self._is_plainly_well():
+                await asyncio.sleep(CHECK_INTERVAL_S / 2)
+
+    def _is_plainly_well(self) -> bool:
+        """A token proves more than a check would, so a busy engine is checked only when it is scraped."""
+        now_s = time.monotonic()
+        is_trusted = self._is_examined and not (self.fault or self._doubt)
+        is_busy = now_s - self._client.last_token_s < CHECK_INTERVAL_S / 2
+        return is_trusted and is_busy and now_s - self._scraped_s <= SCRAPE_INTERVAL_S
 
     def _on_failed_check(self, error: EngineError, began_s: float) -> None:
         # Its mark would show a restart, and a doubt would hold answers for an examination that it cannot take.

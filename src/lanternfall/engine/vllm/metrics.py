@@ -23,6 +23,7 @@ MARK_METHOD = "PATCH"  # No route of vLLM's takes it, so no other client has a r
 _DRAFTS = "vllm:spec_decode_num_drafts_total"
 SLOT_METRICS = _ADAPTERS, _HTTP_REQUESTS
 PROGRESS_METRICS = _MADE, _RUNNING, _WAITING
+STATS_METRICS = _CACHE_CONFIG, _CACHE_USED, _DRAFTS, *PROGRESS_METRICS
 _WANTED = (
     STARTED,
     READY,
