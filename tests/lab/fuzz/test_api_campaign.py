@@ -15,7 +15,14 @@ from lanternfall.records.settler import Settler
 from lanternfall.records.verdicts import Due
 from lanternfall.records.writer import Writer
 from lanternfall.scheduler.streams import recovery
-from lanternfall_lab.fuzz.api.run import CALM_EVERY, ENGINES, SEEDS_OF_MOVES, SEEDS_OF_OVERLOAD, run_api_seed
+from lanternfall_lab.fuzz.api.run import (
+    CALM_EVERY,
+    ENGINES,
+    SEEDS_OF_HANDOVERS,
+    SEEDS_OF_MOVES,
+    SEEDS_OF_OVERLOAD,
+    run_api_seed,
+)
 from lanternfall_lab.fuzz.run import SEEDS_OF_CELLS
 
 RARE = ("final cancelled", "final unknown in doubt", "waived", *ENGINES)
@@ -121,3 +128,9 @@ def test_one_seed_lists_its_faults():
     result = CliRunner().invoke(app, ["campaign", "--api", "--seeds=1", "--seed=0"])
     assert result.exit_code == 0
     assert result.output.startswith("simulated; schedulers") and "1 of 1 seeds passed" in result.output
+
+
+def test_every_promise_holds_while_an_interim_relieves_a_scheduler():
+    reports = [run_api_seed(seed) for seed in SEEDS_OF_HANDOVERS[:4]]
+    assert not [breach for report in reports for breach in report.breaches]
+    assert sum(report.seen["handovers"] for report in reports)

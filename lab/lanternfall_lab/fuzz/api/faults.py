@@ -7,7 +7,9 @@ from random import Random
 
 from msgspec.structs import replace
 
+from lanternfall.cluster.handover import interim_name
 from lanternfall.protocol.cells import schedulers_by_cell
+from lanternfall.protocol.node import scheduler_names
 from lanternfall.records.trios import planned_trios
 from lanternfall_lab.emulation.events import Kill, Partition, Pause
 from lanternfall_lab.fuzz.api.checks import Trouble
@@ -32,6 +34,7 @@ class Faults:
         self._recorders = [name for trio in planned_trios(world.fleet) for name in trio.recorders]
         self._has_wrong_clock = False
         self._bad_disk = ""
+        self._killed: set[str] = set()
         self._doubtful_disks: set[str] = set()  # Each has missed a write, or lost some.
         self._restarted_on_doubtful_disks: set[str] = set()
 
@@ -138,6 +141,7 @@ class Faults:
 
     def _kill(self, name: str, for_s: float) -> None:
         self._note(f"kills {name}", for_s)
+        self._killed.add(name)
         if name in self._world.schedulers:
             self._note_losses(name)
         self._note_restart(name)
@@ -190,14 +194,35 @@ class Faults:
         if for_s > _DRAIN_S and (
             names := [name for name in self._pick("scheduler") if name in world.servers]
         ):
-            self._note(f"drains {names[0]}", for_s)
-            self.trouble = self.trouble._replace(has_lost_facts=True)  # It may be cut off as it stops.
-            host = world.host(names[0])
-            await world.drain(names[0], self._rng.uniform(0, for_s - _DRAIN_S))
-            self._note_losses(names[0])
-            self._note_restart(names[0])
-            if world.host(names[0]) is host:
-                await world.restart(names[0])
+            await self._stop_in_order(names[0], for_s)
+
+    async def hand_over(self, after_s: float, for_s: float) -> None:
+        """An interim serves while a scheduler drains and restarts, and is then drained for good."""
+        await asyncio.sleep(after_s)
+        world = self._world
+        name = self._rng.choice(
+            scheduler_names(world.fleet, region := self._rng.choice(world.fleet.regions).name)
+        )
+        interim = interim_name(name, 1)
+        self._note(f"starts {interim}", for_s)
+        world.emulation.boot(interim, "scheduler", region)
+        for leaving in name, interim:
+            while not {name, interim} <= world.servers.keys():
+                await asyncio.sleep(0.05)
+            await self._stop_in_order(leaving, for_s, restarts=leaving == name)
+
+    async def _stop_in_order(self, name: str, for_s: float, *, restarts: bool = True) -> None:
+        world = self._world
+        self._note(f"drains {name}", for_s)
+        self.trouble = self.trouble._replace(has_lost_facts=True)  # It may be cut off as it stops.
+        host = world.host(name)
+        await world.drain(name, self._rng.uniform(0, for_s - _DRAIN_S))
+        self._note_losses(name)
+        self._note_restart(name)
+        if not restarts and name not in self._killed:
+            world.retired.add(name)
+        elif world.host(name) is host:
+            await world.restart(name)
 
     async def _drain_pod(self, for_s: float) -> None:
         """Now and then an engine cannot fetch, or has not kept its replies' blocks."""

@@ -36,6 +36,7 @@ SEEDS_OF_MOVES = range(12_000_000, 13_000_000)  # Engines hand KV cache off, and
 _SHORT_OF_A_BLOCK = 104  # Added to those seeds' prompts, so that each reply fills a block.
 SEEDS_OF_DIALECTS = range(8_000_000, 9_000_000)  # Their clients call Messages and Responses.
 _TOOL = {"name": "weather", "type": "custom", "input_schema": {}}
+SEEDS_OF_HANDOVERS = range(14_000_000, 15_000_000)  # An interim relieves a scheduler, among the other faults.
 _FLOODS = 2
 _TOKEN_S = 0.25
 _MAX_TOKENS = 40
@@ -175,6 +176,8 @@ async def _story(report: SeedReport, world: World) -> None:
     async with asyncio.TaskGroup() as group:
         if not is_calm:
             group.create_task(faults.run(pace.faults_s))
+        if report.seed in SEEDS_OF_HANDOVERS and not is_calm:
+            group.create_task(faults.hand_over(rng.uniform(0, pace.faults_s / 4), rng.uniform(3, 12)))
         for number in range(_FLOODS if report.seed in SEEDS_OF_OVERLOAD and not is_calm else 0):
             group.create_task(
                 flood(world, Random(f"flood {number} {report.seed}"), pace.faults_s, faults.log)
@@ -197,6 +200,8 @@ async def _story(report: SeedReport, world: World) -> None:
     if report.seed in SEEDS_OF_MOVES:
         reasons = [final["plan"]["reason"] or "" for final in finals if final.get("plan")]
         report.seen["moves"] += sum("handed the stream over" in reason for reason in reasons)
+    if report.seed in SEEDS_OF_HANDOVERS:
+        report.seen["handovers"] += len(world.retired)
     report.seen["waived"] += sum(bool(final.get("waived")) for final in finals)
     if over := world.emulation.limit_violations:
         report.breaches.append(f"over: a memory or link limit, {over} times")

@@ -100,6 +100,7 @@ class World:
         # For each text, the lengths of the prompts from which it was made. A move with its KV cache counts as 0.
         self.starts_of_text: dict[tuple[int, ...], set[int]] = defaultdict(set)
         self.repeated_share = 0.9  # The chance that an engine with a reply's KV cache repeats its next token.
+        self.retired: set[str] = set()  # Interim schedulers that have exited for good.
         self.errors: list[str] = []  # Exceptions that a node survived.
         self.store = MemoryStore()
         self.records: dict[str, Records] = {}
@@ -132,7 +133,8 @@ class World:
         return self.named(*POD_ROLES)
 
     def named(self, *roles: str) -> list[str]:
-        return [name for name, host in self.cluster.hosts.items() if host.me.role in roles]
+        hosts = self.cluster.hosts
+        return [name for name, host in hosts.items() if host.me.role in roles and name not in self.retired]
 
     def host(self, name: str) -> LoopHost:
         return cast(LoopHost, self.cluster.hosts[name])
