@@ -75,7 +75,7 @@ _DIALECTS = (CHAT, COMPLETIONS, MESSAGES, RESPONSES)
 _LATE_SWEEP_S = 2 * SWEEP_S  # Since the one before.
 _LAST_CALL_S = 0.4  # Before the deadline, for the ending to arrive in.
 _REUSE_METRICS_S = 1.0
-_REUSE_S = 6.0  # The stock SDKs reuse a connection that has been idle for up to 5 s.
+REUSE_S = 6.0  # The stock SDKs reuse a connection that has been idle for up to 5 s.
 _MODEL_PATH = b"/v1/models/"
 _NOT_FOUND = ApiError(404, "unknown_url", "Nothing is served at this path.")
 _NOT_STORED = replace(
@@ -246,7 +246,7 @@ class ApiServer:
         listener = self.listener
         listener.draining = True
         self._is_port_closed = not has_successor
-        self._serves_until_s = time.monotonic() + min(_REUSE_S, within_s / 10)
+        self._serves_until_s = time.monotonic() + min(REUSE_S, within_s / 10)
         self.shorten_drain(within_s)
         self.acceptor.stop_accepting()
         await _until(lambda: self._is_drained() or time.monotonic() >= self._drain_until_s, within_s)

@@ -45,11 +45,11 @@ def copy_what_is_known(setup: Setup, interim: Spec) -> None:
 
 
 class PortHandover:
-    """Both sides of the exchange, for one scheduler's HTTP port."""
+    """Both sides of the exchange, for one HTTP port."""
 
-    def __init__(self, setup: Setup, spec: Spec) -> None:
-        port = f"port {spec.relieves or spec.name} {setup.api_bind_host} {spec.http_port}"
-        self._address = f"\0lanternfall-{hmac.new(setup.secret, port.encode(), 'sha256').hexdigest()[:32]}"
+    def __init__(self, name: str, host: str, port: int, secret: bytes = b"") -> None:
+        digest = hmac.new(secret, f"port {name} {host} {port}".encode(), "sha256").hexdigest()
+        self._address = f"\0lanternfall-{digest[:32]}"
         self._offering: socket.socket | None = None  # It is passed on too, so the offer has no gap.
 
     def is_offered(self) -> bool:
@@ -86,6 +86,12 @@ class PortHandover:
     def _connect(self, channel: socket.socket) -> bool:
         channel.setblocking(False)
         return sys.platform == "linux" and not channel.connect_ex(self._address) and _is_same_user(channel)
+
+
+def port_of(setup: Setup, scheduler: Spec) -> PortHandover:
+    return PortHandover(
+        scheduler.relieves or scheduler.name, setup.api_bind_host, scheduler.http_port, setup.secret
+    )
 
 
 def _is_same_user(channel: socket.socket) -> bool:

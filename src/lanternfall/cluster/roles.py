@@ -22,7 +22,7 @@ from prometheus_client import REGISTRY
 from lanternfall.api.reply.delivery import ROWS_AT_ONCE
 from lanternfall.api.server import ApiServer
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.handover import PortHandover, copy_what_is_known
+from lanternfall.cluster.handover import PortHandover, copy_what_is_known, port_of
 from lanternfall.cluster.local.layout import Setup, Spec
 from lanternfall.cluster.local.supervisor import HURRY, Supervisor, SupervisorPipe
 from lanternfall.cluster.manifest import BootstrapConfig, keep_published
@@ -185,7 +185,7 @@ async def _run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
     if not await _unless_stopped(runtime.take_quota_lease(), stopping):
         return
     if spec.role == "scheduler":
-        await _run_scheduler(setup, runtime, pipe, stopping, PortHandover(setup, spec))
+        await _run_scheduler(setup, runtime, pipe, stopping, port_of(setup, spec))
     else:
         await _run_behind_admin_server(setup, runtime, pipe, stopping)
     log.info("stopped")

@@ -12,7 +12,7 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from lanternfall.cluster.handover import PortHandover, interim_name
+from lanternfall.cluster.handover import interim_name, port_of
 from lanternfall.cluster.local.layout import FreePorts, Setup, Spec, lock, try_lock
 from lanternfall.cluster.local.supervisor import deny_successor, fork, read_reports
 from lanternfall.cluster.roles import run_node
@@ -26,7 +26,7 @@ def relieving(setup: Setup, spec: Spec, ports: FreePorts) -> Iterator[None]:
     """Is entered once this process holds the name's lock. As it is left, it waits for the interim's streams."""
     fleet, state = setup.layout.fleet, setup.state
     turn = lock(state / f"{spec.name}.next.lock", f"another process is waiting to replace {spec.name}")
-    if not PortHandover(setup, spec).is_offered():
+    if not port_of(setup, spec).is_offered():
         raise InputError(
             f"{spec.name} offers no port to --replace. It must be serving, on Linux, "
             "under this user and with this --host and --http-port"

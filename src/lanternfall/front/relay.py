@@ -1,0 +1,318 @@
+"""One client's request at the front, across however many schedulers it takes."""
+
+import asyncio
+import logging
+import re
+import secrets
+from collections.abc import Callable
+from dataclasses import replace
+from enum import Enum, auto
+from math import inf
+from random import uniform
+from time import monotonic
+
+import msgspec
+from msgspec import Raw, Struct
+
+from lanternfall.api import errors
+from lanternfall.api.errors import ApiError
+from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.http.request import HttpRequest
+from lanternfall.api.http.response import STATUS_LINES
+from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
+from lanternfall.client.events import ends_whole, fields_of
+from lanternfall.front.events import PlainEvents
+from lanternfall.front.upstream import TIMEOUTS, Schedulers, Upstream
+
+log = logging.getLogger(__name__)
+
+_NO_SCHEDULER = ApiError(503, "no_scheduler", "The front got no answer from any scheduler.")
+_NOT_RESUMED = ApiError(502, "resume_refused", "The reply's scheduler was lost, and no other took it over.")
+_HOP_HEADERS = frozenset(
+    b"connection content-length expect keep-alive te transfer-encoding upgrade x-proxy-takes-heartbeats".split()
+)
+_OWN_HEADERS = _HOP_HEADERS | {b"content-type", b"cache-control", b"x-accel-buffering", b"x-request-id"}
+_RESUME_HEADERS = frozenset([b"x-resume-from", b"x-heartbeat-ms", b"x-move-to"])
+# A client that sends one of these resumes by itself, or has a body that the front does not read.
+_LEFT_ALONE = frozenset([b"x-resumable", b"x-resumable-whole", b"last-event-id", b"content-encoding"])
+_SEVERAL_PROMPTS = re.compile(rb'\[\s*[\["]')
+_ENDING_S = 0.05  # Before the deadline, for the ending to arrive in.
+_UNPROMISED_SILENCE_S = 5.0
+_PATIENCE_BESIDE_FLOWING = 4.0
+
+
+class Mode(Enum):
+    STREAM = auto()
+    WHOLE = auto()  # The client gets one JSON answer, which the front reads as a stream.
+    VERBATIM = auto()  # It is not resumed.
+
+
+class _Options(Struct):
+    stream: bool | None = None
+    prompt: Raw = Raw()
+
+
+_decode_options = msgspec.json.Decoder(_Options).decode
+
+
+def mode_of(http: HttpRequest) -> Mode:
+    """For a request that makes a reply. Whatever is wrong with it is for a scheduler to say."""
+    try:
+        options = _decode_options(http.body)
+    except (ValueError, RecursionError):
+        return Mode.VERBATIM
+    if not _LEFT_ALONE.isdisjoint(http.headers) or _SEVERAL_PROMPTS.match(options.prompt):
+        return Mode.VERBATIM
+    return Mode.STREAM if options.stream else Mode.WHOLE
+
+
+def _seconds(milliseconds: bytes | None) -> float | None:
+    if milliseconds and milliseconds.isdigit() and len(milliseconds) < 16:
+        return int(milliseconds) / 1000 or None
+    return None
+
+
+class Relay:
+    def __init__(
+        self,
+        schedulers: Schedulers,
+        client: HttpConnection,
+        http: HttpRequest,
+        mode: Mode,
+        on_accepted: Callable[[], None],
+    ) -> None:
+        self._on_accepted = on_accepted
+        self._is_accepted = False
+        self._schedulers = schedulers
+        self._client = client
+        self._http = http
+        self._mode = mode
+        self._events = PlainEvents()
+        self._deadline_s = http.arrived_s + (_seconds(http.headers.get(b"x-deadline-ms")) or inf)
+        self._call_key = http.headers.get(b"x-call-key") or secrets.token_hex(16).encode()
+        self._is_done = False
+        self._sent_before = 0
+        self._failures = 0  # In a row, with no event between them.
+        self._request_id = ""
+        self._headers = b""  # For the client.
+        # Of the current try.
+        self._upstream: Upstream | None = None
+        self._turn: asyncio.Semaphore | None = None
+        self._silence_s = inf
+        self._fell_silent = False
+        self._status = 0
+        self._content_type = b""
+        self._has_events = False
+        self._body = bytearray()
+        client.responder = self
+        self.task = asyncio.create_task(self._run())
+
+    async def _run(self) -> None:
+        try:
+            if error := await self._keep_trying():
+                self._fail(error)
+        except Exception:
+            log.exception("a request could not be relayed")
+            self._client.transport.abort()
+
+    async def _keep_trying(self) -> ApiError | None:
+        endpoints = self._schedulers.endpoints
+        endpoint = endpoints.choose() or await self._schedulers.find(self._deadline_s - _ENDING_S)
+        failing_since_s = 0.0
+        while True:
+            event_id = self._events.event_id
+            if endpoint:
+                await self._try(endpoint)
+            if self._is_done:
+                return None
+            if not self._failures or self._events.event_id != event_id:
+                self._failures, failing_since_s = 0, monotonic()
+            self._failures += 1
+            if monotonic() >= self._deadline_s - _ENDING_S:
+                return errors.DEADLINE.for_a_resume() if self._is_accepted else _NO_SCHEDULER
+            if self._is_accepted and monotonic() > failing_since_s + TIMEOUTS.outage_s:
+                return _NOT_RESUMED.for_a_resume()
+            if not self._is_accepted and self._failures > len(endpoints.all):
+                return _NO_SCHEDULER
+            if self._failures > 1 and self._is_accepted:
+                await asyncio.sleep(min(uniform(0.1, 0.5), self._left_s() / 8))
+            endpoint = await self._schedulers.find(self._deadline_s - _ENDING_S)
+
+    def _left_s(self) -> float:
+        return self._deadline_s - monotonic()
+
+    async def _try(self, endpoint: Endpoint) -> None:
+        schedulers = self._schedulers
+        self._status, self._body = 0, bytearray()
+        self._has_events = self._fell_silent = False
+        self._silence_s = TIMEOUTS.first_byte_s(max(self._failures - 1, 0), self._left_s())
+        if self._is_accepted:
+            if not await take_turn(schedulers.turns[endpoint], self._left_s()):
+                return
+            self._turn = schedulers.turns[endpoint]
+        try:
+            self._upstream = await schedulers.connect(
+                endpoint, max(self._silence_s, 2 * TIMEOUTS.admission_s)
+            )
+            is_whole = await self._upstream.exchange(self._next_request(), self)
+        except OSError as error:
+            self._note_failure(endpoint, is_timeout=isinstance(error, TimeoutError))
+            return
+        finally:
+            self._end_turn()
+            upstream, self._upstream = self._upstream, None
+            if upstream:
+                schedulers.release(upstream)
+        if not self._is_done:
+            self._conclude(is_whole)
+        if not self._is_done:
+            self._note_failure(endpoint, is_timeout=self._fell_silent)
+
+    @staticmethod
+    def _note_failure(endpoint: Endpoint, *, is_timeout: bool) -> None:
+        (endpoint.note_timeout if is_timeout else endpoint.eject)(monotonic())
+
+    def _end_turn(self) -> None:
+        turn, self._turn = self._turn, None
+        if turn:
+            turn.release()
+
+    def _next_request(self) -> bytes:
+        http = self._http
+        headers = {name: value for name, value in http.headers.items() if name not in _HOP_HEADERS}
+        headers[b"connection"] = ASK_FOR_HEARTBEATS.encode()
+        headers[b"content-length"] = b"%d" % len(http.body)
+        if self._failures and b"x-deadline-ms" in headers and self._deadline_s < inf:
+            headers[b"x-deadline-ms"] = b"%d" % max(1000 * self._left_s(), 1)
+        if self._mode is not Mode.VERBATIM:
+            headers[b"x-resumable" if self._mode is Mode.STREAM else b"x-resumable-whole"] = b"1"
+            headers[b"x-call-key"] = self._call_key
+            if self._sent_before:
+                headers[b"x-sent-before"] = b"%d" % self._sent_before
+            self._sent_before += 1
+        if self._is_accepted:
+            self._events.begin_connection(self._events.event_id)
+            headers |= {b"last-event-id": self._events.event_id, b"x-is-resume": b"1", b"x-is-latest": b"1"}
+            if text := delivered_text_header(self._events.delivered_text()):
+                headers[b"x-delivered-text"] = text.encode()
+        fields = b"".join([b"%b: %b\r\n" % field for field in headers.items()])
+        return b"%b %b HTTP/1.1\r\n%b\r\n%b" % (http.method, http.target, fields, http.body)
+
+    def _conclude(self, is_whole: bool) -> None:
+        """Answers the client, unless another scheduler should be tried."""
+        status = self._status
+        if self._mode is Mode.VERBATIM and self._is_accepted:
+            self._is_done = True
+            if is_whole:
+                self._client.end_events(b":\n")  # A comment, since a chunk cannot be empty.
+            else:
+                self._client.transport.abort()
+        elif self._has_events or not is_whole:
+            if self._mode is Mode.VERBATIM and self._http.method != b"GET":  # It could be billed twice.
+                self._fail(_NO_SCHEDULER)
+        elif self._is_accepted:
+            if status not in (408, 429) and status < 500:
+                why = self._body[:500].decode(errors="replace")
+                self._fail(
+                    replace(_NOT_RESUMED, message=f"The reply could not be resumed: {why}").for_a_resume()
+                )
+        elif status != 503 or self._failures + 1 >= len(self._schedulers.endpoints.all):
+            self._answer(status, bytes(self._body), self._content_type)
+
+    def _answer(self, status: int, body: bytes, content_type: bytes = b"application/json") -> None:
+        self._is_done = True
+        # The SDK's retry of an accepted request would be a second one.
+        headers = self._headers + b"X-Should-Retry: false\r\n" * (self._is_accepted and status != 200)
+        self._client.reserve_unread(len(body))
+        self._client.respond(
+            status if status in STATUS_LINES else 502, body, self._request_id, headers, content_type
+        )
+
+    def _fail(self, error: ApiError) -> None:
+        spelling = self._http.style.errors
+        if not self._is_accepted:
+            self._is_done = True
+            self._client.refuse(error)
+        elif self._mode is Mode.WHOLE:
+            self._answer(error.status, spelling.body(error))
+        else:
+            self._is_done = True
+            self._client.end_events(self._events.after_held(spelling.event(error, self._events.next_number)))
+
+    def check_silence(self, now_s: float) -> None:
+        """Leaves a scheduler that has missed its heartbeat."""
+        upstream = self._upstream
+        if not upstream or (silent_s := now_s - upstream.heard_s) <= self._silence_s:
+            return
+        if not upstream.transport.is_reading():
+            if now_s > self._deadline_s:  # The client has not read its reply in time.
+                self._client.transport.abort()
+            return
+        if self._mode is Mode.VERBATIM:  # Some routes have no heartbeats, so the probes must have failed too.
+            if silent_s < _UNPROMISED_SILENCE_S:
+                return
+            is_lost = self._schedulers.is_unresponsive(upstream.endpoint, now_s)
+        else:
+            is_flowing = upstream.endpoint.is_flowing(now_s)
+            is_lost = not is_flowing or silent_s > _PATIENCE_BESIDE_FLOWING * self._silence_s
+        if is_lost:
+            self._fell_silent = True
+            upstream.abandon()
+
+    # What the upstream connection calls.
+
+    def on_head(self, status: int, headers: dict[bytes, bytes]) -> None:
+        self._end_turn()
+        self._status, self._content_type = status, headers.get(b"content-type", b"text/plain")
+        self._has_events = status == 200 and self._content_type.startswith(b"text/event-stream")
+        self._silence_s = TIMEOUTS.between_bytes_s(_seconds(headers.get(b"x-heartbeat-ms")))
+        if self._is_accepted:
+            self.on_flow()
+            return
+        dropped = _OWN_HEADERS if self._mode is Mode.VERBATIM else _OWN_HEADERS | _RESUME_HEADERS
+        self._headers = b"".join(
+            [b"%b: %b\r\n" % field for field in headers.items() if field[0] not in dropped]
+        )
+        self._request_id = headers.get(b"x-request-id", b"").decode(errors="replace")
+        if self._has_events:
+            self._is_accepted = True
+            self._on_accepted()
+            self._events.event_id = headers.get(b"x-resume-from", b"")
+            if self._deadline_s == inf:
+                self._deadline_s = self._http.arrived_s + (_seconds(headers.get(b"x-deadline-ms")) or inf)
+            self._client.owed_until_s = self._deadline_s
+            if self._mode is not Mode.WHOLE:
+                self._client.begin_events(self._request_id, self._headers, b"")
+
+    def on_body(self, data: bytes) -> None:
+        if self._is_done:
+            return
+        if not self._has_events:
+            self._body += data
+        elif self._mode is Mode.STREAM:
+            data = self._events.plain(data)
+            if self._events.is_over:
+                self._is_done = True
+                self._client.end_events(data)
+            elif data:
+                self._client.send(data)
+        elif self._mode is Mode.VERBATIM:
+            self._client.send(data)
+        else:
+            for fields in map(fields_of, self._events.sift(data).split(b"\n\n")):
+                if ends_whole(fields) and not self._is_done:
+                    self._answer(int(fields.get(b"status", 504)), fields[b"data"])
+
+    # What the client's connection calls.
+
+    def on_flow(self) -> None:
+        if (upstream := self._upstream) and not upstream.transport.is_closing():
+            upstream.heard_s = monotonic()
+            if self._client.congested and not self._is_done:
+                upstream.transport.pause_reading()
+            else:
+                upstream.transport.resume_reading()
+
+    def on_disconnect(self) -> None:
+        self._is_done = True
+        self.task.cancel()

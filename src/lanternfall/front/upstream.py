@@ -1,0 +1,181 @@
+"""The front's connections to schedulers, and its choice among them, which follows the shipped client's rules.
+
+A reply is dozens of small reads, so they go from the socket to a callback, with no task in between.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from random import Random
+from ssl import SSLContext
+from time import monotonic
+from typing import Protocol, cast
+from urllib.parse import urlsplit
+
+import httptools
+import httpx2
+
+from lanternfall.client.endpoints import (
+    MAX_RESUMES_IN_FLIGHT,
+    PROBE_TIMEOUT_S,
+    ClientTimeouts,
+    Endpoint,
+    Endpoints,
+    Search,
+    finish_search,
+)
+from lanternfall.client.probes import note_probe, probe_request
+
+TIMEOUTS = ClientTimeouts()
+_IDLE_S = 4.0  # A draining scheduler waits longer than this for an idle connection's next request.
+
+
+class Receiver(Protocol):
+    def on_head(self, status: int, headers: dict[bytes, bytes]) -> None: ...
+
+    def on_body(self, data: bytes) -> None: ...
+
+
+class Upstream(asyncio.Protocol):
+    """One connection to a scheduler. It carries one request at a time."""
+
+    transport: asyncio.Transport
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.endpoint = endpoint
+        self.heard_s = monotonic()
+        self.is_reusable = False
+        self._parser = httptools.HttpResponseParser(self)
+        self._receiver: Receiver | None = None
+        self._headers: dict[bytes, bytes] = {}
+        self._ended = asyncio.Future[bool]()
+
+    def exchange(self, request: bytes, receiver: Receiver) -> asyncio.Future[bool]:
+        """The result says whether the whole response came."""
+        self.heard_s = monotonic()
+        self.is_reusable = False
+        self._receiver = receiver
+        self._ended = asyncio.Future[bool]()
+        if self.transport.is_closing():
+            self._end(is_whole=False)
+        else:
+            self.transport.write(request)
+        return self._ended
+
+    def abandon(self) -> None:
+        self._end(is_whole=False)
+        self.transport.abort()
+
+    def _end(self, *, is_whole: bool) -> None:
+        self._receiver = None
+        if not self._ended.done():
+            self._ended.set_result(is_whole)
+
+    # What the event loop calls.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        self.heard_s = self.endpoint.heard_s = monotonic()
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserCallbackError:
+            raise
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade):
+            self.abandon()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._end(is_whole=False)
+        del self._parser  # It points back here.
+
+    # What the parser calls.
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self._headers[name.lower()] = value
+
+    def on_headers_complete(self) -> None:
+        headers, self._headers = self._headers, {}
+        if self._receiver and (status := self._parser.get_status_code()) >= 200:
+            self._receiver.on_head(status, headers)
+
+    def on_body(self, data: bytes) -> None:
+        if self._receiver:
+            self._receiver.on_body(data)
+
+    def on_message_complete(self) -> None:
+        if self._parser.get_status_code() >= 200:
+            self.is_reusable = self._parser.should_keep_alive()
+            self._end(is_whole=True)
+
+
+class Schedulers:
+    def __init__(self, tiers: Sequence[Sequence[str]], ssl: SSLContext) -> None:
+        self.endpoints = Endpoints([[Endpoint(url, "") for url in tier] for tier in tiers], Random())
+        self.turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self.endpoints.all}
+        self._ssl = ssl
+        self._idle: dict[Endpoint, list[Upstream]] = {
+            each: [] for each in self.endpoints.all
+        }  # Oldest first.
+        self._prober = httpx2.AsyncHTTPTransport(verify=ssl)
+        self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
+        self._doubts: dict[Endpoint, tuple[float, asyncio.Task[bool]]] = {}
+
+    async def find(self, until_s: float) -> Endpoint | None:
+        """Returns one that has just answered a probe, if any does."""
+        return await finish_search(Search(self.endpoints, TIMEOUTS, self._probe, until_s))
+
+    async def connect(self, endpoint: Endpoint, within_s: float) -> Upstream:
+        """Raises `OSError`."""
+        idle = self._idle[endpoint]
+        while idle:
+            if not (upstream := idle.pop()).transport.is_closing():
+                return upstream
+        url = urlsplit(endpoint.url)
+        ssl = self._ssl if url.scheme == "https" else None
+        async with asyncio.timeout(within_s):
+            _, upstream = await asyncio.get_running_loop().create_connection(
+                lambda: Upstream(endpoint), url.hostname or "", url.port or (443 if ssl else 80), ssl=ssl
+            )
+        return upstream
+
+    def release(self, upstream: Upstream) -> None:
+        if upstream.is_reusable and not upstream.transport.is_closing():
+            upstream.transport.resume_reading()
+            self._idle[upstream.endpoint].append(upstream)
+        else:
+            upstream.abandon()
+
+    def is_unresponsive(self, endpoint: Endpoint, now_s: float) -> bool:
+        """Whether a recent probe has failed. It sends one now and then, for as long as it is asked."""
+        asked_s, probe = self._doubts.get(endpoint, (0.0, None))
+        if not probe or now_s - asked_s > 2 * PROBE_TIMEOUT_S:
+            self._doubts[endpoint] = now_s, self._probe(endpoint)
+            return False
+        return probe.done() and not probe.result()
+
+    def sweep(self, now_s: float) -> None:
+        for endpoint in self.endpoints.due_for_probe(now_s):
+            self._probe(endpoint)
+        for idle in self._idle.values():
+            while idle and now_s - idle[0].heard_s > _IDLE_S:
+                idle.pop(0).transport.close()
+
+    async def aclose(self) -> None:
+        await asyncio.gather(*self._probes.values())
+        await self._prober.aclose()
+        for idle in self._idle.values():
+            while idle:
+                idle.pop().transport.close()
+
+    def _probe(self, endpoint: Endpoint) -> asyncio.Task[bool]:
+        async def ask() -> bool:
+            with suppress(httpx2.HTTPError, OSError):
+                response = await self._prober.handle_async_request(probe_request(endpoint))
+                await response.aread()
+                return note_probe(endpoint, response)
+            return endpoint.note_probe(monotonic(), answered=False)
+
+        if endpoint not in self._probes or self._probes[endpoint].done():
+            self._probes[endpoint] = asyncio.create_task(ask())
+        return self._probes[endpoint]
