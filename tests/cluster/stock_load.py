@@ -26,6 +26,23 @@ def reply_to(prompt: list[int], length: int) -> list[int]:
     return reference.reply(prompt, load_tokenizer(None).alphabet, length, ignore_eos=True)[0]
 
 
+class EndlessStream:
+    def __init__(self, url, key):
+        self._client = stock_client(url, key)
+        self._stream = self._client.completions.create(prompt=[7], max_tokens=100_000, stream=True, **OPTIONS)
+        self._tokens = []
+
+    def read_exactly(self, chunks):
+        before = len(self._tokens)
+        self._tokens += [
+            t for chunk in [next(self._stream) for _ in range(chunks)] for t in chunk.choices[0].token_ids
+        ]
+        assert len(self._tokens) > before and self._tokens == reply_to([7], len(self._tokens))
+
+    def close(self):
+        self._stream.close()
+
+
 @dataclass
 class Tally:
     is_good: list[bool] = field(default_factory=list)  # For each reply that was whole and exact.

@@ -3,14 +3,14 @@
 import json
 import os
 import signal
-from itertools import islice, pairwise
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
 
 from tests.cluster.bare import API_KEY, BareCluster, hold_ports
 from tests.cluster.live import eventually, named, patient_fleet, serves_exactly
-from tests.cluster.stock_load import OPTIONS, reply_to, stock_client, stock_load
+from tests.cluster.stock_load import EndlessStream, stock_load
 
 pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]
 
@@ -21,21 +21,6 @@ INTERIM = f"interim1-{NAME}"
 def logged(state, name, *messages):
     lines = (state / "logs" / f"{name}.log").read_text().split("\n")[:-1]
     return [line["message"] for line in map(json.loads, lines) if line["message"] in messages]
-
-
-class EndlessStream:
-    def __init__(self, url, key):
-        self._client = stock_client(url, key)
-        self._stream = self._client.completions.create(prompt=[7], max_tokens=100_000, stream=True, **OPTIONS)
-        self._tokens = []
-
-    def read_exactly(self, chunks):
-        before = len(self._tokens)
-        self._tokens += [t for chunk in islice(self._stream, chunks) for t in chunk.choices[0].token_ids]
-        assert len(self._tokens) >= before + chunks and self._tokens == reply_to([7], len(self._tokens))
-
-    def close(self):
-        self._stream.close()
 
 
 def test_under_up_sigterm_restarts_the_only_scheduler_with_no_error(start_cluster):

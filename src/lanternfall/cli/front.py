@@ -22,7 +22,8 @@ def front(
     port: Annotated[int, Option(min=1, max=65535, help="The port to listen on.")] = 8080,
     drain_seconds: DrainSeconds = DRAIN_S,
     # Gain: a front is restarted with no refused connection. Why off: a port that is given twice by mistake would
-    # stop the first front. Turn on: to upgrade one, or to change its schedulers. See journal/a-front-that-resumes.md.
+    # stop the first front. Turn on: to upgrade one, or to change its schedulers.
+    # See journal/a-front-that-resumes.md.
     replace: Annotated[
         bool, Option("--replace", help="Take over from the front that has this port.")
     ] = False,

@@ -9,7 +9,7 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperGroup
 
-from lanternfall.cli import discover, operate, recorders, serve, stored, tenants
+from lanternfall.cli import discover, front, operate, recorders, serve, stored, tenants
 from lanternfall.config import plugins
 from lanternfall.config.errors import InputError
 
@@ -40,6 +40,7 @@ _COMMANDS: dict[str, list[Callable[..., None] | str]] = {
         serve.keys,
         serve.store,
         serve.publish,
+        front.front,
     ],
     "Operate one": [
         operate.status,

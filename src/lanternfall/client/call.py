@@ -40,16 +40,12 @@ from lanternfall.client.endpoints import (
 )
 from lanternfall.client.events import (
     DEADLINE_ERROR,
+    EventSieve,
     ends_whole,
     fields_of,
-    finishes,
-    is_end,
-    is_error,
     is_from_scheduler,
-    is_last,
     is_unavailable,
     json_answer,
-    place_of,
     refusal_event,
     text_of,
 )
@@ -102,7 +98,7 @@ class Journey:
         timeouts: ClientTimeouts,
         client: ClientState,
     ) -> None:
-        self.over = self.fell_silent = self._is_spoiled = self._was_closed = self._has_slot = False
+        self.over = self.fell_silent = self._was_closed = self._has_slot = False
         self._client = client
         # The deadline runs from here, since a long body takes a while to parse.
         self._call, self._allowed_s = _call_of(request), allowed_s_of(request)
@@ -139,10 +135,9 @@ class Journey:
         self._lone_silences = 0  # While its scheduler's other streams flowed, as on a full downlink.
         self._upload_s = 0.0  # How long the kernel last took to accept a whole body.
         self._moves: threading.Semaphore | None = None
-        self._partial = self._unconfirmed = b""
-        self._resumed_from = b""  # Until the first event has shown that this connection goes on from there.
+        self._sieve = EventSieve()
         self._text, self._delivered = "", list[bytes]()  # All that was passed on. Only a resume reads them.
-        self._has_text_in_body = self._is_text_refused = self._has_finish_reason = False
+        self._has_text_in_body = self._is_text_refused = False
         self._timeout: dict[str, float | None] = {}
 
     @property
@@ -169,7 +164,7 @@ class Journey:
     @property
     def reads_on(self) -> bool:
         """After an ending, the rest of the response is read so that its connection can be used again."""
-        return not (self.is_closed or self._is_spoiled) and (self.over or self.wait_s > 0)
+        return not (self.is_closed or self._sieve.is_spoiled) and (self.over or self.wait_s > 0)
 
     @property
     def _can_move(self) -> bool:
@@ -264,7 +259,7 @@ class Journey:
 
     def next_request(self, endpoint: Endpoint) -> httpx2.Request:
         first, url, limit_s = self._request, httpx2.URL(endpoint.url), max(self.wait_s, 0.001)
-        self._partial = self._unconfirmed = b""
+        self._sieve.begin_connection(self._call.event_id if self.begun else b"")
         headers = first.headers.copy()
         del headers["host"]
         wait_s = self._timeouts.first_byte_s(0 if self._short_tries else self._timeouts_seen, self.left_s)
@@ -364,8 +359,8 @@ class Journey:
 
     def _ask_to_resume(self, headers: httpx2.Headers) -> bytes:
         """Adds to the headers, and returns the body."""
-        self._resumed_from, text = self._call.event_id, self._delivered_text()
-        headers["Last-Event-ID"], headers["X-Is-Resume"] = self._resumed_from.decode(), "1"
+        text = self._delivered_text()
+        headers["Last-Event-ID"], headers["X-Is-Resume"] = self._call.event_id.decode(), "1"
         if header := delivered_text_header(text):
             headers["X-Delivered-Text"] = header
         self._has_text_in_body = bool(text) and not (header or self._is_text_refused)
@@ -532,29 +527,11 @@ class Journey:
         hint = self._can_move and self._call.event_id and _HINT.search(data)
         if self.endpoint and hint and is_worth_moving(self.left_s):
             self.hint = Hint(hint[1].decode(), self.endpoint, monotonic())
-        *events, self._partial = (self._partial + data).replace(b"\r\n", b"\n").split(b"\n\n")
-        confirmed = b""
-        for event in events:
-            fields = fields_of(event)
-            said, event_id = fields.get(b"data", b""), fields.get(b"id", b"")
-            failed = is_error(said)
-            if failed and b'"scheduler_draining"' in said:
-                break  # The response ends here, and so looks like any other that was cut short.
-            if self._resumed_from and said and not failed:
-                if place_of(event_id) != place_of(self._resumed_from):
-                    self.over = self._is_spoiled = True
-                    return refusal_event(
-                        "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped"
-                    )
-                self._resumed_from = b""
-            if not event_id and self._has_finish_reason and finishes(said):
-                continue  # A resume is told again, for a client that keeps nothing but the id.
-            self._has_finish_reason |= is_last(event_id) and finishes(said)
-            self._unconfirmed += event + b"\n\n"
-            self.over = self.over or failed or is_end(fields)
-            if self.over or event_id or not self._call.event_id:  # With no id, nothing will be sent again.
-                confirmed, self._unconfirmed = confirmed + self._unconfirmed, b""
-                self._call.event_id, self._failures = event_id or self._call.event_id, 0
+        sieve = self._sieve
+        sieve.event_id = self._call.event_id
+        if confirmed := sieve.sift(data):
+            self._call.event_id, self._failures = sieve.event_id, 0
+        self.over |= sieve.is_over
         if confirmed and self.streamed:
             self._delivered.append(confirmed)
             if len(self._delivered) > _MAX_EVENTS_KEPT:

@@ -95,3 +95,53 @@ def is_unavailable(response: httpx2.Response) -> bool:
     """A scheduler's own 502 or 504 is about the request. A proxy's is about the schedulers behind it."""
     status = response.status_code
     return status == 503 or (status in (502, 504) and not is_from_scheduler(response))
+
+
+class EventSieve:
+    """Joins the events of a reply's connections, holding back any that a resume would send again."""
+
+    def __init__(self) -> None:
+        self.event_id = b""  # Where a resume goes on from.
+        self.is_over = False
+        self.is_spoiled = False
+        self._has_finish_reason = False
+        self.begin_connection(b"")
+
+    def begin_connection(self, resumed_from: bytes) -> None:
+        self._partial = self._unconfirmed = b""
+        self._resumed_from = resumed_from  # Until the first event has shown that it goes on from there.
+
+    @property
+    def is_between_events(self) -> bool:
+        return not (self._partial or self._unconfirmed or self._resumed_from)
+
+    @property
+    def has_part_of_a_line(self) -> bool:
+        return self._partial[-1:] not in b"\n"
+
+    def sift(self, data: bytes) -> bytes:
+        """Returns what can be passed on, of all that has arrived."""
+        *events, self._partial = (self._partial + data).replace(b"\r\n", b"\n").split(b"\n\n")
+        confirmed = b""
+        for event in events:
+            fields = fields_of(event)
+            said, event_id = fields.get(b"data", b""), fields.get(b"id", b"")
+            failed = is_error(said)
+            if failed and b'"scheduler_draining"' in said:
+                break  # The response ends here, and so looks like any other that was cut short.
+            if self._resumed_from and said and not failed:
+                if place_of(event_id) != place_of(self._resumed_from):
+                    self.is_over = self.is_spoiled = True
+                    return refusal_event(
+                        "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped"
+                    )
+                self._resumed_from = b""
+            if not event_id and self._has_finish_reason and finishes(said):
+                continue  # A resume is told again, for a client that keeps nothing but the id.
+            self._has_finish_reason |= is_last(event_id) and finishes(said)
+            self._unconfirmed += event + b"\n\n"
+            self.is_over = self.is_over or failed or is_end(fields)
+            if self.is_over or event_id or not self.event_id:  # With no id, nothing will be sent again.
+                confirmed, self._unconfirmed = confirmed + self._unconfirmed, b""
+                self.event_id = event_id or self.event_id
+        return confirmed

@@ -22,7 +22,7 @@ from lanternfall.api.http.response import STATUS_LINES
 from lanternfall.client.endpoints import ASK_FOR_HEARTBEATS, Endpoint, delivered_text_header, take_turn
 from lanternfall.client.events import ends_whole, fields_of
 from lanternfall.front.events import PlainEvents
-from lanternfall.front.upstream import TIMEOUTS, Schedulers, Upstream
+from lanternfall.front.upstream import Schedulers, Upstream
 
 log = logging.getLogger(__name__)
 
@@ -31,7 +31,13 @@ _NOT_RESUMED = ApiError(502, "resume_refused", "The reply's scheduler was lost, 
 _HOP_HEADERS = frozenset(
     b"connection content-length expect keep-alive te transfer-encoding upgrade x-proxy-takes-heartbeats".split()
 )
-_OWN_HEADERS = _HOP_HEADERS | {b"content-type", b"cache-control", b"x-accel-buffering", b"x-request-id"}
+_OWN_HEADERS = _HOP_HEADERS | {
+    b"content-type",
+    b"cache-control",
+    b"x-accel-buffering",
+    b"x-request-id",
+    b"x-early-heartbeats",
+}
 _RESUME_HEADERS = frozenset([b"x-resume-from", b"x-heartbeat-ms", b"x-move-to"])
 # A client that sends one of these resumes by itself, or has a body that the front does not read.
 _LEFT_ALONE = frozenset([b"x-resumable", b"x-resumable-whole", b"last-event-id", b"content-encoding"])
@@ -130,7 +136,7 @@ class Relay:
             self._failures += 1
             if monotonic() >= self._deadline_s - _ENDING_S:
                 return errors.DEADLINE.for_a_resume() if self._is_accepted else _NO_SCHEDULER
-            if self._is_accepted and monotonic() > failing_since_s + TIMEOUTS.outage_s:
+            if self._is_accepted and monotonic() > failing_since_s + self._schedulers.timeouts.outage_s:
                 return _NOT_RESUMED.for_a_resume()
             if not self._is_accepted and self._failures > len(endpoints.all):
                 return _NO_SCHEDULER
@@ -145,14 +151,14 @@ class Relay:
         schedulers = self._schedulers
         self._status, self._body = 0, bytearray()
         self._has_events = self._fell_silent = False
-        self._silence_s = TIMEOUTS.first_byte_s(max(self._failures - 1, 0), self._left_s())
+        self._silence_s = self._schedulers.timeouts.first_byte_s(max(self._failures - 1, 0), self._left_s())
         if self._is_accepted:
             if not await take_turn(schedulers.turns[endpoint], self._left_s()):
                 return
             self._turn = schedulers.turns[endpoint]
         try:
             self._upstream = await schedulers.connect(
-                endpoint, max(self._silence_s, 2 * TIMEOUTS.admission_s)
+                endpoint, max(self._silence_s, 2 * self._schedulers.timeouts.admission_s)
             )
             is_whole = await self._upstream.exchange(self._next_request(), self)
         except OSError as error:
@@ -196,7 +202,7 @@ class Relay:
             if text := delivered_text_header(self._events.delivered_text()):
                 headers[b"x-delivered-text"] = text.encode()
         fields = b"".join([b"%b: %b\r\n" % field for field in headers.items()])
-        return b"%b %b HTTP/1.1\r\n%b\r\n%b" % (http.method, http.target, fields, http.body)
+        return b"%b %b HTTP/1.1\r\n%b\r\n" % (http.method, http.target, fields) + http.body
 
     def _conclude(self, is_whole: bool) -> None:
         """Answers the client, unless another scheduler should be tried."""
@@ -223,7 +229,9 @@ class Relay:
         self._is_done = True
         # The SDK's retry of an accepted request would be a second one.
         headers = self._headers + b"X-Should-Retry: false\r\n" * (self._is_accepted and status != 200)
-        self._client.reserve_unread(len(body))
+        if not (self._client.reserve_unread(len(body)) or self._is_accepted):  # A reply is billed by now.
+            self._client.refuse(errors.OVER_QUOTA)
+            return
         self._client.respond(
             status if status in STATUS_LINES else 502, body, self._request_id, headers, content_type
         )
@@ -265,7 +273,7 @@ class Relay:
         self._end_turn()
         self._status, self._content_type = status, headers.get(b"content-type", b"text/plain")
         self._has_events = status == 200 and self._content_type.startswith(b"text/event-stream")
-        self._silence_s = TIMEOUTS.between_bytes_s(_seconds(headers.get(b"x-heartbeat-ms")))
+        self._silence_s = self._schedulers.timeouts.between_bytes_s(_seconds(headers.get(b"x-heartbeat-ms")))
         if self._is_accepted:
             self.on_flow()
             return

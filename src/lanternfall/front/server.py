@@ -25,7 +25,7 @@ from lanternfall.api.http.listener import Listener
 from lanternfall.api.http.request import PLAIN_STYLE, HttpRequest, ResponseStyle, Routed
 from lanternfall.api.server import REUSE_S
 from lanternfall.api.tenants.quotas import Quota, Quotas
-from lanternfall.client.endpoints import PAUSE_TICK_S, PauseDetector
+from lanternfall.client.endpoints import PAUSE_TICK_S, ClientTimeouts, PauseDetector
 from lanternfall.cluster.handover import PortHandover
 from lanternfall.cluster.stopping import Stopping
 from lanternfall.config.errors import InputError
@@ -149,7 +149,7 @@ async def serve(
     stopping, loop = Stopping(), asyncio.get_running_loop()
     loop.add_signal_handler(signal.SIGTERM, stopping.order, drain_s)
     loop.add_signal_handler(signal.SIGINT, stopping.hurry)
-    front = Front(Schedulers(tiers, tls.dialling if tls else create_default_context()))
+    front = Front(Schedulers(tiers, tls.dialling if tls else create_default_context(), ClientTimeouts()))
     handover = PortHandover("front", host, port)
     try:
         async with handover.taking() if replaces else nullcontext() as listening:

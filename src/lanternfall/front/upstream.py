@@ -26,7 +26,6 @@ from lanternfall.client.endpoints import (
 )
 from lanternfall.client.probes import note_probe, probe_request
 
-TIMEOUTS = ClientTimeouts()
 _IDLE_S = 4.0  # A draining scheduler waits longer than this for an idle connection's next request.
 
 
@@ -110,7 +109,8 @@ class Upstream(asyncio.Protocol):
 
 
 class Schedulers:
-    def __init__(self, tiers: Sequence[Sequence[str]], ssl: SSLContext) -> None:
+    def __init__(self, tiers: Sequence[Sequence[str]], ssl: SSLContext, timeouts: ClientTimeouts) -> None:
+        self.timeouts = timeouts
         self.endpoints = Endpoints([[Endpoint(url, "") for url in tier] for tier in tiers], Random())
         self.turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self.endpoints.all}
         self._ssl = ssl
@@ -123,7 +123,7 @@ class Schedulers:
 
     async def find(self, until_s: float) -> Endpoint | None:
         """Returns one that has just answered a probe, if any does."""
-        return await finish_search(Search(self.endpoints, TIMEOUTS, self._probe, until_s))
+        return await finish_search(Search(self.endpoints, self.timeouts, self._probe, until_s))
 
     async def connect(self, endpoint: Endpoint, within_s: float) -> Upstream:
         """Raises `OSError`."""

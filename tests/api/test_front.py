@@ -1,0 +1,169 @@
+"""A stock client, behind a front whose connections to schedulers break."""
+
+import asyncio
+import json
+from contextlib import closing, suppress
+from dataclasses import replace
+from urllib.parse import urlsplit
+
+import httpx2
+import pytest
+
+from lanternfall.client.endpoints import ClientTimeouts
+from lanternfall.client.events import text_of
+from lanternfall.front.server import Front
+from lanternfall.front.upstream import Schedulers
+from tests.api.rig import Heard, Site, completion, eventually, expected
+
+PATIENT = ClientTimeouts(silence_s=100, admission_s=100, stagger_s=100)
+HI = [{"role": "user", "content": "Hi"}]
+BODIES = {
+    "completions": {"prompt": "Hi", "max_tokens": 20},
+    "chat/completions": {"messages": HI, "max_tokens": 20},
+    "messages": {"messages": HI, "max_tokens": 20},
+    "responses": {"input": "Hi", "max_output_tokens": 20},
+}
+
+
+@pytest.fixture
+async def start_front(rig):
+    fronts = []
+
+    async def start(*urls, timeouts=PATIENT):
+        fronts.append(Front(Schedulers([[url] for url in urls], httpx2.create_ssl_context(), timeouts)))
+        return Site(None, None, await fronts[-1].start("127.0.0.1", 0), rig.http)
+
+    yield start
+    for front in fronts:
+        await front.drain(lambda: 0)
+
+
+class Cutter:
+    """Relays connections, and closes one once `left_bytes` of answers have passed."""
+
+    left_bytes = next_bytes = 2**60
+
+    async def start(self, url):
+        self._target = urlsplit(url)
+        self.server = await asyncio.start_server(self._relay, "127.0.0.1", 0)
+        return f"http://127.0.0.1:{self.server.sockets[0].getsockname()[1]}"
+
+    async def _relay(self, near_reader, near):
+        async def send():
+            with closing(far), suppress(OSError, RuntimeError):
+                while data := await near_reader.read(2**16):
+                    far.write(data)
+
+        far_reader, far = await asyncio.open_connection(self._target.hostname, self._target.port)
+        sending = asyncio.create_task(send())
+        with closing(near), suppress(OSError, RuntimeError):
+            while data := await far_reader.read(2**16):
+                near.write(data[: self.left_bytes])
+                self.left_bytes -= len(data)
+                if self.left_bytes < 0:
+                    self.left_bytes = self.next_bytes
+                    break
+        await sending
+
+
+def outline(stream):
+    """The text, and the events that give it its shape."""
+    events = [json.loads(line[6:]) for line in stream.split(b"\n") if line.startswith(b"data: {")]
+    numbers = [event["sequence_number"] for event in events if "sequence_number" in event]
+    assert numbers == sorted(set(numbers))
+    assert {line.partition(b":")[0] for line in stream.split(b"\n")} <= {b"", b"data", b"event"}
+    kinds = [
+        kind for event in events if (kind := event.get("type")) and kind != "ping" and "delta" not in kind
+    ]
+    choices = [choice for event in events for choice in event.get("choices", ())]
+    roles = [role for choice in choices if (role := choice.get("delta", {}).get("role"))]
+    reasons = [choice["finish_reason"] for choice in choices if choice["finish_reason"]]
+    return text_of([stream]), kinds, roles, reasons, stream.count(b"[DONE]")
+
+
+@pytest.mark.parametrize("route", BODIES)
+async def test_a_stream_is_the_same_wherever_its_connection_to_a_scheduler_breaks(site, start_front, route):
+    async def ask(url):
+        body = BODIES[route] | {"model": "lanternfall", "stream": True}
+        response = await site.http.post(
+            f"{url}/v1/{route}", json=body, headers={"Authorization": "Bearer ada"}
+        )
+        return response.raise_for_status().content
+
+    cutter = Cutter()
+    front, direct = await start_front(await cutter.start(site.url)), await ask(site.url)
+    assert outline(direct)[0]
+    for cutter.left_bytes in range(0, len(direct) + 2000, 61):
+        assert outline(await ask(front.url)) == outline(direct)
+    assert cutter.left_bytes < 2000, "The last cut should have come after the end."
+    cutter.server.close()
+
+
+async def test_a_stream_outlasts_a_kill_and_a_drain_as_one_request(rig, start_front):
+    killed, drained = [await rig.start(name, stepping=True) for name in "ab"]
+    last = await rig.start("c")
+    front = await start_front(killed.url, drained.url, last.url)
+    asking = asyncio.create_task(post(front, completion(20)))
+    await eventually(lambda: killed.core.jobs)
+    killed.core.emit(3)
+    rig.kill(killed)
+    await eventually(lambda: drained.core.jobs)
+    drained.core.emit(3)
+    await drained.api_server.drain(0)
+    heard = await Heard(await asking).until()
+    assert (heard.tokens, heard.ending, heard.marks) == (expected([1, 2, 3], 20), "length", [])
+    record = await rig.final(last, heard.id)
+    assert (record["status"], record["usage"]["completion_tokens"]) == ("completed", 20)
+
+
+async def post(front, body, **headers):
+    headers = {"Authorization": "Bearer ada"} | {
+        name.replace("_", "-"): each for name, each in headers.items()
+    }
+    return await front.http.post(f"{front.url}/v1/completions", json=body, headers=headers)
+
+
+async def test_a_whole_reply_outlasts_a_scheduler_that_falls_silent(rig, start_front):
+    frozen, other = await rig.start("a", stepping=True), await rig.start("b")
+    frozen.api_server.streams.sweep = lambda now_s: None
+    front = await start_front(frozen.url, other.url, timeouts=ClientTimeouts(admission_s=100))
+    response = await post(front, completion(20, stream=False))
+    assert response.json()["choices"][0]["token_ids"] == expected([1, 2, 3], 20)
+    assert response.json()["id"] == frozen.core.last.id == response.headers["x-request-id"]
+
+
+async def test_with_no_scheduler_left_a_stream_ends_in_an_error_and_a_request_gets_503(rig, start_front):
+    site = await rig.start(stepping=True)
+    cutter = Cutter()
+    front = await start_front(await cutter.start(site.url), timeouts=replace(PATIENT, outage_s=0.2))
+    headers = {"Authorization": "Bearer ada"}
+    async with rig.http.stream(
+        "POST", f"{front.url}/v1/completions", json=completion(), headers=headers
+    ) as response:
+        cutter.left_bytes = cutter.next_bytes = 0
+        assert (await Heard(response).until()).ending == "resume_refused"
+    assert (await post(front, completion())).status_code == 503
+    cutter.server.close()
+
+
+async def test_a_client_that_hangs_up_cancels_its_request(rig, start_front):
+    site = await rig.start(stepping=True)
+    asking = asyncio.create_task(post(await start_front(site.url), completion()))
+    await eventually(lambda: site.core.jobs)
+    asking.cancel()
+    await eventually(lambda: not site.core.jobs)
+
+
+async def test_all_else_is_passed_on_as_it_is(site, start_front):
+    front = await start_front(site.url)
+    for body, key in (completion(-1), "ada"), (completion(), "nobody"), ([], "ada"):
+        here, there = [await post(each, body, Authorization=f"Bearer {key}") for each in (front, site)]
+        assert (here.status_code, here.json()) == (there.status_code, there.json()) and here.is_error
+    resumable = await front.run(completion(20))
+    rest = await front.run(completion(20), last_event_id=resumable.marks[1][0])
+    assert rest.tokens == expected([1, 2, 3], 20)[resumable.marks[1][1] :]
+    assert (await front.look_up(resumable.id)).status_code == 200
+    statuses = [
+        (await site.http.get(front.url + path)).status_code for path in ("/health", "/live", "/admin/drain")
+    ]
+    assert statuses == [200, 200, 404]
