@@ -17,6 +17,7 @@ from tests.api.rig import Heard, Site, completion, eventually, expected
 
 PATIENT = ClientTimeouts(silence_s=100, admission_s=100, stagger_s=100)
 HI = [{"role": "user", "content": "Hi"}]
+EMPTY_EVENTS = ("ping", "response.in_progress")  # A resume begins with one.
 BODIES = {
     "completions": {"prompt": "Hi", "max_tokens": 20},
     "chat/completions": {"messages": HI, "max_tokens": 20},
@@ -73,7 +74,9 @@ def outline(stream):
     assert numbers == sorted(set(numbers))
     assert {line.partition(b":")[0] for line in stream.split(b"\n")} <= {b"", b"data", b"event"}
     kinds = [
-        kind for event in events if (kind := event.get("type")) and kind != "ping" and "delta" not in kind
+        kind
+        for event in events
+        if (kind := event.get("type")) and kind not in EMPTY_EVENTS and "delta" not in kind
     ]
     choices = [choice for event in events for choice in event.get("choices", ())]
     roles = [role for choice in choices if (role := choice.get("delta", {}).get("role"))]

@@ -73,7 +73,8 @@ async def count_events(url, key, per_s, seconds):
         body = {"prompt": rng.choices(range(1000, 9000), k=300), "max_tokens": 300, "ignore_eos": True}
         await asyncio.sleep(rng.uniform(0, seconds))
         async with session.post(f"{url}/v1/completions", json=body | {"stream": True}) as response:
-            assert (stream := await response.read()).endswith(b"[DONE]\n\n"), stream[-200:]
+            stream = await response.read()
+            assert stream.endswith(b"[DONE]\n\n"), stream[-200:]
             return stream.count(b"data: ")
 
     rng, connector = Random(), aiohttp.TCPConnector(limit=2000)
@@ -90,7 +91,7 @@ def measure():
         for per_s in (10, 100) * 3:
             with front(port, ",".join(urls)) as process:
                 before_s = sum(psutil.Process(process.pid).cpu_times()[:2])
-                events = asyncio.run(count_events(url, cluster.api_key, per_s, 20))
+                events = asyncio.run(count_events(url, cluster.api_key, per_s, 40))
                 cpu_ms = 1000 * (sum(psutil.Process(process.pid).cpu_times()[:2]) - before_s) / len(events)
                 print(
                     f"{per_s}/s: {cpu_ms:.2f} ms and {sum(events) / len(events):.0f} events a reply",

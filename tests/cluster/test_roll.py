@@ -97,7 +97,7 @@ def measure(folder):
                 print(name, {step["node"]: step["took_s"] for step in steps}, flush=True)
         print(f"{sum(tally.is_good)} good of {len(tally.is_good)} exact; errors: {tally.errors}")
         print(f"longest gap {tally.longest_gap_s:.2f} s; limits broken: {cluster.violations()}", flush=True)
-        time.sleep(60)
+        time.sleep(60)  # For the last requests to be settled.
         rows = json.loads(run(builds, cluster, "usage", "--json"))
         billed = [sum(row[key] for row in rows) - 1 for key in ("requests", "completion_tokens")]
         print(f"billed, less the first call: {billed}; received: {[len(tally.tokens), sum(tally.tokens)]}")

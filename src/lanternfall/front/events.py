@@ -1,14 +1,17 @@
 """Turns a resumable stream, over however many connections, into the plain one that a stock client expects."""
 
 import re
+from collections.abc import Callable
 
 from lanternfall.api.reply.writer import END_OF_COMMENT, KEEP_ALIVE
 from lanternfall.client.events import EventSieve, place_of, text_of
 
 _MAX_EVENTS_KEPT = 1024  # The text of more would not fit in a header.
-_OWN_LINES = re.compile(rb"^(?:id|status|): ?.*\n", re.MULTILINE)
-# One whole event, whose id says that the reply goes on. Nearly every read is one.
-_ORDINARY = re.compile(rb'id: ([^\n]*\.0\.[0-9a-f]+)\n((?:event: .*\n)?data: \{(?!"error").*\n\n)').fullmatch
+_OWN_LINES = (b"id:", b"status:", b":")
+# One HTTP chunk that is one event, whose id says that the reply goes on. Nearly every read is one.
+_ORDINARY = re.compile(
+    rb'[0-9a-f]+\r\nid: (.*\.0\.[0-9a-f]+)\n((?:event: .*\n)?data: \{(?!"error").*\n\n)\r\n'
+).fullmatch
 
 
 class PlainEvents(EventSieve):
@@ -18,19 +21,31 @@ class PlainEvents(EventSieve):
         self._held = b""  # Written together with the next event, as `EventWriter` does.
         self._delivered: list[bytes] = []
 
+    @property
+    def allows_shortcut(self) -> bool:
+        return self.is_between_events and self._count > 0 and not (self._held or self.is_over)
+
+    def shortcut(self, write: Callable[[bytes], None], chunk: bytes) -> bool:
+        """Does all that `plain` and both connections would, for an ordinary chunk. Returns whether it was one."""
+        if not (ordinary := _ORDINARY(chunk)):
+            return False
+        self.event_id, event = ordinary.groups()
+        write(b"%x\r\n%b\r\n" % (len(event), event))
+        self._count += 1
+        if self._count <= _MAX_EVENTS_KEPT:
+            self._delivered.append(event)
+        return True
+
     def plain(self, data: bytes) -> bytes:
         """Returns what to send the client."""
-        if self.is_between_events and (ordinary := _ORDINARY(data)):
-            self.event_id, events = ordinary.groups()
-            self._count += 1
-        elif data == KEEP_ALIVE and not self.has_part_of_a_line:
+        if data == KEEP_ALIVE and not self.has_part_of_a_line:
             if not self._held.startswith(END_OF_COMMENT):
                 self._held = END_OF_COMMENT + self._held
             return data
-        elif events := _OWN_LINES.sub(b"", self.sift(data)):
-            self._count += events.count(b"\n\n")
-        else:
+        lines = self.sift(data).splitlines(keepends=True)
+        if not (events := b"".join([line for line in lines if not line.startswith(_OWN_LINES)])):
             return b""
+        self._count += events.count(b"\n\n")
         if self._count <= _MAX_EVENTS_KEPT:
             self._delivered.append(events)
         if self._count == 1 and not self.is_over:  # Benchmarks would take the opening for a token.

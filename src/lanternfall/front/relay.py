@@ -7,6 +7,7 @@ import secrets
 from collections.abc import Callable
 from dataclasses import replace
 from enum import Enum, auto
+from functools import partial
 from math import inf
 from random import uniform
 from time import monotonic
@@ -94,6 +95,7 @@ class Relay:
         self._http = http
         self._mode = mode
         self._events = PlainEvents()
+        self._shortcut = partial(self._events.shortcut, client.transport.write) if http.chunked else None
         self._deadline_s = http.arrived_s + (_seconds(http.headers.get(b"x-deadline-ms")) or inf)
         self._call_key = http.headers.get(b"x-call-key") or secrets.token_hex(16).encode()
         self._is_done = False
@@ -156,6 +158,7 @@ class Relay:
             if not await take_turn(schedulers.turns[endpoint], self._left_s()):
                 return
             self._turn = schedulers.turns[endpoint]
+        schedulers.in_use[endpoint] += 1
         try:
             self._upstream = await schedulers.connect(
                 endpoint, max(self._silence_s, 2 * self._schedulers.timeouts.admission_s)
@@ -165,6 +168,7 @@ class Relay:
             self._note_failure(endpoint, is_timeout=isinstance(error, TimeoutError))
             return
         finally:
+            schedulers.in_use[endpoint] -= 1
             self._end_turn()
             upstream, self._upstream = self._upstream, None
             if upstream:
@@ -304,6 +308,8 @@ class Relay:
                 self._client.end_events(data)
             elif data:
                 self._client.send(data)
+            if self._upstream:
+                self._upstream.shortcut = self._shortcut if self._events.allows_shortcut else None
         elif self._mode is Mode.VERBATIM:
             self._client.send(data)
         else:
@@ -323,4 +329,6 @@ class Relay:
 
     def on_disconnect(self) -> None:
         self._is_done = True
+        if self._upstream:
+            self._upstream.shortcut = None
         self.task.cancel()

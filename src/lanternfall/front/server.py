@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from contextlib import nullcontext
 from functools import partial
 from hashlib import sha256
+from itertools import count
 from socket import socket
 from ssl import SSLContext, create_default_context
 from time import monotonic
@@ -40,7 +41,7 @@ _NOT_RELAYED = ApiError(
     404, "unknown_url", "This path is about one scheduler, so the front does not serve it."
 )
 _MAX_KNOWN_KEYS = 20_000
-_TICKS_PER_SWEEP = 4
+_TICKS_PER_SWEEP = 20
 
 
 class Front:
@@ -124,15 +125,16 @@ class Front:
 
     async def _keep_sweeping(self) -> None:
         pauses = PauseDetector()
-        while True:
-            for _ in range(_TICKS_PER_SWEEP):
-                await asyncio.sleep(PAUSE_TICK_S)
-                pauses.tick(now_s := monotonic())
-            if not pauses.was_paused(now_s):  # Otherwise the silence may be the front's own.
+        for tick in count():
+            await asyncio.sleep(2 * PAUSE_TICK_S)
+            pauses.tick(now_s := monotonic())
+            if is_due := tick % _TICKS_PER_SWEEP == 0:
+                self._schedulers.sweep(now_s)
+                self._listener.sweep(now_s)
+            # After a pause, the silence may be the front's own.
+            if (is_due or self._schedulers.is_any_quiet(now_s)) and not pauses.was_paused(now_s):
                 for relay in self._relays:
                     relay.check_silence(now_s)
-            self._schedulers.sweep(now_s)
-            self._listener.sweep(now_s)
 
 
 async def serve(

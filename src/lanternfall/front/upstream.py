@@ -4,7 +4,8 @@ A reply is dozens of small reads, so they go from the socket to a callback, with
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from random import Random
 from ssl import SSLContext
@@ -44,6 +45,9 @@ class Upstream(asyncio.Protocol):
         self.endpoint = endpoint
         self.heard_s = monotonic()
         self.is_reusable = False
+        # It may take a read that is one whole chunk, in place of the parser, and returns whether it did.
+        self.shortcut: Callable[[bytes], bool] | None = None
+        self._is_between_chunks = False
         self._parser = httptools.HttpResponseParser(self)
         self._receiver: Receiver | None = None
         self._headers: dict[bytes, bytes] = {}
@@ -66,7 +70,7 @@ class Upstream(asyncio.Protocol):
         self.transport.abort()
 
     def _end(self, *, is_whole: bool) -> None:
-        self._receiver = None
+        self._receiver = self.shortcut = None
         if not self._ended.done():
             self._ended.set_result(is_whole)
 
@@ -77,8 +81,12 @@ class Upstream(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self.heard_s = self.endpoint.heard_s = monotonic()
+        if self._is_between_chunks and self.shortcut and self.shortcut(data):
+            return
         try:
+            self._is_between_chunks = False
             self._parser.feed_data(data)
+            self._is_between_chunks &= data.endswith(b"\n\r\n")
         except httptools.HttpParserCallbackError:
             raise
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
@@ -102,6 +110,9 @@ class Upstream(asyncio.Protocol):
         if self._receiver:
             self._receiver.on_body(data)
 
+    def on_chunk_complete(self) -> None:
+        self._is_between_chunks = True
+
     def on_message_complete(self) -> None:
         if self._parser.get_status_code() >= 200:
             self.is_reusable = self._parser.should_keep_alive()
@@ -113,6 +124,7 @@ class Schedulers:
         self.timeouts = timeouts
         self.endpoints = Endpoints([[Endpoint(url, "") for url in tier] for tier in tiers], Random())
         self.turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self.endpoints.all}
+        self.in_use = Counter[Endpoint]()  # Connections.
         self._ssl = ssl
         self._idle: dict[Endpoint, list[Upstream]] = {
             each: [] for each in self.endpoints.all
@@ -146,10 +158,13 @@ class Schedulers:
         else:
             upstream.abandon()
 
+    def is_any_quiet(self, now_s: float) -> bool:
+        return any(count and not endpoint.is_flowing(now_s) for endpoint, count in self.in_use.items())
+
     def is_unresponsive(self, endpoint: Endpoint, now_s: float) -> bool:
         """Whether a recent probe has failed. It sends one now and then, for as long as it is asked."""
         asked_s, probe = self._doubts.get(endpoint, (0.0, None))
-        if not probe or now_s - asked_s > 2 * PROBE_TIMEOUT_S:
+        if not probe or now_s - asked_s > 3 * PROBE_TIMEOUT_S:
             self._doubts[endpoint] = now_s, self._probe(endpoint)
             return False
         return probe.done() and not probe.result()
