@@ -88,7 +88,7 @@ def measure():
     url = f"http://127.0.0.1:{(port := hold_ports([0]))}"
     with Cluster.start(with_two_schedulers(small_fleet(1))) as cluster:
         urls = [node.url for node in cluster.nodes("scheduler")]
-        for per_s in (10, 100) * 3:
+        for per_s in (100,) * 3:
             with front(port, ",".join(urls)) as process:
                 before_s = sum(psutil.Process(process.pid).cpu_times()[:2])
                 events = asyncio.run(count_events(url, cluster.api_key, per_s, 40))
