@@ -33,10 +33,8 @@ def events_flag(events, replay):
     return f"--kv-events-config={json.dumps(config)}"
 
 
-def times_out_of_service(cluster):
-    return sum(
-        log.read_text().count("this pod cannot serve") for log in (cluster.state / "logs").glob("*.log")
-    )
+def times_logged(cluster, words):
+    return sum(log.read_text().count(words) for log in (cluster.state / "logs").glob("*.log"))
 
 
 @pytest.fixture(scope="module")
@@ -101,12 +99,15 @@ def test_an_engine_with_a_short_queue_serves_a_burst_and_stays_in_service(bounde
     engine = next(iter(bounded))
     await_engines(cluster := start_cluster(wrapping([engine], CPU_ENGINE)))
     eventually(lambda: through(cluster, [5]))
-    times_out, refusals = times_out_of_service(cluster), counted([engine], "vllm:admission_rejections_total")
+    times_out, refusals = (
+        times_logged(cluster, "cannot serve"),
+        counted([engine], "vllm:admission_rejections_total"),
+    )
     prompts = [prompt_of(seed, 200) for seed in range(40)]
     with ThreadPoolExecutor(len(prompts)) as pool:
         replies = list(pool.map(lambda prompt: through(cluster, prompt, 40).tokens, prompts))
     assert counted([engine], "vllm:admission_rejections_total") > refusals
-    assert times_out_of_service(cluster) == times_out
+    assert times_logged(cluster, "cannot serve") == times_out
     assert replies == [ask(engine, "", prompt, 40).tokens for prompt in prompts]
 
 
@@ -133,11 +134,9 @@ def test_an_engine_that_drains_finishes_its_replies_and_gets_no_more(bounded, st
             )
         )
         os.kill(bounded[leaving], signal.SIGTERM)
-        faults = set()
         for seed in range(60, 80):
             assert len(through(cluster, prompt_of(seed, 200), 4).tokens) == 4
-            faults.add(health(cluster, cluster.nodes("decode")[0].name).get("fault"))
-        print(f"\n{faults}")
+        assert times_logged(cluster, "its engine is draining")
         assert [*streams, *wholes] == [ask(staying, "", prompt, 500).tokens for prompt in prompts]
 
 
