@@ -27,6 +27,7 @@ SAYS_SPARE_TOKENS, SPARE_TOKENS = 99_001, 200_000  # After that prompt, its ids 
 CPU_CONFIG = 'block_size="128",kv_cache_memory_bytes="1073741824",user_specified_block_size="False"'
 GPU_CONFIG = 'block_size="16",kv_cache_memory_bytes="None",user_specified_block_size="False"'
 _QUIRKS = itertools.count(1)
+UNBOUNDED = 2**20
 _RANK = "X-data-parallel-rank"
 _ABORTED = {"finish_reason": "abort"}
 
@@ -176,9 +177,9 @@ class FakeVllm:
         self.steps_again_s = 0.0  # Until then, on the monotonic clock, it is in one slow step.
         self.running: int | None = None  # What its metrics say, if anything.
         self.waiting: int | None = None  # Likewise.
-        self.slots, self.made_tokens = asyncio.Semaphore(2**20), 0  # As with `--max-num-seqs`.
+        self.slots, self.made_tokens = asyncio.Semaphore(UNBOUNDED), 0  # As with `--max-num-seqs`.
         self.logs_stats = True  # If not, its metrics do not count tokens.
-        self.max_queued, self._queued = 2**20, 0  # As with `--max-num-queued-reqs`.
+        self.max_queued, self._queued = UNBOUNDED, 0  # As with `--max-num-queued-reqs`.
         self.turned_away, self.is_full_after_200 = 0, False  # It says so in the stream, as after a race.
         self.is_draining = False  # As after SIGTERM, with `--shutdown-timeout`: it aborts new requests.
         self.drafts = False  # As with speculative decoding.

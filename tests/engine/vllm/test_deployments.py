@@ -51,7 +51,7 @@ async def ask(world: World, prompt: list[int], max_tokens: int, **fields: Any) -
             events.append(json.loads(data))
     assert "error" not in events[-1], events[-1]
     tokens = [token for event in events for each in event["choices"] for token in each.get("token_ids") or ()]
-    cached_tokens = events[-1]["usage"]["prompt_tokens_details"]["cached_tokens"]
+    cached_tokens = (events[-1]["usage"].get("prompt_tokens_details") or {}).get("cached_tokens")
     return Heard(tokens == reply_to(body), cached_tokens, time.monotonic() - began_s)
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lanternfall.engine.remote.health import HUNG_S, QUIET_S
 from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
-from lanternfall_lab.fuzz.api.world import World, run_in_virtual_time
+from lanternfall_lab.fuzz.api.world import World, fleet_of_engines, run_in_virtual_time
 from tests.api.rig import completion
 from tests.real.servers import CPU_ENGINE
 
@@ -130,19 +130,23 @@ def test_so_is_one_that_crawls(running, slots):
     assert any("no token" in fault for fault in run_in_virtual_time(0, story, PROFILE))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It cannot be told from one that crawls.")
 def test_a_full_engine_whose_steps_are_slow_stays_in_service():
+    """Only its profile tells it from one that crawls."""
+
     async def story(world):
         engine = await leave_one_engine(world, slots=1)
         engine.token_s, engine.running, engine.waiting = 1.2, 1, 1
-        asked, faults = ask(world, LONG, streams=False), set()
+        asked, faults = ask(world, 18, streams=False), set()
         for _ in range(int(QUIET_S + 3 * HUNG_S)):
             await asyncio.sleep(1)
             faults.add(fault_of(world))
+            assert engine.slots.locked()
         asked.cancel()
         return faults
 
-    assert run_in_virtual_time(0, story, PROFILE) == {""}
+    fleet = fleet_of_engines(replace(PROFILE, decode_d_ms=1200))
+    objectives = replace(fleet.objectives, tpot_ms=1400, ttft_base_ms=6000)
+    assert World(0, replace(fleet, objectives=objectives)).run(story) == {""}
 
 
 @pytest.mark.parametrize("waiting", [0, 1])

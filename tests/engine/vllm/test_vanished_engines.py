@@ -7,9 +7,10 @@ import time
 import pytest
 
 from lanternfall.engine.remote import client
-from lanternfall_lab.emulation.fake_vllm import reply_to
-from lanternfall_lab.fuzz.api.world import run_in_virtual_time
+from lanternfall_lab.emulation.fake_vllm import FakeVllm, reply_to
+from lanternfall_lab.fuzz.api.world import engine_url, run_in_virtual_time
 from tests.api.rig import completion, eventually
+from tests.engine.vllm.test_deployments import WHOLE, ask, world_of
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, SERVER
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 from tests.engine.vllm.test_slow_engines import outcome
@@ -199,32 +200,44 @@ async def test_a_stream_that_its_engine_does_not_count_is_made_again_if_it_is_si
     assert (outcome(await heard.until()), len(engine.replies)) == (reply_to(BODY), 1 + is_lost)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It is silent when all is well, too.")
-async def test_so_is_a_whole_reply_whose_connection_no_health_check_sees_go(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.engine.remote.health.SCRAPE_INTERVAL_S", 0.0)
-    del rig.engines[1]
-    site, (engine,) = await rig.start(profile=SERVER), rig.engines
-    engine.token_s, engine.running = 0.05, 1
-    asking = asyncio.create_task(site.open(BODY | {"stream": False, "logprobs": 1}, x_deadline_ms="10000"))
-    await eventually(lambda: engine.replies)
-    engine.boots, engine.token_s, engine.running = 1, 0.0, 0
-    assert outcome(await asking) == reply_to(BODY)
+async def lose_the_first_call(engine, sign: str) -> None:
+    while not getattr(engine, sign):
+        await asyncio.sleep(0.01)
+    engine.boots, engine.token_s, engine.prefill_s, engine.running = 1, 0.0, 0.0, 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It may only be slow on its way there.")
-async def test_a_call_that_is_lost_before_its_first_token_keeps_no_other_off_its_pod(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.engine.remote.health.SCRAPE_INTERVAL_S", 0.0)
-    del rig.engines[1]
-    site, (engine,) = await rig.start(profile=SERVER), rig.engines
-    engine.prefill_s, engine.running = 0.5, 0
-    lost = asyncio.create_task(site.run(BODY, x_deadline_ms="25000"))
-    await eventually(lambda: engine.calls)
-    engine.boots, engine.prefill_s = 1, 0.0
-    other = BODY | {"seed": 8, "max_tokens": 5}
-    try:
-        assert outcome(await site.run(other, x_deadline_ms="9000")) == reply_to(other)
-    finally:
-        lost.cancel()
+def test_so_is_a_whole_reply_whose_connection_no_health_check_sees_go():
+    async def story(world):
+        asking = asyncio.create_task(ask(world, [1, 2], 100, **WHOLE))
+        await lose_the_first_call(world.engines[0], "replies")
+        return await asking
+
+    heard = world_of(engine_url(0), token_s=0.05, running=1).run(story)
+    assert heard.is_exact and heard.took_s < 15
+
+
+def test_a_call_that_is_lost_before_its_first_token_keeps_no_other_off_its_pod():
+    async def story(world):
+        lost = asyncio.create_task(ask(world, [1, 2], 100))
+        await lose_the_first_call(world.engines[0], "calls")
+        return await ask(world, [3, 4], 5), await lost
+
+    for heard in world_of(engine_url(0), prefill_s=0.5, running=0).run(story):
+        assert heard.is_exact and heard.took_s < 15
+
+
+def test_a_call_that_is_only_slow_on_its_way_is_waited_for_the_next_time(monkeypatch):
+    async def after_a_delay(engine, http):
+        await asyncio.sleep(15 * ((await http.json())["prompt"] == [1, 2]))
+        return await complete(engine, http)
+
+    async def story(world):
+        return [await ask(world, [1, 2], 5) for _ in range(2)]
+
+    complete = FakeVllm._complete
+    monkeypatch.setattr(FakeVllm, "_complete", after_a_delay)
+    first, second = world_of(engine_url(0), running=0).run(story)
+    assert first.is_exact and first.took_s < 30 and second.is_exact and second.took_s < 16
 
 
 def test_connections_to_an_engine_are_probed():

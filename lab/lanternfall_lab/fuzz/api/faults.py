@@ -12,6 +12,7 @@ from lanternfall.protocol.cells import schedulers_by_cell
 from lanternfall.protocol.node import scheduler_names
 from lanternfall.records.trios import planned_trios
 from lanternfall_lab.emulation.events import Kill, Partition, Pause
+from lanternfall_lab.emulation.fake_vllm import UNBOUNDED
 from lanternfall_lab.fuzz.api.checks import Trouble
 from lanternfall_lab.fuzz.api.clients import Client
 from lanternfall_lab.fuzz.api.world import STORE, World
@@ -259,7 +260,14 @@ class Faults:
 
     async def _lose_pod(self, for_s: float) -> None:
         world, rng = self._world, self._rng
-        if world.engines and rng.random() < 0.6:
+        draw = rng.random() if world.engines else 1.0
+        if draw < 0.2:
+            engine = rng.choice(world.engines)
+            engine.max_queued, engine.is_draining = rng.choice([(0, False), (2, False), (UNBOUNDED, True)])
+            self._note(f"an engine turns requests away: {engine.max_queued=}, {engine.is_draining=}", for_s)
+            await asyncio.sleep(for_s)
+            engine.max_queued, engine.is_draining = UNBOUNDED, False
+        elif draw < 0.6:
             self._note("an engine will hang up on a stream", 0)
             engine = rng.choice(world.engines)
             engine.breaks_after = rng.randrange(1, 30)

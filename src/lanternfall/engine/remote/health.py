@@ -195,6 +195,12 @@ class EngineHealth:
         has_all = bool(self._stats.used) and self._short_scrapes < _SHORT_SCRAPES
         return self._mark is not None and self._start_seen_s < sent_s and has_all
 
+    @property
+    def counts_no_request(self) -> bool:
+        """Whether it has lately counted none at all, though calls were open."""
+        has_none = self._stats.running == 0 and not self._stats.waiting
+        return has_none and self._short_scrapes >= _SHORT_SCRAPES and not self._doubt
+
     def _note_away(self, since_s: float) -> None:
         self._away_since_s = min(self._away_since_s or inf, since_s)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 
 from lanternfall.engine.remote.client import EngineClient
@@ -15,6 +16,7 @@ log = logging.getLogger(__name__)
 
 MIN_REVIVAL_S = 2.0
 _UNCOUNTED_SILENCE_S = 4.0  # Longer, since a busy engine's counts can be short by chance.
+_PATIENCE_GROWTH, _PATIENCE_LASTS_S = 4, 600.0
 
 
 class SilenceWatch:
@@ -24,6 +26,8 @@ class SilenceWatch:
         self._health = health
         self._steps = steps
         self._watching: set[asyncio.Task[None]] = set()
+        self._patience_s = _UNCOUNTED_SILENCE_S  # With a call that would be silent even if all were well.
+        self._patient_until_s = 0.0
 
     def stop(self) -> None:
         for task in self._watching:
@@ -36,12 +40,30 @@ class SilenceWatch:
     def on_calls_missing(self, sequences: list[RemoteSequence]) -> None:
         """Watches the streams of an engine that counts fewer requests than it was sent.
 
-        Only a stream that has begun is sure to have a token at each step. Any other may be silent and well.
+        Only a stream that has begun is sure to have a token at each step. Any other may be silent and well, so it
+        is given up only if the engine counts none at all. It may still be only slow on its way there. So the wait
+        grows each time, until it outlasts any such delay.
         """
         if streams := [each for each in sequences if each.outputs and not each.is_whole]:
             self._watch_for_silence(streams, _UNCOUNTED_SILENCE_S)
+        others = [each for each in sequences if (each.is_whole or not each.outputs) and not each.is_compiling]
+        if not (others and self._health.counts_no_request):
+            return
+        wait_s = self._patience_s if self._io.now_s() < self._patient_until_s else _UNCOUNTED_SILENCE_S
 
-    def _watch_for_silence(self, sequences: list[RemoteSequence], wait_s: float) -> None:
+        def fail_if_uncounted(
+            sequence: RemoteSequence, task: asyncio.Task[None] | None, outputs: int
+        ) -> None:
+            if self._health.counts_no_request and sequence.outputs == outputs and task and not task.done():
+                self._patience_s = _PATIENCE_GROWTH * wait_s
+                self._patient_until_s = self._io.now_s() + self._patience_s + _PATIENCE_LASTS_S
+                self._fail_if_silent(sequence, task, outputs)
+
+        self._watch_for_silence(others, wait_s, fail_if_uncounted)
+
+    def _watch_for_silence(
+        self, sequences: list[RemoteSequence], wait_s: float, judge: Callable[..., None] | None = None
+    ) -> None:
         """The wait begins once the engine has taken a step, since one step may take longer than that."""
 
         async def watch() -> None:
@@ -51,7 +73,7 @@ class SilenceWatch:
                     break
                 await asyncio.sleep(MIN_REVIVAL_S)
             for each in watched:
-                self._io.call_at(self._io.now_s() + wait_s, self._fail_if_silent, *each)
+                self._io.call_at(self._io.now_s() + wait_s, judge or self._fail_if_silent, *each)
 
         watched = [(sequence, sequence.task, sequence.outputs) for sequence in sequences]
         self._watching.add(watching := asyncio.create_task(watch()))
