@@ -164,13 +164,20 @@ def test_an_unseeded_stream_outlives_an_engine_that_drafts(tools, model, tmp_pat
 SHAPES = {
     "sliding window": {"model_type": "gemma2", "head_dim": 64, "sliding_window": 256}
     | dict.fromkeys(("attn_logit_softcapping", "final_logit_softcapping")),
-    "mamba": {"model_type": "lfm2", "conv_dim": 128, "layer_types": ["conv", "full_attention"]},
+    "mamba": {
+        "model_type": "lfm2",
+        "conv_dim": 128,
+        "block_dim": 128,
+        "layer_types": ["conv", "full_attention"],
+    },
 }
 
 
-@pytest.mark.parametrize("shape", SHAPES.values(), ids=SHAPES)
+@pytest.mark.parametrize(
+    ("shape", "block_tokens"), [("sliding window", 128), ("mamba", 128), ("mamba", 1152)]
+)
 def test_a_hybrid_model_is_exact_computed_once_and_followed(
-    tools, model, tmp_path_factory, start_cluster, shape
+    tools, model, tmp_path_factory, start_cluster, shape, block_tokens
 ):
     def expected_and_real_hit(prompt):
         time.sleep(1)  # For the pod's report.
@@ -180,11 +187,14 @@ def test_a_hybrid_model_is_exact_computed_once_and_followed(
     folder = tmp_path_factory.mktemp("hybrid")
     model = shutil.copytree(model, folder / "model")
     script = Path(__file__).with_name("hybrid_model.py")
-    subprocess.run([program(tools, "vllm"), script, model, json.dumps(shape)], check=True)
+    subprocess.run([program(tools, "vllm"), script, model, json.dumps(SHAPES[shape])], check=True)
     events, replay = f"ipc://{folder}/events", f"ipc://{folder}/replay"
-    flags = [events_flag(events, replay), "--num-gpu-blocks-override=200", "--enable-prompt-tokens-details"]
+    flags = [events_flag(events, replay), "--enable-prompt-tokens-details"]
+    flags += [f"--block-size={block_tokens}", f"--num-gpu-blocks-override={25_600 // block_tokens}"]
     with vllm_servers(tools, model, folder / "log", flags) as (engine,):
-        cluster = start_cluster(wrapping([f"{engine}?kv_events={events}&kv_replay={replay}"], CPU_ENGINE))
+        cluster = start_cluster(
+            wrapping([f"{engine}?device=cpu&kv_events={events}&kv_replay={replay}"], CPU_ENGINE)
+        )
         await_engines(cluster)
         eventually(lambda: through(cluster, [5]))
         before = counted([engine], **COMPUTED)
@@ -192,7 +202,7 @@ def test_a_hybrid_model_is_exact_computed_once_and_followed(
         print(
             f"\ncomputed {(computed := counted([engine], **COMPUTED) - before)} tokens for a prompt of 7,000"
         )
-        assert computed < 7700 and reply.tokens == ask(engine, "", long, 20).tokens
+        assert computed < 7100 and reply.tokens == ask(engine, "", long, 20).tokens
         assert expected_and_real_hit(long + reply.tokens + prompt_of(9, 300)) == (6912, 6912)
         for length in (5000, 5120):  # Each must be cached before its seeded request, or the engine would die.
             assert len(through(cluster, prompt_of(length, length), 20, temperature=1, seed=3).tokens) == 20

@@ -182,9 +182,12 @@ class FakeVllm:
         self.max_queued, self._queued = UNBOUNDED, 0  # As with `--max-num-queued-reqs`.
         self.turned_away, self.is_full_after_200 = 0, False  # It says so in the stream, as after a race.
         self.is_draining = False  # As after SIGTERM, with `--shutdown-timeout`: it aborts new requests.
+        self.is_hybrid = False  # As with Mamba layers, only a prompt's last block boundary can be hit later.
+        self.block_tokens = BLOCK_TOKENS
         self.drafts = False  # As with speculative decoding.
         self.ranks, self._turns = 1, itertools.count()  # Data-parallel. Each has a cache of its own.
         self.times_calls, self.patches_s = False, 0.0  # Its metrics show how long it has spent on `PATCH`.
+        self.prefilled_tokens = 0
         self.scorings = 0  # The calls of examinations.
         self.can_fetch = self.has_adapter = True
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
@@ -245,7 +248,9 @@ class FakeVllm:
             return web.Response(status=405 if self.has_development_routes else 404)
         if http.path.rstrip("/") == "/metrics":
             config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
-            config += f',sliding_window="{self.sliding_window}"'
+            config += (
+                f',sliding_window="{self.sliding_window}",cache_hit_alignment_tokens="{self.block_tokens}"'
+            )
             lines = (
                 f"process_start_time_seconds {self.started_s}" if self.started_s else "",
                 f"http_request_duration_highr_seconds_created {self.ready_s}" if self.ready_s else "",
@@ -423,11 +428,12 @@ class FakeVllm:
     async def _run(self, http: web.Request, body: dict[str, Any]) -> web.StreamResponse:
         prompt, is_probe = body["prompt"], body["prompt"] == [0]
         await self._fetch(body)
-        ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
+        ends = range(self.block_tokens, len(prompt), self.block_tokens)
         rank = int(http.headers.get(_RANK, next(self._turns) % self.ranks))
         if rank >= self.ranks:
             return web.json_response(_error(f"data_parallel_rank {rank} is out of range"), status=400)
         cached_tokens = max((end for end in ends if (rank, *prompt[:end]) in self._cached), default=0)
+        self.prefilled_tokens += 0 if is_probe else len(prompt) - cached_tokens
         step_tokens = await self._prefill(len(prompt) - cached_tokens)
         if self.prompt_token_s:
             async with self._lane:
@@ -442,7 +448,7 @@ class FakeVllm:
             return web.json_response(_error("a secret of the operator's"), status=self.fails_with or 500)
         if body.get("top_p") == 0:
             return web.json_response(_error("top_p must be in (0, 1]", "top_p"), status=400)
-        self._cached |= {(rank, *prompt[:end]) for end in ends}
+        self._cached |= {(rank, *prompt[:end]) for end in (ends[-1:] if self.is_hybrid else ends)}
         usage = {"prompt_tokens_details": {"cached_tokens": cached_tokens} if self.reports_hits else None}
         if body.get("stream"):
             try:

@@ -1,4 +1,4 @@
-"""vLLM as it is deployed: with data-parallel ranks, a bounded queue, `--shutdown-timeout` or speculative decoding.
+"""vLLM as it is deployed: with ranks, a hybrid model, a bounded queue, `--shutdown-timeout` or drafts.
 
 `tests/real/test_vllm_deployments.py` has the same on vLLM itself.
 """
@@ -89,6 +89,16 @@ def test_each_rank_has_its_own_metrics_and_event_ports():
     assert endpoints_in(url) == ("tcp://a:5559", "tcp://b:5659")
     with pytest.raises(InputError, match="`rank`"):
         check_settings("http://a:1?rank=-1")
+
+
+@pytest.mark.parametrize("block_tokens", [16, 128, 544, 2080])
+def test_a_hybrid_model_computes_no_chunk_twice(block_tokens):
+    async def story(world):
+        return await ask(world, prompt_of(0, 4000), 5), world.engines[0]
+
+    heard, engine = world_of(engine_url(0), is_hybrid=True, block_tokens=block_tokens).run(story)
+    assert heard.is_exact and heard.cached_tokens == 0
+    assert len(engine.calls) > 1 and engine.prefilled_tokens == 4000 + len(engine.calls) - 1
 
 
 def test_an_engine_with_several_api_servers_is_examined_only_when_it_is_replaced():

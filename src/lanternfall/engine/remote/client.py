@@ -38,6 +38,7 @@ class Stats(NamedTuple):
     capacity_bytes: int | None = None  # Reported only if it was configured.
     used: float | None = None  # The share that requests hold, which leaves out what is only cached.
     caches_prefixes: bool = True
+    block_tokens: int = 1  # Its cache hits are multiples of this.
     sliding_window: str = ""
     running: float | None = None
     waiting: float | None = None
@@ -104,6 +105,7 @@ class EngineClient(ABC):
         self.adapters: dict[str, str] = {}  # Where each was loaded from, by its name.
         self.window_tokens = 0
         self.caches_prefixes = True
+        self.block_tokens = 1
         self.last_token_s = -inf  # On the monotonic clock.
         self.answered_posts = 0  # Of the model itself. They show that an examination is getting on.
         self.open_calls: set[object] = set()  # For completions.

@@ -207,6 +207,7 @@ class RemoteEngine(Engine[RemoteSequence]):
     def on_stats(self, stats: Stats) -> None:
         self._memory.note_stats(stats)
         self._client.caches_prefixes = stats.caches_prefixes
+        self._client.block_tokens = stats.block_tokens
         self._cache_index.capacity_blocks = self._memory.engine_blocks if stats.caches_prefixes else 0
 
     # Memory.

@@ -31,6 +31,7 @@ from lanternfall.protocol.reply import ENGINE_DIED
 from lanternfall.protocol.sampling import Passthrough
 from lanternfall.protocol.tokens import (
     BLOCK_BYTES,
+    BLOCK_TOKENS,
     GOES_ON,
     TOKEN_BYTES,
     blocks_for,
@@ -83,28 +84,47 @@ class EngineRequests:
         if not (chunk.is_last or self._client.caches_prefixes):
             return  # The next chunk would compute it all again.
         await self._fetch(sequence)
+        if not chunk.is_last:
+            await self._compute_part(sequence, chunk.end_tokens)
+            return
         tokens, waited_s = (
             sequence.tokens[: chunk.end_tokens * TOKEN_BYTES],
             time.monotonic() - sequence.opened_s,
         )
         answer = await self._client.prefill(
-            tokens, offer.root, export=chunk.is_last, adapter=offer.adapter, offloads=sequence.offloads
+            tokens, offer.root, export=True, adapter=offer.adapter, offloads=sequence.offloads
         )
         sequence.note_request(chunk.end_tokens, answer.cached_tokens)
         self._remember(sequence, tokens)
-        if chunk.is_last:
-            if answer.transfer_params is None:
-                raise EngineError("it gave no hand-off for a prefill")
-            omitted = tokens[: offer.first_block * BLOCK_BYTES]
-            hit_tokens = sequence.hit_tokens(chunk.end_tokens)
-            sequence.outbound = Export(
-                answer.transfer_params,
-                chunk.end_tokens,
-                omitted,
-                hit_tokens,
-                waited_s,
-                self._health.lease.seen_s,
-            )
+        if answer.transfer_params is None:
+            raise EngineError("it gave no hand-off for a prefill")
+        omitted = tokens[: offer.first_block * BLOCK_BYTES]
+        hit_tokens = sequence.hit_tokens(chunk.end_tokens)
+        sequence.outbound = Export(
+            answer.transfer_params,
+            chunk.end_tokens,
+            omitted,
+            hit_tokens,
+            waited_s,
+            self._health.lease.seen_s,
+        )
+
+    async def _compute_part(self, sequence: RemoteSequence, end_tokens: int) -> None:
+        """Prefills up to the last of the engine's own blocks that ends by then, and one token more.
+
+        An engine keeps the state of sliding-window and Mamba layers only at the last block boundary *before* a
+        prompt's end. With any other ending, the next chunk would compute part of this one again.
+        """
+        end_tokens -= end_tokens % self._client.block_tokens
+        offer, cached_tokens = sequence.offer, sequence.cached_blocks * BLOCK_TOKENS
+        if end_tokens < cached_tokens + BLOCK_TOKENS:
+            return
+        tokens = sequence.tokens[: (end_tokens + 1) * TOKEN_BYTES]
+        answer = await self._client.prefill(
+            tokens, offer.root, adapter=offer.adapter, offloads=sequence.offloads
+        )
+        sequence.note_request(end_tokens, answer.cached_tokens)
+        self._remember(sequence, tokens[: end_tokens * TOKEN_BYTES])
 
     async def generate(self, sequence: RemoteSequence) -> None:
         try:

@@ -100,6 +100,7 @@ class Metrics:
             capacity_bytes=None if is_overridden else _number(config, "kv_cache_memory_bytes") or None,
             used=shares[-1] if shares else None,
             caches_prefixes=config.get("enable_prefix_caching") != "False",
+            block_tokens=_number(config, "cache_hit_alignment_tokens") or _number(config, "block_size") or 1,
             sliding_window=config.get("sliding_window", ""),
             running=self.total(_RUNNING),
             waiting=self.total(_WAITING),
