@@ -116,6 +116,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [waiting-at-admission](waiting-at-admission.md): a burst that the engine alone would serve, and a queue that costs the same however long it is.
 - [one-path-for-every-dialect](one-path-for-every-dialect.md): Responses and Messages as translations of a chat, how their streams resume, and what they cost.
 - [a-drop-in-front](a-drop-in-front.md): a benchmark that reported false times through us, and starting with no fleet file.
+- [vllm-as-it-is-deployed](vllm-as-it-is-deployed.md): ranks, hybrid models, bounded queues, drains and drafts, and why llama.cpp has no backend.
+- [timing-an-engine-in-a-minute](timing-an-engine-in-a-minute.md): cheapest timings first, under a deadline.
 - [one-agent-on-vllm](one-agent-on-vllm.md): slices, KV events and memory on a real engine, and a first try at a race.
 - [the-race-on-vllm](the-race-on-vllm.md): a cost that the model left out, and no lead over the real routers.
 - [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.

@@ -24,8 +24,8 @@ The engine finished one reply after 19 s, and its client got `504` after 44 s. W
 
 **Test.** `tests/engine/vllm/test_full_engines.py`, which also has a full engine hang, crawl, and get other weights. On the real engine the short reply now comes after 24 s, and every `/health` stays `200`.
 
-**Cost.** An engine that hangs in the middle of unstreamed replies can be caught up to about 6 s later. A full engine whose steps take more than about a second is still taken for hung. An engine that was away, or shows no start time, must still be
+**Cost.** An engine that hangs in the middle of unstreamed replies can be caught up to about 6 s later. A slow engine needs only the steps that its profile fits into 2 s. An engine that was away, or shows no start time, must still be
 examined before its answers are used, and that waits for a slot.
 
-**Known issue.** With `--disable-log-stats`, or steps of about a second or more, an engine whose slots are all taken by unstreamed passthroughs is reported as hung and gets no work until one ends, and their replies may start afresh on another, so leave its stats on. An engine that crawls can keep an unstreamed passthrough until its deadline, beside an idle one.
-Such an engine answers every call as a hung one does. `test_a_full_engine_that_counts_no_tokens_stays_in_service` is expected to fail, and so are `test_a_full_engine_whose_steps_are_slow_stays_in_service` and one case of `test_so_is_one_that_crawls`.
+**Known issue.** With `--disable-log-stats`, an engine whose slots are all taken by unstreamed passthroughs is reported as hung and gets no work until one ends, and their replies may start afresh on another, so leave its stats on. An engine that crawls can keep an unstreamed passthrough until its deadline, beside an idle one.
+Such an engine answers every call as a hung one does. `test_a_full_engine_that_counts_no_tokens_stays_in_service` is expected to fail, and so is one case of `test_so_is_one_that_crawls`.

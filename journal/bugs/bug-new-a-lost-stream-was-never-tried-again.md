@@ -18,9 +18,12 @@ could keep them from ever ending. They are left as they were. Another tester fou
 To fail a call with no token too, if the engine counts no request at all at three scrapes, was tried on vLLM and undone. The lost call then completed after 11 s. But a call that a relay
 only delayed by 15 s looks the same from the pod. It was given up each time that it was sent, and missed a deadline of 30 s, where it otherwise completes in 15.5 s.
 
-**Test.** `tests/engine/vllm/test_vanished_engines.py::test_a_stream_that_its_engine_does_not_count_is_made_again_if_it_is_silent`. The two tests after it are expected to fail.
+It was later put back with a wait that grows: 4 s, then four times as long after each call that is given up, for ten minutes. In virtual time a lost call
+completes within 15 s. The delayed one is given up once and completes within 30 s, and the next takes its 15 s. That was not run on vLLM.
+
+**Test.** `tests/engine/vllm/test_vanished_engines.py::test_a_stream_that_its_engine_does_not_count_is_made_again_if_it_is_silent`. The three tests after it have the other cases.
 On vLLM the tester's case now gave the exact reply in two runs of two, after gaps of 7 and 11 s.
 
 **Cost.** One probe every 6 s or so while the counts are short. Such a stream is tried again after about 10 s.
 
-**Known issue.** If a fleet's only engine loses a request's connection behind a proxy that keeps it open, and no health check fails, the request waits until its deadline if it has had no token yet or is an unstreamed passthrough, or for as long as the engine has a queue or its metrics show no such loss, and one with no token can keep all others off a pod of one lane meanwhile, so give the fleet a second engine.
+**Known issue.** If a fleet's only engine loses a request's connection behind a proxy that keeps it open, and no health check fails, the request waits for as long as the engine has a queue or its metrics show no such loss. One that has had no token yet, or is an unstreamed passthrough, waits until the engine has no other request, so give the fleet a second engine.
