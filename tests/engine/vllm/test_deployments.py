@@ -7,12 +7,14 @@ import asyncio
 import json
 import time
 from typing import Any, NamedTuple
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.engines import check_settings, endpoints_in
 from lanternfall.config.errors import InputError
+from lanternfall.engine.vllm import fingerprint
 from lanternfall.engine.vllm.metrics import Metrics
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from lanternfall_lab.fuzz.api.world import World, engine_url, fleet_of_engines
@@ -159,6 +161,40 @@ def test_a_queue_that_is_full_of_unstreamed_replies_is_told_from_a_hung_engine(h
         return faults
 
     assert any("no token" in fault for fault in world_of(engine_url(0), max_queued=1).run(story)) == hangs
+
+
+async def seconds_until_in_service(world: World) -> int:
+    for second in range(150):
+        if faults_in(world) == [""]:
+            return second
+        await asyncio.sleep(1)
+    pytest.fail(faults_in(world)[0])
+
+
+def test_a_pod_joins_an_engine_whose_other_clients_always_have_a_long_queue():
+    async def keep_busy(engine):
+        while True:
+            async with engine.slots:
+                for _ in range(35):
+                    await asyncio.sleep(0.2)
+                    engine.made_tokens += 1
+
+    async def story(world):
+        engine = world.engines[0]
+        engine.slots, engine.running, engine.waiting = asyncio.Semaphore(1), 1, 1
+        clients = [asyncio.create_task(keep_busy(engine)) for _ in range(2)]
+        world.kill(world.pods[0])
+        await world.restart(world.pods[0])
+        return await seconds_until_in_service(world), clients
+
+    assert 7 < world_of(engine_url(0)).run(story)[0] < 60  # Three calls wait for 14 s each.
+
+
+def test_an_engine_that_is_as_slow_as_its_profile_says_has_time_for_its_examination():
+    profile = replace(CPU_ENGINE, prefill_b_ms=80)
+    world = world_of(engine_url(0), profile=profile, scored_token_s=0.08)
+    with patch.object(fingerprint, "_PREFIXES", 1), patch.object(fingerprint, "_ENDINGS", 1):
+        assert 80 < world.run(seconds_until_in_service) < 120
 
 
 def test_an_engine_that_drains_finishes_its_replies_and_gets_no_more():

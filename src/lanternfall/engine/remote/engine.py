@@ -191,6 +191,9 @@ class RemoteEngine(Engine[RemoteSequence]):
     def queued_s(self) -> float:
         return sum(self._batches_s.values())
 
+    def prefill_s(self, tokens: int) -> float:
+        return self.profile.prefill_a_ms / 1000 + self.profile.work_s(tokens, 0)
+
     def step_s(self) -> float:
         return self._steps.step_s
 

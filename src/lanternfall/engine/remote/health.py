@@ -36,7 +36,9 @@ _COUNT_S = 2.0  # The time allowed after that to read its own count of tokens.
 _LEAST_STEPS = 8  # That count must show this many, since about when the token was asked for.
 _LEAST_WORK_S = 2.0  # Or as many as take this long by its profile, if that is fewer.
 _DRAINING = "its engine is draining: it aborts new requests"
-LONG_PROMPT_S = 60.0  # The time allowed for each long prompt of an examination, whatever the profile says.
+LONG_PROMPT_S = 60.0  # The time allowed for each long prompt of an examination.
+# A slow engine gets this many times what an examination's short calls, and its long ones, should take.
+_SLOWNESS, _EXAMINED_TOKENS = 3, (100, 1100)
 _SHORT_SCRAPES = 3  # In a row. A call that has just been sent, or answered, is not counted either.
 _NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to hand over its work"
 _TIMING_LEASE = "it is finding out how long its engine keeps KV cache for a hand-off"
@@ -55,6 +57,9 @@ class Listener(Protocol):
 
     def queued_s(self) -> float:
         """Returns the modelled time of the prefills that are in the engine."""
+
+    def prefill_s(self, tokens: int) -> float:
+        """Returns the modelled time of a cold prompt."""
 
     def step_s(self) -> float:
         """Returns the modelled time of a decode step."""
@@ -352,15 +357,21 @@ class EngineHealth:
         await self._identity.examine(self._stats.sliding_window, on_long_prompts, is_new=is_new)
 
     async def _in_time(self, probe: Awaitable[object]) -> None:
-        within_s = HUNG_S + 2 * self._listener.queued_s()
+        short_s, long_s = (_SLOWNESS * self._listener.prefill_s(tokens) for tokens in _EXAMINED_TOKENS)
+        within_s = max(HUNG_S, short_s) + 2 * self._listener.queued_s()
+        long_s = max(LONG_PROMPT_S, long_s)
         task, answered, waited_s = asyncio.ensure_future(probe), self._client.answered_posts, 0.0
         try:
-            while waited_s < max(within_s, LONG_PROMPT_S * self._identity.is_on_long_prompts):
+            while waited_s < max(within_s, long_s * self._identity.is_on_long_prompts):
                 if (await asyncio.wait([task], timeout=within_s))[0]:
                     task.result()
                     return
                 waited_s = waited_s + within_s if answered == self._client.answered_posts else 0.0
                 answered = self._client.answered_posts
+                # Nothing is served until this ends, and to start again would be to go to the back of the queue.
+                if waited_s and self._doubt and await self._is_only_full():
+                    await self._scrape(is_new=False)
+                    waited_s = 0.0
             # Asked while the probe is still in its queue.
             if time.monotonic() - self._client.last_token_s > within_s and not await self._is_only_full():
                 raise _NoToken(f"it made no token in {within_s:.0f} s")
