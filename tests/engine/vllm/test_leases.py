@@ -110,7 +110,7 @@ async def test_a_record_says_whether_a_hand_off_was_used(rig, monkeypatch, why):
     rig.engines[1].caches_prefixes = why != "there is no prefix cache"
     site = await start(rig, monkeypatch, lease_s=30)
     body = BODY | ({} if rig.engines[1].caches_prefixes else {"logprobs": 1, "stream": False})
-    rig.engines[0]._cached.add(tuple(BODY["prompt"][:128]))
+    rig.engines[0]._cached.add((0, *BODY["prompt"][:128]))  # On rank 0.
     rig.engines[1].can_fetch = why != "it cannot be fetched"
     monkeypatch.setattr(leases, "_NEEDED_SHARE", 1 if why == "it is too old" else 0)
     heard = await (site.run if body["stream"] else site.open)(body)
