@@ -14,7 +14,7 @@ Others got `400` for fields such as `store`, with the false reason that to ignor
 | **Translate the body into a chat's fields, and spell neutral events** | Chosen. Nothing after parsing knows the dialect |
 
 On real vLLM, with a tiny random model under Qwen3's template, 15 requests gave the same blocks, reasons and token counts as vLLM's own routes, streamed and not
-(`tests/real/test_dialects.py`).
+(`tests/real/test_dialects.py`). With SmolLM2-135M, 40 of those 42 calls now work. The API campaign passed 280 seeds of 280 with clients of both dialects.
 
 ## What was hard
 
@@ -30,7 +30,7 @@ On real vLLM, with a tiny random model under Qwen3's template, 15 requests gave 
 
 - We named a reasoning part's events `response.reasoning_part.*`, from memory of vLLM. Python's SDK took them, and our own strict reader did too. OpenAI's JavaScript SDK threw.
   They are now `content_part`, and a test validates reasoning streams against the SDK's types.
-- `truncation: "auto"` first did as vLLM does. A tester sent the model's largest `max_output_tokens`, and a prompt of 12 tokens was cut to one and answered. It now never cuts.
+- `truncation: "auto"` first did as vLLM does. A test by another model sent the model's largest `max_output_tokens`, and a prompt of 12 tokens was cut to one and answered. It now never cuts.
 - OpenAI ends a stream that met its limit with `response.incomplete`. The Agents SDK treats that event as a failure, and vLLM does not send it, so we follow vLLM.
 
 ## Several prompts

@@ -45,11 +45,10 @@ _PASSED_ON: dict[str, tuple[Any, ...]] = {
 # A simulated model never reasons, so it keeps to any of these. A template still sees the effort.
 _LIMITS_ON_REASONING = {"include_reasoning", "reasoning_effort", "thinking_token_budget"}
 _PROMPT_LOGPROBS = "the logprobs of a prompt take memory that no pod has reserved, and can kill its engine"
+_NO_SEARCH = "tokens are sent as they are made, so no reply is chosen from several"
 _REFUSED = {
-    **dict.fromkeys(
-        ("use_beam_search", "best_of", "length_penalty", "early_stopping"),
-        Refused("tokens are sent as they are made, so no reply is chosen from several", (False, 1)),
-    ),
+    **dict.fromkeys(("use_beam_search", "early_stopping"), Refused(_NO_SEARCH, (False,))),
+    **dict.fromkeys(("best_of", "length_penalty"), Refused(_NO_SEARCH, (1,))),
     **dict.fromkeys(
         ("functions", "function_call"), Refused("use `tools` and `tool_choice`", ([], "none", "auto"))
     ),
