@@ -477,13 +477,14 @@ async def test_memory_that_somebody_else_holds_in_the_engine_is_not_offered(rig,
     )
 
 
-async def test_a_draining_pod_keeps_its_stream_and_supplies_its_prefix(rig):
+async def test_a_draining_pod_keeps_its_seeded_stream_and_supplies_its_prefix(rig):
     rig.set_all(has_connector=True, token_s=0.005)
     site = await rig.start(hands_off=True)
     await eventually(
         lambda: sum(pod.load.transfers for pod in site.core.pool.cluster_state.pods.values()) == 2
     )
-    kept, moving = (completion(200, prompt=[first] * 1500, temperature=0) for first in (1, 2))
+    kept = completion(200, prompt=[1] * 1500, temperature=0)
+    moving = completion(200, prompt=[2] * 1500, seed=7)
     rig.pods[1].open = False
     await eventually(lambda: not site.core.pool.cluster_state.pods["us-east-pod-1"].usable)
     await site.run(kept | {"max_tokens": 1})
