@@ -13,6 +13,7 @@ from lanternfall.config.loader import DERIVED, load_fleet, with_models, with_she
 from lanternfall.config.tenants import Tenant
 from lanternfall_lab.emulation.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 from lanternfall_lab.workloads import WORKLOADS
+from lanternfall_lab.workloads.drill import drill
 from lanternfall_lab.workloads.peak import REUSABLE_RANGE
 from lanternfall_lab.workloads.scenario import Scenario, Setting
 from lanternfall_lab.workloads.traces import read_events, replay
@@ -46,6 +47,7 @@ class Options(Struct, frozen=True, kw_only=True):
     seed: int = 0
     shed: float | None = None  # By default, as the fleet file says.
     models: int | None = None
+    phases: tuple[tuple[str, float], ...] = ()  # Of a drill, after the scored time: names and seconds.
 
     @property
     def measure_from_s(self) -> float:
@@ -92,6 +94,8 @@ def setting_of(options: Options, fleet: Fleet) -> Setting:
 
 
 def _built_in(options: Options, fleet: Fleet) -> Scenario:
+    if options.phases:
+        return drill(setting_of(options, fleet), options.phases)
     return WORKLOADS[options.workload or "peak"](setting_of(options, fleet))
 
 

@@ -91,6 +91,16 @@ class ScoreCounters(Struct):
     by_tenant: dict[str, Tally] = {}
     tokens: Tally = field(default_factory=Tally)  # Of prompts, and of the replies that they should get.
     turn_log: TurnLog = field(default_factory=TurnLog)
+    measure_until_s: float | None = None  # Later requests are left out as the warm-up is.
+    # These two cover a whole drill, and are empty in any other run. `loadgen.ledger` has their keys.
+    timeline: dict[str, int] = {}
+    receipts: dict[str, int] = {}
+
+    def measures(self, at_s: float) -> bool:
+        return at_s >= self.measure_from_s and not self.is_over(at_s)
+
+    def is_over(self, at_s: float) -> bool:
+        return self.measure_until_s is not None and at_s >= self.measure_until_s
 
     def count(
         self,
@@ -104,7 +114,7 @@ class ScoreCounters(Struct):
         self.verdicts[verdict] = self.verdicts.get(verdict, 0) + 1
         if flex and ttft_s is not None:
             add_counts(self.flex_starts, [(floor(at_s + ttft_s - self.measure_from_s), 1)])
-        if at_s >= self.measure_from_s:
+        if self.measures(at_s):
             minute = int((at_s - self.measure_from_s) // 60)
             cell = f"{verdict}/{region}/{minute}/{band_of(prompt_tokens)}"
             self.cells[cell] = self.cells.get(cell, 0) + 1
@@ -116,7 +126,7 @@ class ScoreCounters(Struct):
                     record(self.flex_ttft_ms, ttft_s)
 
     def count_turn(self, verdict: Verdict, arrival: Arrival) -> None:
-        if arrival.at_s >= self.measure_from_s:
+        if self.measures(arrival.at_s):
             conversation = arrival.conversation
             self.conversations += not conversation.is_counted
             conversation.is_counted = True
@@ -126,7 +136,7 @@ class ScoreCounters(Struct):
 
     def count_sender(self, verdict: Verdict, arrival: Arrival, model: str, prompt_tokens: int) -> None:
         """Counts a request, and its tokens, for its model and its tenant."""
-        if arrival.at_s >= self.measure_from_s:
+        if self.measures(arrival.at_s):
             is_good, tokens = verdict == "good", prompt_tokens + arrival.reply_tokens
             self.by_model.setdefault(model, Tally()).add(1, is_good)
             self.by_tenant.setdefault(arrival.tenant_label or arrival.tenant, Tally()).add(1, is_good)
@@ -155,7 +165,7 @@ class ScoreCounters(Struct):
         cached_tokens: int,
     ) -> None:
         self.false_hits += cached_tokens > prompt_tokens
-        if at_s >= self.measure_from_s:
+        if self.measures(at_s):
             if transport:
                 self.transports[transport] = self.transports.get(transport, 0) + 1
             self.disaggregated += is_disaggregated is True
@@ -164,11 +174,11 @@ class ScoreCounters(Struct):
             self.cached_tokens += cached_tokens
 
     def count_shed(self, at_s: float) -> None:
-        self.shed += at_s >= self.measure_from_s
+        self.shed += self.measures(at_s)
 
     def add(self, other: "ScoreCounters") -> None:
         tables = ("cells", "transports", "ttft_ms", "gap_ms", "stall_ms", "pause_ms", "verdicts")
-        for name in (*tables, "flex_cells", "flex_ttft_ms", "flex_starts"):
+        for name in (*tables, "flex_cells", "flex_ttft_ms", "flex_starts", "timeline", "receipts"):
             add_counts(getattr(self, name), getattr(other, name).items())
         self.prompt_tokens += other.prompt_tokens
         self.cached_tokens += other.cached_tokens

@@ -8,10 +8,11 @@ from collections.abc import Iterable, Sequence
 from random import Random
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct, field
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from lanternfall.config.cost_model import Count, NotNegative, Positive
 from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.cells import cell_of
 from lanternfall.protocol.node import POD_ROLES, Role
 
 Fraction = Annotated[float, Meta(gt=0, le=1)]
@@ -28,6 +29,7 @@ class OnNodes(_Event, frozen=True, kw_only=True):
     region: str | None = None
     count: Count | None = None
     fraction: Fraction | None = None
+    cell: Annotated[int, Meta(ge=0)] | UnsetType = UNSET  # Only the schedulers and pods of that cell.
 
 
 class SetLink(_Event, tag="link", frozen=True, kw_only=True):
@@ -99,7 +101,7 @@ MarketEvent = SetPrice | Reclaim | SetBootFailures  # What `Cloud.apply` takes.
 Event = SetLink | MarketEvent | Preempt | Kill | Pause | Wipe | DrainNodes | Slow | Evict | Partition
 
 
-def candidates(event: OnNodes, nodes: Iterable[tuple[str, str, str]], rng: Random) -> list[str]:
+def candidates(event: OnNodes, nodes: Iterable[tuple[str, str, str]], fleet: Fleet, rng: Random) -> list[str]:
     """The nodes that the event could hit, shuffled. Each is given as its name, role and region.
 
     The `world` process is among them only if the event names it.
@@ -110,6 +112,10 @@ def candidates(event: OnNodes, nodes: Iterable[tuple[str, str, str]], rng: Rando
         if event.region in (None, region)
         and (role == event.role if event.role else role != "world")
         and (role in POD_ROLES or not isinstance(event, Preempt | Slow))
+        and (
+            event.cell is UNSET
+            or (role in ("scheduler", *POD_ROLES) and cell_of(fleet, region, name) == event.cell)
+        )
     ]
     rng.shuffle(names)
     return names

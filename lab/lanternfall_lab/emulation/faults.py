@@ -172,7 +172,7 @@ class LiveFaults:
         there = [node for node in nodes.values() if node.running and node.name not in gone]
         roles = await asyncio.gather(*(self._role_for(event, node) for node in there))
         named = [(node.name, role, node.region) for node, role in zip(there, roles, strict=True)]
-        names = candidates(event, named, self.rng)
+        names = candidates(event, named, self._setup.layout.fleet, self.rng)
         if isinstance(event, Preempt) and event.pick == "busiest":
             jobs = await asyncio.gather(*(self._count_at(nodes[name], "jobs") for name in names))
             names.sort(key=dict(zip(names, jobs, strict=True)).__getitem__, reverse=True)

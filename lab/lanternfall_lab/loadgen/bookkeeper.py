@@ -39,7 +39,8 @@ class Bookkeeper:
         async with asyncio.TaskGroup() as tasks:
             events = tasks.create_task(self._apply_events(start_unix_s))
             opening = tasks.create_task(self._read_at(start_unix_s + self._measure_from_s))
-            closing = await self._read_at(start_unix_s + self._scenario.duration_s)
+            until_s = self._scenario.scored_until_s or self._scenario.duration_s
+            closing = await self._read_at(start_unix_s + until_s)
             await asyncio.wait(loads)
             events.cancel()
         first, last = opening.result(), await self._read_at(0)

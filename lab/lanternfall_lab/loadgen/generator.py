@@ -66,7 +66,9 @@ class Generator:
         self._speech = Speech(scenario.fleet, brief.frames, exact=scenario.exact)
         history = files.enter_context(open(brief.history, "wb")) if brief.history else None  # noqa: SIM115
         all_down = partial(may_all_be_down, scenario.events, scenario.fleet)
-        self._judge = Judge(self._speech, brief.options.measure_from_s, history, all_down)
+        self._judge = Judge(
+            self._speech, brief.options.measure_from_s, history, all_down, scenario.scored_until_s
+        )
         arrivals = (each for each in scenario.arrivals(brief.shard) if brief.region in (None, each.region))
         self._calls = self._speech.composer.calls(arrivals)
         self._ready: deque[Call] = deque()

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from lanternfall.protocol.reference import MASK, state_of
 from lanternfall_lab.limits import TPOT_LIMIT_S, ttft_limit_s
+from lanternfall_lab.loadgen import ledger
 from lanternfall_lab.loadgen.clients import Client
 from lanternfall_lab.loadgen.history import GIVING_UP, Exchange, line_of
 from lanternfall_lab.loadgen.speech import Speech
@@ -39,10 +40,12 @@ class Judge:
         measure_from_s: float,
         history: BinaryIO | None,
         may_all_be_down: Callable[[float], bool] = lambda _: False,
+        scored_until_s: float | None = None,
     ) -> None:
         """`may_all_be_down` says whether the run's events could have stopped every scheduler at a given time."""
         self._may_all_be_down = may_all_be_down
-        self.counters, self.effort = ScoreCounters(measure_from_s), Effort()
+        self.counters = ScoreCounters(measure_from_s, measure_until_s=scored_until_s)
+        self.effort = Effort()
         self._speech, self._history = speech, history
         self._turns = TurnLogger(self.counters.turn_log, measure_from_s)
 
@@ -74,10 +77,12 @@ class Judge:
         model = self._speech.model_of(call)
         self.counters.count_sender(verdict, arrival, model, call.prompt_tokens)
         good_after_s = deliveries[-1][0] - client.due_s if verdict == "good" else None
-        prefixes = prefixes_of(self._speech.composer.pieces(call), model)
-        self._turns.note(
-            self._speech.profile_of(call), prefixes, call.prompt_tokens, arrival.at_s, ttft_s, good_after_s
-        )
+        if not self.counters.is_over(arrival.at_s):
+            prefixes = prefixes_of(self._speech.composer.pieces(call), model)
+            profile = self._speech.profile_of(call)
+            self._turns.note(profile, prefixes, call.prompt_tokens, arrival.at_s, ttft_s, good_after_s)
+        if self.counters.measure_until_s is not None:
+            ledger.note(self.counters, client, verdict, model)
         if arrival.watched:
             self.counters.count_watched(verdict, _longest_gap_s(deliveries))
         if any(attempt.resumed_after is not None for attempt in transcript.attempts):
@@ -124,7 +129,7 @@ class Judge:
         last_s = deliveries[0][0]
         first_late_s = worst_late_s = last_s - due_s
         longest_gap_s = 0.0
-        gap_ms = self.counters.gap_ms if client.call.arrival.at_s >= self.counters.measure_from_s else {}
+        gap_ms = self.counters.gap_ms if self.counters.measures(client.call.arrival.at_s) else {}
         for at_s, count in deliveries:
             if at_s - due_s > worst_late_s:
                 worst_late_s = at_s - due_s

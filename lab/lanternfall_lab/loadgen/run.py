@@ -82,7 +82,7 @@ class LiveRun:
             options=self.options,
             shard=self.shard,
             start_unix_s=start_unix_s,
-            seconds=scenario.duration_s - measure_from_s,
+            seconds=(scenario.scored_until_s or scenario.duration_s) - measure_from_s,
             truncated=scenario.truncated,
             counters=counters,
             effort=effort,

@@ -90,7 +90,7 @@ class VirtualFaults:
             if host.alive
         ]
         nodes += [(name, "store", region) for name, region in self._cluster.store.regions.items()]
-        names = candidates(event, nodes, self._rng)
+        names = candidates(event, nodes, self._cluster.config.fleet, self._rng)
         if isinstance(event, Preempt) and event.pick == "busiest":
             names.sort(key=lambda name: -cast(Pod, self._cluster.hosts[name].node).jobs_now)
         return first_few(event, names)

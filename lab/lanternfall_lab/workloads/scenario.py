@@ -85,10 +85,11 @@ class Setting:
     seed: int
     reusable: float
     preemptions_per_pod_hour: float = MEDIAN_PREEMPTIONS_PER_POD_HOUR  # Where there is a spot market.
+    unscored_s: float = 0.0  # For which traffic goes on after `seconds`.
 
     @property
     def duration_s(self) -> float:
-        return self.warmup_s + self.seconds
+        return self.warmup_s + self.seconds + self.unscored_s
 
     def rng(self, *purpose: object) -> Random:
         """An independent stream for each purpose, so that drawing more for one does not move another."""
@@ -106,6 +107,7 @@ class Scenario:
     exact: bool = False  # Whether the lengths of its messages include the chat template, as a trace's do.
     staging: str = ""  # Names what it adds to the policy, if it must place some requests itself.
     notices: Sequence[str] = ()  # For whoever starts the run.
+    scored_until_s: float | None = None  # Set for a drill, whose later phases are reported apart.
 
     def staged(self, policy: str) -> str:
         return f"{policy}+{self.staging}" if self.staging else policy

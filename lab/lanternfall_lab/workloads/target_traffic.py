@@ -27,10 +27,12 @@ MEAN_PROMPT_TOKENS, MEAN_REPLY_TOKENS, IDEAL_HITS = 6200, 350, 0.7
 AGENT_CALLS_PER_S = 4100
 FLOODER = "flooder"
 
+Level = Callable[[float], float]  # Multiplies the rate of new conversations at a time.
+
 _REASONING_PER_S = 4000
 _LANES = 8640  # At size 1.
 _FLEET_NEEDED = 0.8  # The share of an ideal fleet that the target needs.
-_LOAD_UNDER_FLOOD, _DEMAND_UNDER_FLOOD = 0.7, 1.5  # Of the target, and of the fleet.
+LOAD_UNDER_FLOOD, _DEMAND_UNDER_FLOOD = 0.7, 1.5  # Of the target, and of the fleet.
 _DARK_S = 180.0
 _SHARE_SIGMA = 0.3
 _AGENTS_WARM_UP_S = 600.0
@@ -141,10 +143,16 @@ def kind_shares(setting: Setting) -> dict[str, float]:
     return dict(zip(KINDS, shares.round(9).tolist(), strict=True))
 
 
-def target(setting: Setting) -> Scenario:
+def _varying(rates: Rates, level: Level) -> Rates:
+    return lambda region, at_s: rates(region, at_s) * level(at_s)
+
+
+def target(setting: Setting, level: Level = lambda _at_s: 1.0) -> Scenario:
     def arrivals(shard: Shard) -> Iterator[Arrival]:
         streams = [
-            KINDS[name].arrivals(skewed_rates(setting, share * REQUESTS_PER_S), setting, shard)
+            KINDS[name].arrivals(
+                _varying(skewed_rates(setting, share * REQUESTS_PER_S), level), setting, shard
+            )
             for name, share in kind_shares(setting).items()
         ]
         return with_senders(merge(*streams, key=_time_of), setting, shard)
@@ -174,24 +182,14 @@ def flood(mix: Mix, setting: Setting) -> Scenario:
 
     The watched requests are those of the other tenants in the other regions.
     """
-    usual = target(replace(setting, load=_LOAD_UNDER_FLOOD * setting.load))
+    usual = target(replace(setting, load=LOAD_UNDER_FLOOD * setting.load))
     regions = list(setting.fleet.region_named)
     dark = setting.rng("dark").choice(regions) if len(regions) > 1 else None
-    flood_lanes = (_DEMAND_UNDER_FLOOD - _LOAD_UNDER_FLOOD * _FLEET_NEEDED) * _LANES
-    rates = skewed_rates(setting, flood_lanes / _lane_s(mix, setting.fleet.default_profile))
-    model = next(iter(setting.fleet.model_named))
+    flooder = partial(flood_arrivals, mix, setting, lambda at_s: at_s >= setting.warmup_s)
 
     def bystanders(shard: Shard) -> Iterator[Arrival]:
         for arrival in usual.arrivals(shard):
             arrival.watched = arrival.region != dark and arrival.at_s >= setting.warmup_s
-            yield arrival
-
-    def flooder(shard: Shard) -> Iterator[Arrival]:
-        for arrival in conversations(
-            mix, lambda region, at_s: rates(region, at_s) * (at_s >= setting.warmup_s), setting, shard
-        ):
-            arrival.tenant = FLOODER
-            arrival.model = model
             yield arrival
 
     at_s, for_s = setting.warmup_s + 0.2 * setting.seconds, min(_DARK_S, 0.6 * setting.seconds)
@@ -202,6 +200,17 @@ def flood(mix: Mix, setting: Setting) -> Scenario:
         events=[*usual.events, *([Partition(at_s=at_s, regions=(dark,), for_s=for_s)] if dark else [])],
         tenants=[*TENANTS, FLOODER],
     )
+
+
+def flood_arrivals(mix: Mix, setting: Setting, level: Level, shard: Shard) -> Iterator[Arrival]:
+    """Yields the flooder's requests, which all go to the first model."""
+    lanes = (_DEMAND_UNDER_FLOOD - LOAD_UNDER_FLOOD * _FLEET_NEEDED) * _LANES
+    rates = skewed_rates(setting, lanes / _lane_s(mix, setting.fleet.default_profile))
+    model = next(iter(setting.fleet.model_named))
+    for arrival in conversations(mix, _varying(rates, level), setting, shard):
+        arrival.tenant = FLOODER
+        arrival.model = model
+        yield arrival
 
 
 def _lane_s(mix: Mix, profile: Profile) -> float:

@@ -41,12 +41,12 @@ def census_of(costs: Iterable[tuple[str, Cost]]) -> Census:
     }
 
 
-def fleet_of(servers: int, regions: int) -> Fleet:
+def fleet_of(servers: int, regions: int, name: str = "servers") -> Fleet:
     """Returns the first few regions of a fleet that has that many servers in six."""
-    whole = load_fleet("servers")
+    whole = load_fleet(name)
     if servers < 1 or not 1 <= regions <= len(whole.regions):
         raise InputError(f"a census needs at least 1 server, and 1 to {len(whole.regions)} regions")
-    fleet = load_fleet("servers", servers / sum(region.pods for region in whole.regions))
+    fleet = load_fleet(name, servers / sum(region.pods for region in whole.regions))
     kept = {region.name for region in fleet.regions[:regions]}
     return replace(
         fleet,

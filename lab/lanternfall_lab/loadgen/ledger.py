@@ -1,0 +1,77 @@
+"""What a drill's clients note of every request: when it was sent and how it fared, and what it should cost."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from lanternfall.records.usage import Row
+from lanternfall_lab.loadgen.clients import Client
+from lanternfall_lab.loadgen.tenants import PREFIX
+from lanternfall_lab.score import COMPLETED, ScoreCounters, Verdict, add_counts
+from lanternfall_lab.workloads.drill import STEP_S
+from lanternfall_lab.workloads.target_traffic import FLOODER
+
+_COLUMNS = ("requests", "prompt_tokens", "cached_tokens", "completion_tokens")
+# A request that was accepted and did not complete, or was never answered, may be billed for any part of its reply.
+_RECEIVED, _UNFINISHED = "received", "unfinished"
+
+
+class Entry(NamedTuple):
+    """The requests of one step of time that were alike."""
+
+    at_s: int
+    region: str
+    is_flood: bool
+    verdict: str
+    model: str
+    requests: int
+
+
+def note(counters: ScoreCounters, client: Client, verdict: Verdict, model: str) -> None:
+    call, arrival = client.call, client.call.arrival
+    step_s = int(arrival.at_s // STEP_S * STEP_S)
+    key = f"{step_s}/{arrival.region}/{arrival.tenant == FLOODER:d}/{verdict}/{model}"
+    add_counts(counters.timeline, [(key, 1)])
+    if verdict in COMPLETED:
+        kind, cached_tokens = _RECEIVED, client.transcript.cached_tokens or 0
+    elif any(attempt.status in (200, None) for attempt in client.transcript.attempts):
+        kind, cached_tokens = _UNFINISHED, call.prompt_tokens
+    else:
+        return
+    keys = (f"{kind}/{column}/{PREFIX}{arrival.tenant}/{model}" for column in _COLUMNS)
+    amounts = 1, call.prompt_tokens, cached_tokens, len(call.reply)
+    add_counts(counters.receipts, zip(keys, amounts, strict=True))
+
+
+def entries(timeline: Mapping[str, int]) -> Iterator[Entry]:
+    for key, requests in timeline.items():
+        at_s, region, is_flood, verdict, model = key.split("/", 4)
+        yield Entry(int(at_s), region, is_flood == "1", verdict, model, requests)
+
+
+class Column(Struct):
+    """One column of the usage export, against what clients got. An account is a tenant's use of one model."""
+
+    received: int = 0
+    unfinished: int = 0
+    exported: int = 0
+    accounts: int = 0
+    accounts_that_differ: int = 0  # By more than their unfinished requests explain.
+
+
+def compare_usage(receipts: Mapping[str, int], rows: Iterable[Row]) -> dict[str, Column]:
+    exported = Counter[str]()
+    for row in rows:
+        exported.update({f"{column}/{row.tenant}/{row.model}": getattr(row, column) for column in _COLUMNS})
+    columns = {name: Column() for name in _COLUMNS}
+    for key in exported.keys() | {key.partition("/")[2] for key in receipts}:
+        received, unfinished = (receipts.get(f"{kind}/{key}", 0) for kind in (_RECEIVED, _UNFINISHED))
+        column = columns[key.partition("/")[0]]
+        column.received += received
+        column.unfinished += unfinished
+        column.exported += exported[key]
+        column.accounts += 1
+        column.accounts_that_differ += not received <= exported[key] <= received + unfinished
+    return columns

@@ -1,0 +1,1 @@
+"""Takes a live fleet, on any number of machines, through its target load and then through trouble."""

@@ -1,0 +1,77 @@
+"""Measures, for each phase of a drill, how busy the nodes and this machine were."""
+
+import asyncio
+import time
+from collections.abc import Callable, Sequence
+from itertools import pairwise
+from typing import NamedTuple, TypeVar
+
+import psutil
+from msgspec import Struct
+
+from lanternfall.cluster.manifest import NodeEntry
+from lanternfall_lab.emulation.live_cluster import Cluster
+from lanternfall_lab.studies.node_census import kind_of
+
+T = TypeVar("T")
+
+
+class RoleLoad(Struct):
+    nodes: int
+    cores: float  # Of all of them together.
+    busiest: str
+    busiest_cores: float
+    largest_rss_mb: float
+
+
+class _Reading(NamedTuple):
+    at_s: float
+    cpu_s: dict[str, float]
+    rss_bytes: dict[str, int]
+    kinds: dict[str, str]
+
+
+async def role_loads(cluster: Cluster, borders_unix_s: Sequence[float]) -> list[dict[str, RoleLoad]]:
+    """Returns the load on each kind of node, between each of those times and the next."""
+
+    def read() -> _Reading:
+        kinds = {node.name: _kind(node) for node in cluster.nodes()}
+        return _Reading(time.monotonic(), cluster.cpu_s(), cluster.rss_bytes(), kinds)
+
+    return [_loads_between(*pair) for pair in pairwise(await _read_at(borders_unix_s, read))]
+
+
+async def machine_loads(borders_unix_s: Sequence[float]) -> list[float]:
+    """Returns the share of this machine's CPU time that was not idle, between each time and the next."""
+    readings = await _read_at(borders_unix_s, lambda: (time.monotonic(), psutil.cpu_times().idle))
+    cores = psutil.cpu_count() or 1
+    return [1 - (last[1] - first[1]) / (last[0] - first[0]) / cores for first, last in pairwise(readings)]
+
+
+async def _read_at(times_unix_s: Sequence[float], read: Callable[[], T]) -> list[T]:
+    readings = []
+    for unix_s in times_unix_s:
+        await asyncio.sleep(unix_s - time.time())
+        readings.append(await asyncio.to_thread(read))
+    return readings
+
+
+def _kind(node: NodeEntry) -> str:
+    return "wire" if node.is_link_emulator else node.name if node.role == "world" else kind_of(node.role)
+
+
+def _loads_between(first: _Reading, last: _Reading) -> dict[str, RoleLoad]:
+    by_kind: dict[str, dict[str, float]] = {}
+    for name in last.kinds.keys() & last.cpu_s.keys():
+        spent_s = last.cpu_s[name] - first.cpu_s.get(name, 0)
+        by_kind.setdefault(last.kinds[name], {})[name] = spent_s / (last.at_s - first.at_s)
+    return {
+        kind: RoleLoad(
+            nodes=len(cores),
+            cores=sum(cores.values()),
+            busiest=max(cores, key=cores.__getitem__),
+            busiest_cores=max(cores.values()),
+            largest_rss_mb=max(last.rss_bytes.get(name, 0) for name in cores) / 1e6,
+        )
+        for kind, cores in sorted(by_kind.items())
+    }
