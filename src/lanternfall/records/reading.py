@@ -5,6 +5,7 @@ from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from lanternfall.records.log import Entry, History, Kind, Log, Table
 from lanternfall.records.marks import Coverage, decode_mark
@@ -55,41 +56,67 @@ class _Page:
     refresher: _Refresher = field(default_factory=_Refresher)
 
 
+class _Key(NamedTuple):
+    kind: Kind
+    number: int
+    may_have_gaps: bool = False  # What was only peeked at is kept apart from what was read.
+
+
 class PageCache:
     def __init__(self, log: Log) -> None:
         self._log = log
-        self._pages: OrderedDict[tuple[Kind, int], _Page] = OrderedDict()  # The least recently used is first.
+        self._pages: OrderedDict[_Key, _Page] = OrderedDict()  # The least recently used is first.
         self._size_bytes = 0
 
     def known(self, kind: Kind, number: int) -> list[Entry]:
         """Returns the start of the page, as far as it has been read."""
-        page = self._pages.get((kind, number))
+        page = self._pages.get(_Key(kind, number))
         return page.entries if page else []
 
     async def peek(self, kind: Kind, number: int) -> list[Entry]:
-        """Returns what can be had of the page in one round trip. It may have gaps, so it is not kept."""
+        """Returns what the nearest replica has of the page, which may have gaps.
+
+        A scheduler's streams share a few pages and resume together, so each entry is fetched once for them all.
+        """
+        key = _Key(kind, number, may_have_gaps=True)
+        page = self._use(key)
+
+        async def peek_on() -> None:
+            after = max(_last_of(self.known(kind, number)), _last_of(page.entries))
+            self._extend(key, page, await self._log.peek_page(kind, number, after))
+
+        await page.refresher.refresh(peek_on)
         known = self.known(kind, number)
-        return known + await self._log.peek_page(kind, number, known[-1].sequence if known else 0)
+        through = _last_of(known)
+        return known + [entry for entry in page.entries if entry.sequence > through]
 
     async def read(self, kind: Kind, number: int) -> History:
         """Returns every entry of the page that was confirmed before this call."""
-        page = self._pages.setdefault((kind, number), _Page())
-        self._pages.move_to_end((kind, number))
-        page.used_s = asyncio.get_running_loop().time()
-        self._trim(page.used_s)
+        key = _Key(kind, number)
+        page = self._use(key)
 
         async def read_on() -> None:
-            after = page.entries[-1].sequence if page.entries else 0
+            after = _last_of(page.entries)
             entries, whole_since_ms = await self._log.read_page(kind, number, after)
-            page.entries = page.entries + entries
             page.whole_since_ms = whole_since_ms if not after else page.whole_since_ms
-            if self._pages.get((kind, number)) is page:
-                size_bytes = sum(len(entry.body) for entry in entries)
-                page.size_bytes += size_bytes
-                self._size_bytes += size_bytes
+            self._extend(key, page, entries)
 
         await page.refresher.refresh(read_on)
         return History(page.entries, page.whole_since_ms)
+
+    def _use(self, key: _Key) -> _Page:
+        page = self._pages.setdefault(key, _Page())
+        self._pages.move_to_end(key)
+        page.used_s = asyncio.get_running_loop().time()
+        self._trim(page.used_s)
+        return page
+
+    def _extend(self, key: _Key, page: _Page, entries: list[Entry]) -> None:
+        page.entries = page.entries + entries
+        if self._pages.get(key) is page:
+            size_bytes = sum(len(entry.body) for entry in entries)
+            page.size_bytes += size_bytes
+            self._size_bytes += size_bytes
 
     def _trim(self, now_s: float) -> None:
         while len(self._pages) > 1:
@@ -97,6 +124,10 @@ class PageCache:
             if has_room and next(iter(self._pages.values())).used_s > now_s - _KEEP_S:
                 return
             self._size_bytes -= self._pages.popitem(last=False)[1].size_bytes
+
+
+def _last_of(entries: list[Entry]) -> int:
+    return entries[-1].sequence if entries else 0
 
 
 @dataclass

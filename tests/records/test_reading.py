@@ -1,0 +1,46 @@
+import asyncio
+
+from lanternfall.records.log import Kind
+from lanternfall.records.memory import MemoryLog, MemoryStore
+from lanternfall.records.reading import PageCache
+
+PAGE = 4
+
+
+class SkippingLog(MemoryLog):
+    """Its nearest replica cannot read the second entry."""
+
+    peeked_entries = 0
+
+    async def peek_page(self, kind, page, after=0):
+        entries = [each for each in await super().peek_page(kind, page, after) if each.sequence != 2]
+        self.peeked_entries += len(entries)
+        return entries
+
+
+async def log_of(entries):
+    log = SkippingLog(MemoryStore(), lambda: asyncio.sleep(0))
+    for _ in range(entries):
+        await log.append(Kind.FACTS, PAGE, b"facts")
+    return log
+
+
+async def test_resumes_of_one_page_fetch_each_entry_once_even_if_they_give_up():
+    log = await log_of(10)
+    pages = PageCache(log)
+    for _ in range(50):
+        answered_elsewhere = asyncio.ensure_future(pages.peek(Kind.FACTS, PAGE))
+        await asyncio.sleep(0)
+        answered_elsewhere.cancel()
+    await log.append(Kind.FACTS, PAGE, b"new")
+    for entries in await asyncio.gather(*(pages.peek(Kind.FACTS, PAGE) for _ in range(50))):
+        assert [each.sequence for each in entries] == [1, *range(3, 12)]
+    assert log.peeked_entries == 10
+
+
+async def test_a_gap_in_what_was_peeked_at_never_reaches_a_read():
+    pages = PageCache(await log_of(3))
+    await pages.peek(Kind.FACTS, PAGE)
+    assert pages.known(Kind.FACTS, PAGE) == []
+    assert [each.sequence for each in (await pages.read(Kind.FACTS, PAGE)).entries] == [1, 2, 3]
+    assert [each.sequence for each in await pages.peek(Kind.FACTS, PAGE)] == [1, 2, 3]
