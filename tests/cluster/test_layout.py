@@ -68,3 +68,14 @@ def test_only_a_node_that_the_shares_do_not_already_allow_for_needs_a_quota_leas
 def test_stores_take_the_machines_that_the_wires_leave():
     layout = lay_out(load_fleet("laptop"), [f"host-{n}" for n in range(9)], count(10_000).__next__, 6)
     assert sorted(spec.machine for spec in (*layout.stores, *layout.link_emulators)) == [3, 4, 5, 6, 7, 8]
+
+
+@pytest.mark.parametrize(
+    ("host", "most_ports"), [("host-{}", 1500), ("127.0.0.{}", 20_000), ("same", 20_000)]
+)
+def test_a_large_fleet_needs_few_ports_and_none_is_used_twice_on_a_host(host, most_ports):
+    plan = lay_out(load_fleet("servers"), [host.format(n) for n in range(1, 141)], count(10_000).__next__, 20)
+    ports = [(spec.machine, port) for spec in plan.nodes for port in (spec.port, spec.http_port)]
+    ports += enumerate(plan.supervisor_ports)
+    assert len({(plan.hosts[machine], port) for machine, port in ports}) == len(ports)
+    assert max(port for _, port in ports) < 10_000 + most_ports

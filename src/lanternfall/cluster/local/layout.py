@@ -14,7 +14,7 @@ import secrets
 import socket
 import sys
 import zlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -32,7 +32,7 @@ from lanternfall.config.catalog import Catalog
 from lanternfall.config.errors import InputError
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import Settings, digest, model_digest
-from lanternfall.protocol.node import ClusterConfig, Role, starting_nodes, store_regions
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Role, starting_nodes, store_regions
 from lanternfall.protocol.reference import Tokens
 from lanternfall.protocol.sizing import CLOUD_NODE, PodRole
 from lanternfall.runtime.cores import Cores
@@ -46,6 +46,7 @@ DASHBOARD_NODE = "dashboard"
 LOOPBACK = "127.0.0.1"
 EVERY_ADDRESS = "0.0.0.0"
 _MIN_SECRET_BYTES = 16
+_MAX_PODS_WITH_OWN_PORTS = 3000
 
 
 class PortsInUse(Struct, frozen=True):
@@ -252,11 +253,21 @@ def lay_out(
     # A store node is as busy as a scheduler, so stores take any of those machines that the link emulators leave.
     stores_stand_apart = wire_machines >= comb(len(fleet.regions), 2) + fleet.stores
 
+    # Ports of their own would take a large fleet's pods into the range that systems give to outgoing connections.
+    pods_share_ports = sum(region.pods for region in fleet.regions) > _MAX_PODS_WITH_OWN_PORTS and len(
+        {host for host in hosts if bind_host_for(host) == "0.0.0.0"}
+    ) == len(hosts)
+    pods_on: Counter[int] = Counter()
+    ports_of_nth_pod: defaultdict[int, tuple[int, int]] = defaultdict(lambda: (next_port(), next_port()))
+
     def place(name: str, role: Role, region: str, far_region: str | None = None) -> Spec:
         is_apart = for_emulators and (far_region or (role == "store" and stores_stand_apart))
         machines, group = (for_emulators, "") if is_apart else (machines_of[region], region)
         machine = machines[placed[group] % len(machines)]
         placed[group] += 1
+        if pods_share_ports and role in POD_ROLES:
+            pods_on[machine] += 1
+            return Spec(name, role, region, machine, *ports_of_nth_pod[pods_on[machine]])
         route_port = next_port() if role == "store" else 0
         return Spec(name, role, region, machine, next_port(), next_port(), route_port, far_region)
 
