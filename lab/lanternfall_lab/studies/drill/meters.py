@@ -63,7 +63,8 @@ def _kind(node: NodeEntry) -> str:
 def _loads_between(first: _Reading, last: _Reading) -> dict[str, RoleLoad]:
     by_kind: dict[str, dict[str, float]] = {}
     for name in last.kinds.keys() & last.cpu_s.keys():
-        spent_s = last.cpu_s[name] - first.cpu_s.get(name, 0)
+        # The time of a killed node's children is lost.
+        spent_s = max(last.cpu_s[name] - first.cpu_s.get(name, 0), 0)
         by_kind.setdefault(last.kinds[name], {})[name] = spent_s / (last.at_s - first.at_s)
     return {
         kind: RoleLoad(
