@@ -24,8 +24,6 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
-import uvloop
-
 MAX_STRANGERS = 256
 FIRST_CLIENT_RANK = 128  # A client adds the number of its pace to this, and gives the sum as its rank.
 _CONNECT_S, _REREAD_S = 5.0, 1.0
@@ -185,7 +183,7 @@ async def _join(inner: Connection, outer: Connection, pace: Pace) -> None:
     outer[1].transport.set_write_buffer_limits(1)
     copies = [
         asyncio.create_task(_copy(inner[0], outer[1], pace)),
-        asyncio.create_task(_copy(outer[0], inner[1], None)),
+        asyncio.create_task(_copy(outer[0], inner[1], Pace(math.inf))),
     ]
     try:
         await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
@@ -197,11 +195,10 @@ async def _join(inner: Connection, outer: Connection, pace: Pace) -> None:
         await asyncio.sleep(0)  # The transports let go of their sockets before the caller closes those.
 
 
-async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, pace: Pace | None) -> None:
-    with suppress(OSError, RuntimeError):  # uvloop raises the second for a write after a close.
-        while chunk := await reader.read(pace.chunk_bytes if pace else _CHUNK_BYTES):
-            if pace:
-                await pace.wait_to_send(len(chunk))
+async def _copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, pace: Pace) -> None:
+    with suppress(OSError):
+        while chunk := await reader.read(pace.chunk_bytes):
+            await pace.wait_to_send(len(chunk))
             writer.write(chunk)
             await writer.drain()
 
@@ -213,4 +210,4 @@ if __name__ == "__main__":
         signal.SIGHUP,
     ):  # If it ended first, it would kill the server.
         signal.signal(number, signal.SIG_IGN)
-    uvloop.run(Pacer(Plan(*json.load(sys.stdin))).serve())
+    asyncio.run(Pacer(Plan(*json.load(sys.stdin))).serve())
