@@ -40,19 +40,27 @@ class LabEmulation(Emulation):
         return PodAuditor(setup, pod, admin, line).run()
 
     def meter_machine(self, setup: Setup, supervisor: Supervisor, admin: AdminServer) -> None:
-        admin.offer("usage", lambda: _measure_machine(setup, supervisor))
+        helpers_s: dict[str, dict[psutil.Process, float]] = {}
+        admin.offer("usage", lambda: _measure_machine(setup, supervisor, helpers_s))
 
 
-def _measure_machine(setup: Setup, supervisor: Supervisor) -> MachineUsage:
+def _measure_machine(
+    setup: Setup, supervisor: Supervisor, helpers_s: dict[str, dict[psutil.Process, float]]
+) -> MachineUsage:
+    """`helpers_s` keeps the last reading of each store node's helpers, which the supervisor does not reap."""
     usage = MachineUsage(dict(supervisor.spent_cpu_s), {}, {})
     for name, child in supervisor.children.items():
         if child.pipe:
             with suppress(psutil.Error):
                 process = psutil.Process(child.pid)
-                # A link has relay shards, and a store node has helpers.
-                has_children = child.spec.far_region or child.spec.role == "store"
-                family = [process, *(process.children(recursive=True) if has_children else ())]
+                for helper in process.children(recursive=True) if child.spec.role == "store" else ():
+                    with suppress(psutil.Error):
+                        helpers_s.setdefault(name, {})[helper] = sum(helper.cpu_times()[:2])
+                # Its relay shards.
+                family = [process, *(process.children() if child.spec.far_region else ())]
                 usage.cpu_s[name] = supervisor.spent_cpu_s[name] + sum(sum(p.cpu_times()[:4]) for p in family)
                 usage.rss_bytes[name] = sum(p.memory_info().rss for p in family)
+    for name, readings_s in helpers_s.items():
+        usage.cpu_s[name] = usage.cpu_s.get(name, 0.0) + sum(readings_s.values())
     usage.tallies = {path.name: read_counters(path) for path in setup.directory("tallies").glob("[!.]*")}
     return usage
