@@ -190,7 +190,7 @@ def test_the_time_that_a_long_body_takes_to_parse_comes_out_of_its_deadline(monk
         time.sleep(0.6)
         return {"stream": True}
 
-    monkeypatch.setattr("lanternfall.client.call._options_of", parse_slowly)
+    monkeypatch.setattr("lanternfall.client.call.options_of", parse_slowly)
     request = httpx2.Request("POST", "http://a/v1/completions", json={}, headers={"X-Deadline-Ms": "500"})
     scheduler = httpx2.MockTransport(lambda _: httpx2.Response(400))
     assert ResumingTransport(["http://a"], inner=scheduler).handle_request(request).status_code == 504
