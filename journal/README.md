@@ -139,6 +139,9 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [observing-cheaply](observing-cheaply.md): metrics, traces and logs for under 3% of a scheduler's CPU.
 - [long-runs](long-runs.md): whether memory is flat, and CPU outside the schedulers.
 - [fitting-a-profile](fitting-a-profile.md): from timings to the cost model's six coefficients.
+- [handing-over-a-port](handing-over-a-port.md): long drains, and an interim scheduler, so that no name runs twice.
+- [rolling-upgrades](rolling-upgrades.md): what neighbouring releases must keep, and how `up` gets new code.
+- [a-front-that-resumes](a-front-that-resumes.md): stock streams through a crash, at 2.1 ms a reply.
 
 ## Measuring and checking
 
