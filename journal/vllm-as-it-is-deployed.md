@@ -94,7 +94,7 @@ A backend is now one file in `engine/backends/`. We meant to add one for any ser
 
 - **Its streams leave tokens out.** For a character of four tokens it sent only the last id, on its own route and in `logprobs`
   on OpenAI's. Three more tokens, which the limit cut off inside a character, were counted and never sent.
-- **We saw no cache salt,** so one tenant's `cached_tokens` would show another's prompt, unless caching is off.
+- **It ignores `cache_salt`.** A prompt hit 7 of its 8 tokens under another salt. So one tenant's `cached_tokens` would show another's prompt, unless caching is off.
 
 Tokenising the text again would give ids that the engine may not have made. Such servers need replies that are positioned and checked
 by their text, through the sequencer, resumes and records. That was not built.

@@ -33,8 +33,9 @@ def computed_tokens(engines: dict[str, int]) -> float:
     """By the engines' counters, less the pods' probes. Their hits would include slices hitting earlier slices."""
     pages = pages_of(engines)  # Once, or a probe might come between two readings.
     looked_up = counted_in(pages, "vllm:prefix_cache_queries_total")
-    probes = counted_in(pages, "vllm:request_prompt_tokens_bucket", le="1.0")
-    return looked_up - counted_in(pages, "vllm:prefix_cache_hits_total") - probes
+    # A probe's prompt has one token, and a chunk has one past its end. Both ask for a reply of one.
+    extra = counted_in(pages, "vllm:request_generation_tokens_bucket", le="1.0")
+    return looked_up - counted_in(pages, "vllm:prefix_cache_hits_total") - extra
 
 
 @pytest.mark.parametrize("cells", [1, 2])
