@@ -66,7 +66,10 @@ class LiveRun:
                     f"--start-at passed {time.time() - start_unix_s:.0f} s before the load was ready"
                 )
             async with asyncio.TaskGroup() as tasks:
-                loads = [tasks.create_task(generator.run(start_unix_s)) for generator in generators]
+                loads = [
+                    tasks.create_task(generator.run(start_unix_s, scenario.scored_until_s))
+                    for generator in generators
+                ]
                 if self.shard.number == 0:
                     tasks.create_task(keeper.keep(start_unix_s, loads))
                 while (await asyncio.wait(loads, timeout=0.5))[1]:
@@ -192,14 +195,18 @@ class _Generator:
             raise RuntimeError("a load generator died, so the run cannot be scored")
         return msgspec.json.decode(line, type=Report)
 
-    async def run(self, start_unix_s: float) -> tuple[ScoreCounters, Effort]:
+    async def run(
+        self, start_unix_s: float, scored_until_s: float | None = None
+    ) -> tuple[ScoreCounters, Effort]:
+        """Lag after the scored time still counts against its requests, but does not void the score."""
+        may_lag_unix_s = start_unix_s + (scored_until_s or math.inf)
         self._orders.write(b"%f\n" % start_unix_s)
         loop = asyncio.get_running_loop()
         try:
             async with asyncio.timeout(max(start_unix_s - time.time(), 0.0) + _VOID_AFTER_S) as timeout:
                 while not (report := await self.read()).final:
                     self.verdicts = report.verdicts
-                    if report.lag_s < _MAX_GENERATOR_LAG_S:
+                    if report.lag_s < _MAX_GENERATOR_LAG_S or time.time() > may_lag_unix_s:
                         timeout.reschedule(loop.time() + max(start_unix_s - time.time(), 0.0) + _VOID_AFTER_S)
         except TimeoutError:
             raise VoidRun(
