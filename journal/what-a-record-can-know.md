@@ -73,3 +73,9 @@ is told of an error, nobody knows which the client read. The same holds for a co
 earlier connection's event than the completion's. We take that for a late try. A client can make it a real one only by going back, and `X-Sent-Before` then puts it right.
 
 **Bill a repeated call once, without a key.** Two calls with one body may be a retry or a second sample. With `X-Call-Key` the second is waived.
+
+## A client that goes back
+
+A leg's rank is one more than that of the event that it resumes from. The live audit had a client leave a leg of rank 2, go back to an event of its first
+connection, and hear `deadline_exceeded` at rank 1. The record said `cancelled`. Now an error outranks a hang-up whose leg opened before it. If that error went to a try
+which its client had given up, the record says `failed` where `cancelled` was truer, but that contradicts nothing that the client received.

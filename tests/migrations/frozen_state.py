@@ -7,6 +7,7 @@ import sys
 import tarfile
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -85,7 +86,8 @@ class FrozenState:
         body = {"model": "lanternfall", "prompt": [1, 2, 3], "max_tokens": 1}
         url = f"{self.urls[0]}/v1/completions"
         assert self._ask("POST", url, "search", body).is_success
-        assert any(self._ask("POST", url, "batch", body).status_code == 429 for _ in range(40))
+        with ThreadPoolExecutor(20) as threads:  # In turn, a busy machine may not send two a second.
+            assert 429 in threads.map(lambda _: self._ask("POST", url, "batch", body).status_code, range(40))
 
     def check_answers(self) -> None:
         for number, request in enumerate(self.requests):

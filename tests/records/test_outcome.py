@@ -35,6 +35,10 @@ CASES = {
         [leg(0, 7, "cancelled"), leg(1, 5, "failed")],
         ("failed", 7, False),
     ),
+    "a client that went back to an earlier event, and got an error there, has not cancelled": (
+        [leg(0, 3, "cancelled"), leg(2, 7, "cancelled", opened_ms=5), leg(1, 5, "failed", opened_ms=6)],
+        ("failed", 7, False),
+    ),
     "a first leg with no facts may have completed": ([leg(1, 5, "cancelled")], ("unknown", 5, True)),
     "a latest resume shows that the first leg was left": (
         [leg(1, 5, "cancelled", is_latest=True)],

@@ -94,11 +94,18 @@ def outcome(facts: Iterable[Fact], starts_ms: Mapping[str, int] | None = None) -
         is_in_doubt = winner.resumes is Resumes.ANY_REPLY and (bool(unended) or _has_rival(winner, legs))
         return Outcome("completed", winner.position, is_in_doubt, winner, recorded, ends_sent_by_ms)
     furthest = max(leg.position for leg in legs)
-    last = max(reversed(legs), key=lambda leg: (leg.rank, leg.ending or ""))
+    last = _last_try([leg for leg in legs if leg.rank >= lowest_that_matters])
     # The client went on from each leg that was lost. It may have had more tokens there, so the usage is in doubt.
     has_gone_on = ends_sent_by_ms is not None and all(leg.opened_ms <= last.opened_ms for leg in unended)
     status: Status = last.ending if last.ending and has_gone_on else "unknown"
     return Outcome(status, furthest, status == "unknown" or bool(unended), last, recorded, ends_sent_by_ms)
+
+
+def _last_try(legs: list[Fact]) -> Fact:
+    """Returns the leg of the highest rank, unless the client left it for an earlier event and then got an error."""
+    top = max(reversed(legs), key=lambda leg: (leg.rank, leg.ending or ""))
+    failed_later = [leg for leg in legs if leg.ending == "failed" and leg.opened_ms > top.opened_ms]
+    return failed_later[-1] if failed_later and top.ending == "cancelled" else top
 
 
 def _lost_by_ms(leg: Fact, starts_ms: Mapping[str, int]) -> int:
