@@ -66,6 +66,7 @@ def test_a_stock_client_sees_no_error_while_every_node_is_rolled(tmp_path, first
         eventually(lambda: serves_exactly(cluster, scheduler.url))
         body = {"model": "lanternfall", "prompt": [1], "max_tokens": 3, "ignore_eos": True}
         earlier = json.loads(fetch(cluster, f"{scheduler.url}/v1/completions", body))["id"]
+        eventually(lambda: not json.loads(run(builds, cluster, "status", "--json", "--seconds=0.3"))["down"])
         with stock_load([scheduler.url], cluster.api_key) as tally:
             roll_to(second, builds, cluster)
         assert tally.is_good and not tally.errors
@@ -84,6 +85,23 @@ def test_a_release_that_cannot_start_leaves_the_cluster_as_it_was(tmp_path):
         assert "a_missing_library" in run(builds, cluster, "roll", "--force", status=1)
         assert cluster.nodes() == before
         assert serves_exactly(cluster, cluster.nodes("scheduler")[0].url)
+
+
+def test_a_model_with_one_pod_is_found_before_any_node_is_restarted(start_cluster):
+    cluster = start_cluster(two_pods(), options=["--models=2"])
+    before = cluster.nodes()
+    command = [sys.executable, "-m", "lanternfall"]
+
+    def serving():
+        status = json.loads(
+            subprocess.check_output([*command, "status", "--json", f"--state={cluster.state}"])
+        )
+        return [pod["model"] for pod in status["regions"][0]["pods"] if pod["state"] in ("serving", "slow")]
+
+    eventually(lambda: len(set(serving())) == 2)
+    done = subprocess.run([*command, "roll", f"--state={cluster.state}"], capture_output=True, text=True)
+    assert done.returncode == 2 and "--force rolls anyway" in done.stderr
+    assert cluster.nodes() == before
 
 
 def measure(folder):

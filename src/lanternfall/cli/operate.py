@@ -180,7 +180,7 @@ def roll(
     if as_json:
         print_json(steps)
     if streams_cut := sum(step.streams_cut for step in steps):
-        raise failure(f"{streams_cut} streams outlasted the --drain-seconds of `up`, and were lost")
+        raise failure(f"{streams_cut} streams outlasted the --drain-seconds of `up`, and may have been lost")
 
 
 def chat(

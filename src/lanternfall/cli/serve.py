@@ -56,7 +56,7 @@ DrainSeconds = Annotated[
     Option(
         callback=checked_drain_s,
         envvar="LANTERNFALL_DRAIN_SECONDS",
-        help="How long streams have to finish after SIGTERM.",
+        help="How long a node's streams have after its SIGTERM. Stopping `up` itself gives them 2 s.",
     ),
 ]
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 
@@ -18,6 +19,7 @@ from lanternfall.dashboard.poller import NoAnswer, Poller
 from lanternfall.protocol.node import POD_ROLES
 
 _ORDER = ("store", "controller", "link", "prefill", "decode", "scheduler", "world")
+_SERVING = {"serving", "slow"}
 _RETURN_S = 180.0
 _HEIR_S = 30.0
 _GREETING_S = 2.0
@@ -55,8 +57,13 @@ async def _check(poller: Poller) -> None:
     nodes = poller.manifest.nodes
     if down := [node.name for node in nodes if node.name in snapshot.down and node.role not in POD_ROLES]:
         raise InputError(f"{down[0]} is down, so the cluster may have no node to spare; --force rolls anyway")
-    if sum(node.role == "decode" and node.running for node in nodes) < 2:
-        raise InputError("requests would fail while the only decode pod restarts; --force rolls anyway")
+    pods = [pod for region in snapshot.regions for pod in region.pods]
+    decoders = Counter(pod.model for pod in pods if pod.role == "decode" and pod.state in _SERVING)
+    decoders = decoders or Counter({None: 0})
+    if alone := [model or "the model" for model, count in decoders.items() if count < 2]:
+        raise InputError(
+            f"{alone[0]} has no decode pod to spare, so requests would fail; --force rolls anyway"
+        )
 
 
 async def _reload(poller: Poller, url: str) -> str:
@@ -80,16 +87,27 @@ async def _reload(poller: Poller, url: str) -> str:
 async def _restart(poller: Poller, node: NodeEntry, force: bool) -> int:
     """Returns how many streams that cut."""
 
+    streams_left = 0
+    # As in `drain_node`: a simulated pod's streams fail over exactly, if there is another pod.
+    may_lose_streams = node.role in POD_ROLES and (force or poller.manifest.fleet.has_real_engines)
+
     async def is_back() -> bool:
+        nonlocal streams_left
+        streams = None
+        if may_lose_streams:
+            with suppress(Unreachable):
+                streams = await poller.admin.call(node.url, "streams", None, int)
         if not (progress := await progress_of(poller, node)):
             return True  # The controller has ended this pod meanwhile.
+        if progress.pid == node.pid and streams is not None:
+            streams_left = streams
         if progress.pid == node.pid or not progress.is_ready:
             return False
         if node.role == "store":
             return await _takes_writes(poller, node)
         snapshot = await poller.snapshot()
         states = {pod.state for region in snapshot.regions for pod in region.pods if pod.name == node.name}
-        return node.name not in snapshot.down and states <= {"serving", "slow"}
+        return node.name not in snapshot.down and states <= _SERVING
 
     if node.role == "scheduler":
         return (await drain_node(poller, node, None, force)).streams_cut
@@ -104,7 +122,7 @@ async def _restart(poller: Poller, node: NodeEntry, force: bool) -> int:
     except Unreachable:
         raise NoAnswer(f"the supervisor at {supervisor} does not answer") from None
     await _until(is_back, node.name, drain_s + _RETURN_S)
-    return 0
+    return streams_left
 
 
 async def _takes_writes(poller: Poller, store: NodeEntry) -> bool:

@@ -2,7 +2,8 @@ from dataclasses import replace
 
 import pytest
 
-from lanternfall.cluster import roles
+from lanternfall.cluster import pods as pod_process
+from lanternfall.pod import agent
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.sizing import Drain
 from lanternfall_lab.emulation.events import DrainNodes, Kill, Partition, Pause, Preempt, SetPrice
@@ -117,5 +118,5 @@ def test_drained_nodes_restart_one_after_another_and_no_stream_suffers(role):
 
 
 def test_a_simulated_drain_keeps_the_times_of_a_real_one():
-    real = roles._MIGRATION_S, roles._LAST_FRAMES_S
+    real = agent._MIGRATION_S, pod_process._LAST_FRAMES_S
     assert real == (drains.MIGRATION_S, drains.LAST_FRAMES_S)

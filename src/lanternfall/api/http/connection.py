@@ -18,7 +18,7 @@ from collections import deque
 from dataclasses import replace
 from functools import partial
 from math import inf
-from typing import Protocol, cast
+from typing import cast
 
 import httptools
 
@@ -33,7 +33,7 @@ from lanternfall.api.http.request import (
     no_room_for,
     refuse_instead,
 )
-from lanternfall.api.http.response import STATUS_LINES, ResponseWriter
+from lanternfall.api.http.response import STATUS_LINES, Responder, ResponseWriter
 from lanternfall.api.http.sockets import (
     CONGESTED_BYTES,
     drop,
@@ -69,15 +69,6 @@ _HEAD_TOO_LARGE = ApiError(
     431, "headers_too_large", f"There are over {MAX_HEADERS} headers, or {MAX_HEAD_BYTES} bytes of them."
 )
 _CHUNKS_TOO_SMALL = ApiError(400, "malformed_http", "The body comes in too many small pieces.")
-
-
-class Responder(Protocol):
-    """Whoever owes the current response, if it is not given at once."""
-
-    def on_flow(self) -> None:
-        """`HttpConnection.congested` has changed. Called from inside a write when it becomes true."""
-
-    def on_disconnect(self) -> None: ...
 
 
 class HttpConnection(ResponseWriter, asyncio.Protocol):

@@ -3,6 +3,7 @@
 import asyncio
 from abc import ABC, abstractmethod
 from http import HTTPStatus
+from typing import Protocol
 
 from lanternfall.api.http.request import HttpRequest
 from lanternfall.api.http.sockets import reset_on_close
@@ -27,6 +28,15 @@ def _mend_for(request: HttpRequest) -> bytes:
     if b"x-resumable" in headers or b"x-resumable-whole" in headers:
         return b""
     return _MEND if b"last-event-id" in headers else _MEND + b"\n"
+
+
+class Responder(Protocol):
+    """Whoever owes the current response, if it is not given at once."""
+
+    def on_flow(self) -> None:
+        """`HttpConnection.congested` has changed. Called from inside a write when it becomes true."""
+
+    def on_disconnect(self) -> None: ...
 
 
 class ResponseWriter(ABC):

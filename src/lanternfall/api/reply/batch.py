@@ -14,8 +14,9 @@ from typing import cast
 from lanternfall.api.dialects.base import to_json
 from lanternfall.api.dialects.completions import CompletionsEncoder
 from lanternfall.api.errors import UNREAD, ApiError, invalid, unsupported
-from lanternfall.api.http.connection import MAX_BODY_BYTES, HttpConnection, Responder
+from lanternfall.api.http.connection import MAX_BODY_BYTES, HttpConnection
 from lanternfall.api.http.request import HttpRequest
+from lanternfall.api.http.response import Responder
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.options.body import read_fields
 from lanternfall.api.reply.stream import ReplyServices, ResponseStream, StreamOwner

@@ -17,7 +17,8 @@ from typing import Protocol
 
 from lanternfall.api.dialects.base import Frame
 from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, MISMATCH, UNREAD, ApiError
-from lanternfall.api.http.connection import HttpConnection, Responder
+from lanternfall.api.http.connection import HttpConnection
+from lanternfall.api.http.response import Responder
 from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.api.reply.source import source_for
