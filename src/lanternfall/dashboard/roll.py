@@ -59,7 +59,7 @@ async def _check(poller: Poller) -> None:
         raise InputError(f"{down[0]} is down, so the cluster may have no node to spare; --force rolls anyway")
     pods = [pod for region in snapshot.regions for pod in region.pods]
     decoders = Counter(pod.model for pod in pods if pod.role == "decode" and pod.model is not None)
-    decoders = decoders or Counter({None: 0})
+    decoders = decoders or Counter({"": 0})
     if alone := [model or "the model" for model, count in decoders.items() if count < 2]:
         raise InputError(
             f"{alone[0]} has no decode pod to spare, so requests would fail; --force rolls anyway"
