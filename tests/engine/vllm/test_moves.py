@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 
 from lanternfall.config.cost_model import Profile
+from lanternfall.protocol.serving import Attach
 from lanternfall.protocol.sizing import CLOUD_NODE, Drain
 from lanternfall.protocol.tokens import BLOCK_TOKENS
 from lanternfall_lab.emulation.fake_vllm import reply_to
@@ -147,6 +148,20 @@ def test_with_little_time_left_it_does_not_wait_for_its_next_block():
         await reader.task
         first, second = replies_asked(world)
         assert reader.tokens == reply_to(first) and len(second["prompt"]) == 2 * BLOCK_TOKENS + 1
+
+    run(story)
+
+
+def test_a_reply_that_ends_during_its_move_needs_nothing_more_from_its_pod():
+    async def story(world: World) -> None:
+        reader = Reader(world, {"max_tokens": 60})
+        await asyncio.sleep(1)
+        for engine in world.engines:
+            engine.prefill_s = 1.2
+        del world.nodes[pod := busiest(world)].handlers[Attach]
+        await world.stop_pod(pod, 60)
+        await reader.task
+        assert any(reader.tokens in engine.replies for engine in world.engines) and len(reader.tokens) == 60
 
     run(story)
 

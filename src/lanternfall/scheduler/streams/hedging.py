@@ -121,7 +121,9 @@ class Hedging:
             return
         if attempt == stream.live:
             self._lifecycle.drop_hedge(stream, hedge)
-        elif attempt == hedge.attempt and (end != GOES_ON or not hedge.is_held):
+        elif attempt == hedge.attempt and hedge.is_held and end == GOES_ON:
+            hedge.held_runs.append((position, tokens))
+        elif attempt == hedge.attempt:
             self.on_false_alarm(stream, hedge)
 
     def on_false_alarm(self, stream: Stream, hedge: Hedge) -> None:

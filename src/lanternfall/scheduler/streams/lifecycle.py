@@ -17,6 +17,7 @@ from lanternfall.protocol.serving import (
     Urgency,
 )
 from lanternfall.protocol.tokens import (
+    GOES_ON,
     TOKEN_BYTES,
 )
 from lanternfall.scheduler.routing.plan import Plan
@@ -129,6 +130,9 @@ class Lifecycle:
         stream.avoid.clear()
         self._sequencer.listen_to(stream, stream.live, self.timeout_s(stream))
         self._sequencer.expect_by(stream, self._io.now_s() + self.timeout_s(stream))
+        for position, tokens in hedge.held_runs:
+            if self._sequencer.holds(stream):
+                self._sequencer.take(stream, position, tokens, GOES_ON, self._io.now_s())
 
     def drop_hedge(self, stream: Stream, hedge: Hedge) -> None:
         """Cancels the hedge. Only now does the request's record name its successor's pods."""

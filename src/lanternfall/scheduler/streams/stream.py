@@ -49,6 +49,7 @@ class Hedge:
     placement: Placement | None = None  # The second attempt's. It is reported only if that wins.
     cached_tokens: int | None = None  # The second attempt's too.
     is_held: bool = False  # The stream is moving, so this attempt's tokens count only if the move fails.
+    held_runs: list[tuple[int, bytes]] = field(default_factory=list)  # Those tokens, with their positions.
 
 
 @dataclass(slots=True, frozen=True)
