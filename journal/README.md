@@ -121,7 +121,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [vllm-as-it-is-deployed](vllm-as-it-is-deployed.md): ranks, hybrid models, bounded queues, drains and drafts, and why llama.cpp has no backend.
 - [timing-an-engine-in-a-minute](timing-an-engine-in-a-minute.md): cheapest timings first, under a deadline.
 - [one-agent-on-vllm](one-agent-on-vllm.md): slices, KV events and memory on a real engine, and a first try at a race.
-- [the-race-on-vllm](the-race-on-vllm.md): a cost that the model left out, and no lead over the real routers.
+- [the-race-on-vllm](the-race-on-vllm.md): a cost that the model left out, and why short slices lost to the real routers.
 - [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.
 - [membership-without-consumers](membership-without-consumers.md): how seven hundred nodes know of each other.
 - [nats-across-slow-links](nats-across-slow-links.md): making the store's traffic cross the emulated links.
@@ -182,6 +182,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [unstreamed-replies](unstreamed-replies.md): vLLM's two kinds of parser disagree, and a last token that left without its ending.
 - [a-declared-identity](a-declared-identity.md): a record in the store in place of an election, and digests of the files in place of watching for loads.
 - [an-attempt-that-is-only-slow](an-attempt-that-is-only-slow.md): failover on engines that do not repeat themselves.
+- [moving-streams-on-vllm](moving-streams-on-vllm.md): streams leave a draining engine with their KV cache, or stay unharmed.
 
 ## The code
 

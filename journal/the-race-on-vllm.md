@@ -2,8 +2,8 @@
 
 We aimed to hold 15% more than the best router on real engines, and to be within 15% of the simulator's prediction.
 **Both aims were missed.** The race found three faults of ours, and they are mended. After that no lead is shown, we lose when caches overflow, we
-fall harder than a router past the limit, and the simulator is still too hopeful. [docs/peers.md](../docs/peers.md#on-real-vllm)
-has the tables. All engines here are vLLM 0.32's CPU build with a two-layer model, four of them, on one core each.
+fall harder than a router past the limit, and the simulator is still too hopeful. [The loss was cured later](#why-we-lost-when-caches-overflowed-and-the-cure).
+The first tables are in `docs/peers.md` at `5f4403d7`. All engines here are vLLM 0.32's CPU build with a two-layer model, four of them, on one core each.
 
 ## Why it never finished
 
@@ -117,3 +117,47 @@ Our slices cut a prompt in more places than a router does, so we may meet such t
 - **Slices are the wrong tool for a few engines.** vLLM chunks a prefill itself at no such cost. Sending the whole prompt whenever the streams can
   afford it is the next thing to try. After that, rendering only a conversation's new turn.
 - On a GPU the API server has its own cores, so `request_ms` should be near 0. That is not measured.
+
+## Why we lost when caches overflowed, and the cure
+
+My guess about second copies was wrong, or no longer held once the planner priced them. On three engines with 57,344 tokens each, at 3.8 turns a second of agents, we
+had 36 to 42% hits to `consistent_hash`'s 35%, and computed fewer tokens. Yet we had 30 to 67% good, and it had 79%.
+
+A log of every slice showed why. A slice was cut to the slack of the least advanced stream, so it had about 85 ms of work, and took about 70 ms more than that. Prefill
+ran at under half speed, and once caches overflow, prefill is the bottleneck. Queues then ran late, and a pod with a late queue declined every new stream, even a warm turn of 20 ms.
+
+Live, seed 1, 84 requests a run, on a busy machine:
+
+| | Good, % | TTFT p99, s | Gap p99, ms | API servers, ms a request |
+|---|--:|--:|--:|--:|
+| `smg` | 10 | 15.4 | 240 | 112 |
+| `consistent_hash` | 79 | 4.0 | 193 | 115 |
+| Before | 67 | 4.0 | 201 | 169 |
+| With fewer health checks, and logging of every slice | 30 | 8.0 | 207 | 196 |
+| With fewer health checks, and `stream_interval` of up to 4 | 40 | 6.0 | 300 | 174 |
+| Slices of 0.35 s for 80% of the time, no veto by a late queue, and copies five times as dear | 76 | 2.4 | 203 | 150 |
+| The same with whole prompts, and no hand-offs | 58 | 2.4 | 251 | 138 |
+| **Slices of 0.35 s that wait up to 0.12 s for the streams' slack, and no veto** | 94 | 2.7 | 203 | 143 |
+
+The load is near saturation, so single runs differ widely, and the longer slices and the veto were not measured apart. The idea that won is to wait for slack
+and not to shrink the slice: a stream that decodes at 12 ms a token gains 0.3 s on its SLO in 0.1 s. vLLM cuts a long slice into steps itself, so gaps hardly grow.
+Whole prompts made short ones late and streams fall behind. [docs/peers.md](../docs/peers.md#when-contexts-overflow-a-cache) has three new seeds.
+
+In the simulator, well past the limit (five seeds, agents / `peak`, 58 / 45% good before), these were tried one at a time: slices of 0.3 s, 65 / 52%; lending 80%, 58 / 53%; copies ten times as dear,
+63 / 54%; no transfers, 62 / 47%; looking at every pod, 61 / 50%; letting late requests into pods' queues, 39 / 38%. The price of copies was left as it is.
+
+## CPU on real engines
+
+We aimed at 1.5 times `smg`'s CPU for all our processes, and **missed: it is 5.0,** from 5.6, on short calls at 13 to 16 a second. A router takes 7.5 ms there, and
+our scheduler alone 9. CPU engines cannot be loaded until idling stops counting: from 3.6 to 13 requests a second, each further one cost the agents about 12 ms,
+the scheduler 4 and `smg` 6, though those two loads had different prompts.
+
+| One call, ms of CPU | Agent | API server |
+|---|--:|--:|
+| `/health`, `/v1/models` or one metric, on a new connection | 1.6 to 1.9 | 1.5 to 2.3 |
+| The same on a kept connection | 0.9 | 1.3 to 1.9 |
+| All metrics | 1.9 | 9.1 |
+
+- **Kept:** an engine that is making tokens is checked every 2 s and not twice a second, and only the metrics that are needed are read. By the table, that saves each agent about 7 ms a second, and each API server 12.
+- **`stream_interval`, rejected.** With the above it took agents from 30 ms a request to 24, and the above alone gave 24 to 26 at a higher rate. It raised the p99 gap from 200 to 300 ms, since an event then spans several prefill steps.
+- **Kept connections, not built.** A request makes four calls: to render, to generate, and a check after each that the engine was not replaced. Keeping connections would save about 3 ms of 37, and a kept one may lead to a replaced engine.

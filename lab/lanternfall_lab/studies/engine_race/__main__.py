@@ -70,6 +70,7 @@ def race(
     profile_file: Annotated[
         Path | None, typer.Option(help="Keeps the calibration, so that a later race has the same limits.")
     ] = None,
+    give_up: Annotated[bool, typer.Option(help="Ends a turn after a step that is clearly lost.")] = True,
     tools: Path = Path(".peers"),
 ) -> None:
     cores = sorted(os.sched_getaffinity(0))
@@ -89,7 +90,7 @@ def race(
         fleet = one_region(0, engines, profile)
         region = replace(fleet.regions[0], engines=tuple(urls), engines_hand_off=True)
         fleet = replace(fleet, regions=(region,), model=MODEL_NAME, objectives=_OBJECTIVES)
-        stairs = Stairs(traffic, [float(x) for x in (rates or loads).split(",")], step_s, seed)
+        stairs = Stairs(traffic, [float(x) for x in (rates or loads).split(",")], step_s, seed, give_up)
         stairs = stairs if rates else scaled_to_overload(stairs, fleet)
         print("tokens of the contexts in use:", *contexts_in_use_tokens(stairs, fleet))
         _report("predicted", predict(stairs, fleet))

@@ -60,6 +60,7 @@ class Stairs(NamedTuple):
     rates_per_s: list[float]
     step_s: float
     seed: int
+    gives_up: bool = True  # After a step that is clearly lost, no later one is tried.
 
     def step_at(self, at_s: float) -> int:
         return min(int(at_s / self.step_s), len(self.rates_per_s) - 1)
