@@ -56,7 +56,11 @@ class Climb:
 
     def _is_hopeless(self, step: int) -> bool:
         verdicts = self.tallies[step].verdicts
-        return self._stairs.gives_up and step > 0 and verdicts.get("good", 0) < (1 - _HOPELESS_SHARE) * sum(verdicts.values())
+        return (
+            self._stairs.gives_up
+            and step > 0
+            and verdicts.get("good", 0) < (1 - _HOPELESS_SHARE) * sum(verdicts.values())
+        )
 
     async def _ask(self, session: aiohttp.ClientSession, number: int, call: Call, due_s: float) -> None:
         simulated = b'"max_tokens":%d,"sim_output_tokens":%d' % (call.max_tokens, len(call.reply))
