@@ -64,15 +64,16 @@ def test_each_rank_gets_a_pod_and_a_long_prompt_is_computed_once(ranks):
 
 
 def test_conversations_use_both_ranks_and_each_stays_on_its_own(ranks):
-    def conversation(seed):
+    def turn(seed, more_tokens=0):
         """Sampled, since a long seeded prefill on the wrong rank would kill a CPU engine."""
-        through(cluster, prompt_of(seed, 3000), 30, temperature=1)
-        return through(cluster, prompt_of(seed, 3000) + prompt_of(99, 300), 30, temperature=1).cached_tokens
+        return through(cluster, prompt_of(seed, 3000) + prompt_of(99, more_tokens), 30, temperature=1)
 
     engine, cluster = ranks
     before = [counted([engine], **COMPUTED, engine=rank) for rank in "01"]
     with ThreadPoolExecutor(2) as pool:
-        assert list(pool.map(conversation, range(10, 18))) == [2944] * 8
+        list(pool.map(turn, range(10, 18)))
+    # One at a time: this model prefills so quickly that an idle rank can be a better plan than a busy one's cache.
+    assert [turn(seed, 300).cached_tokens for seed in range(10, 18)] == [2944] * 8
     assert all(counted([engine], **COMPUTED, engine=rank) > before[int(rank)] + 3000 for rank in "01")
 
 
