@@ -7,6 +7,7 @@ import threading
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.models import load_offering
 from lanternfall.api.prompt.workers import INLINE_BODY_BYTES
 from tests.api.rig import FLEET, TENANTS, completion, eventually, expected, tenant
 
@@ -24,6 +25,20 @@ async def test_a_removed_tenants_stream_ends_well_but_it_can_start_no_other(rig)
     site.core.emit(7)
     assert (await running.until()).tokens == expected([1, 2, 3], 5)
     assert not site.api_server.quotas.prompt_bytes.used
+
+
+async def test_a_key_is_revoked_without_waiting_for_new_models_to_load(rig, monkeypatch):
+    site, may_load = await rig.start(), threading.Event()
+    monkeypatch.setattr("lanternfall.api.server.load_offering", lambda fleet: may_load.wait() and load_offering(fleet))
+    fleet = replace(with_tenants(without=["bob"]), aliases={"chat": {"lanternfall": 1.0}})
+    change = asyncio.create_task(site.api_server.offer_models_of(fleet))
+    try:
+        await asyncio.sleep(0)
+        statuses = [(await site.open(completion(5), key)).response.status_code for key in ("ada", "bob")]
+        assert statuses == [200, 401] and not change.done()
+    finally:
+        may_load.set()
+    await change
 
 
 async def test_a_new_tenant_gets_a_cache_domain_of_its_own(rig):
