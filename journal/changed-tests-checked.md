@@ -254,3 +254,25 @@ This is a partial reading, by someone who wrote none of the changes. It covers t
 | `tests/api/test_live.py` asks again after a `503`, once the store may be back | The excuse is fair, but it had **no limit of time. Restored,** to a minute | By reading |
 | The outside check lets a request stay `unknown` if its last connection died with its scheduler | The right cases, but **looser** in three ways: it never had to become final, it could have usage with no flag, and for the shipped client the excuse came from a field that a final answer lacks. All three are mended | Run: 16 of 16 spoiled records are still caught |
 | The audit's excuse for a SIGTERM, and the campaign's for errors on real engines | Both are tightened. The first needs another fault of the same node. The second allows `resume_mismatch` only where engines do not repeat themselves, and with no fault only for a reply that must be made again | Run |
+
+## From cbdbbd76 to 0b952b36
+
+Someone who wrote none of the changes read every hunk that removes a line from `tests`, the campaigns or the audit, but for the schema's snapshot. New files were not read.
+Changes that are not listed are renames, or follow a documented change of behaviour.
+
+| Change | Verdict | How checked |
+|---|---|---|
+| `test_reconfigure.py`: the test that a revocation does not wait for a tokenizer was deleted | **Looser,** since a new model still loads one. **Restored** | Planted: it fails without the early revocation |
+| `test_full_engines.py`: a full engine with slow steps must now stay in service | **The case changed:** its profile now states those steps. With the old profile, which is 40 times quicker, it is still taken for hung | Run: the old test still fails as expected |
+| `test_engine_race.py`: 15 requests/s, and not 12 | **The workload changed,** with the same assertion. At 12, only 5 requests now miss, against none, which is under its margin | Run |
+| `test_sizing.py`: a region that keeps losing pods is left | **A setting changed.** Nothing now shows this at the default room for a surge | By reading |
+| `fuzz/api/checks.py`: which try earns a waiver | **Looser.** A billed try need only have completed on some connection, and may end otherwise | By reading |
+| The same file: late verdicts, errors on real engines, a reply's model, and where a reply may go on from | Stricter | By reading |
+| `fuzz/api/faults.py`: engines also turn requests away | A new fault, but it takes a third of the hang-ups' draws, so **old seeds changed** | By reading. 240 new seeds of moves, dialects, cells and overload passed |
+| `tools/audit/outcomes.py`: usage in doubt leaves out a lost connection's tokens | Looser, as the promise now is. Stricter in that doubt with no such loss is a breach | By reading |
+| `test_rival_replies.py`: an expected failure passes under a new name | The same story and check. The resume may still fail: the outcome only admits its doubt | By reading |
+| `test_vanished_engines.py`: two expected failures pass, in virtual time | They allow 15 s, where they allowed 9 and 10, but no longer shorten the interval of health checks | By reading |
+| `test_saturation.py` and `test_cache_domains.py` are gone | By design. `test_overload.py` and `test_encoder.py` have the cases that still apply | By their names |
+| `test_live_bench.py` sends 300 requests, and not 120; it and `test_rollout.py` keep a drain of 15 s | As strict | By reading |
+| `test_real_engine_paths.py`: the stream that stays on a draining pod is seeded | By design, since a greedy one moves. `test_moves.py` covers that | By reading |
+| `test_large_regions.py`: a summary need only fit for two cells | By design, since no scheduler informs a whole region now | By reading |
