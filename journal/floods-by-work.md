@@ -30,6 +30,21 @@ that we stopped early. With a cap on its streams too they were 99.97% good under
 
 Without a flood, five seconds of `peak` at 1.2 times its load gave the same verdicts as before on four seeds.
 
+## A full fleet's largest tenant
+
+Five seconds were too few. Over 300 s on 18 tiered servers, with noise and no shedding, `peak` was refused two to three times as often as before these rules. A bisection led here. A few long
+prompts made its largest tenant, which sends half, pass the tests by chance. The margin for a flood that has begun then kept it marked for as long as the fleet was full, once for 100 s or more.
+
+| Good | Load 1.0, seed 101 | Load 0.95, seed 11 | Seed 12 | Others under `flood-cold-prompts` |
+|---|--:|--:|--:|--:|
+| `5f4403d7` | 97.51% | 99.58% | 99.69% | |
+| The rules above | 95.28% | 99.29% | 99.25% | 99.97% |
+| No margin in the test of its share | 97.49% | 98.89% | 99.25% | 99.97% |
+| That, and the tests must hold for 4 s unless the overload is plain | 98.24% | 99.36% | 99.80% | 99.95% |
+| **That, but only for a tenant that is not marked yet** | 97.55% | | | |
+
+With the fourth row, a real flood on eight servers came and went, and only 95% of the others were on time. It marked nobody at load 0.95, so we did not repeat those runs for the last. Each cell is one run. The larger floods on this page were not run again.
+
 ## Messages
 
 Each scheduler reports its eight heaviest tenants for each model, and a total, to one aggregator in its region. With one model, that is under 1 KB. The aggregator's load

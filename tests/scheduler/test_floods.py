@@ -36,6 +36,15 @@ def test_a_flood_is_told_from_an_overload_and_is_forgotten_once_it_ends(named, u
     assert not floods.spare
 
 
+def test_one_burst_does_not_leave_a_full_fleets_largest_tenant_marked_as_a_flood():
+    floods = Floods(lambda tenant: 1.0)
+    for largest, flooding in ((110, ["a"]), (60, [])):
+        asked = {"a": largest, "b": 25, "c": 15, "d": 10, EVERYONE: largest + 50}
+        for _ in range(25):
+            floods.review({name: Work(prefill=lanes / 2, asked=lanes) for name, lanes in asked.items()}, 100)
+        assert list(floods.spare) == flooding
+
+
 FLOODS = {  # Requests a second, and the tokens of each one's prompt and reply.
     "long replies": (12, 300, 2500),
     "cold prompts": (2, 40_000, 50),

@@ -31,6 +31,9 @@ _STILL_FLOODING = (
 _FILLED_BY_STREAMS = 0.82
 _KEPT_FREE = 0.8  # Times the square root of the lanes, since that is how the others' bursts grow with a pool.
 _REMEMBERED_S = 10
+# In a small pool, a few long prompts pass those tests by chance. So they must be passed for some seconds in a row,
+# unless all tenants together ask for this many times the lanes.
+_LASTING_S, _PLAIN_OVERLOAD = 4, 1.6
 _HOLDS = (
     0.9  # A flood lasts while its streams fill this much of what is spare, and it asks for more than all.
 )
@@ -107,6 +110,7 @@ class Floods:
         self._unnamed_lanes = 0.0  # By all the others.
         self._rest_granted_lanes = 0.0  # To all but the tenant that asks most.
         self._seconds_left: dict[str, int] = {}  # Until each flood is taken to be over.
+        self._suspect_s = 0  # For how long some tenant has looked like a flood.
         self.spare: dict[str, Spare] = {}  # For each tenant that floods.
         self.others_fit = True  # Whether the lanes are enough for all who do not flood.
 
@@ -133,7 +137,7 @@ class Floods:
         }
         # While many long streams end together they look short, but no more room is spare than before.
         holders = [t for t in self.spare if self._holds_the_spare(t, work_of.get(t, Work()).decode, lanes)]
-        self._seconds_left |= dict.fromkeys([*self._flooding(lanes), *holders], _REMEMBERED_S)
+        self._seconds_left |= dict.fromkeys([*self._beyond_chance(lanes), *holders], _REMEMBERED_S)
         others = [asked for tenant, asked in self._asked_lanes.items() if tenant not in self._seconds_left]
         self.others_fit = self._unnamed_lanes + sum(others) < lanes
         insatiable = self._asked_lanes | dict.fromkeys(self._seconds_left, math.inf)
@@ -152,6 +156,13 @@ class Floods:
         before = self.spare[tenant].decode if tenant in self.spare else weight * decode
         return Spare(weight * prefill, _SPARE_KEPT * before + (1 - _SPARE_KEPT) * weight * decode)
 
+    def _beyond_chance(self, lanes: float) -> list[str]:
+        suspects = self._flooding(lanes)
+        self._suspect_s = self._suspect_s + 1 if suspects else 0
+        is_plain = self._unnamed_lanes + sum(self._asked_lanes.values()) > _PLAIN_OVERLOAD * lanes
+        is_sure = is_plain or self._suspect_s >= _LASTING_S
+        return [tenant for tenant in suspects if is_sure or tenant in self._seconds_left]
+
     def _flooding(self, lanes: float) -> list[str]:
         """Returns the longest run of the heaviest tenants that stands apart from the rest."""
         least_rest_lanes = _REST_MATTERS * lanes + 0.5
@@ -167,7 +178,9 @@ class Floods:
             asked = factor * self._asked_for_its_weight(tenant)
             least_lanes = _SMALLEST_FLOOD * max(lanes, self._asked_lanes[in_order[0]]) + 1
             is_large = factor * self._asked_lanes[tenant] > least_lanes
-            if not (is_large and asked > _TIMES_ITS_SHARE * fair_lanes and rest_lanes > least_rest_lanes):
+            # This test has no such margin, or in a fleet that is merely full one burst would last for minutes.
+            is_over_share = self._asked_for_its_weight(tenant) > _TIMES_ITS_SHARE * fair_lanes
+            if not (is_large and is_over_share and rest_lanes > least_rest_lanes):
                 break
             times_the_rest = (all_lanes - rest_lanes) / rest_lanes
             next_asked = sum(map(self._asked_for_its_weight, in_order[number : number + 1]))
