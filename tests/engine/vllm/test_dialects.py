@@ -11,7 +11,8 @@ from openai.types.responses import ResponseStreamEvent
 from pydantic import TypeAdapter
 
 from lanternfall.api.errors import ApiError
-from lanternfall.api.reply.deltas import BlockOrder, merged
+from lanternfall.api.reply.deltas import BlockOrder
+from lanternfall.engine.remote import joining
 from lanternfall.protocol.reply import Delta
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, text_of
@@ -111,7 +112,7 @@ CHOICE = st.fixed_dictionaries(
 
 
 def joined(choices):
-    deltas = merged([Delta(bytes(4), msgspec.json.encode(each)) for each in choices])
+    deltas = joining.joined([Delta(bytes(4), msgspec.json.encode(each)) for each in choices])
     assert sum(len(each.tokens) for each in deltas) == 4 * len(choices)
     return [json.loads(each.choice) for each in deltas]
 

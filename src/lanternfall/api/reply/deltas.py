@@ -1,36 +1,10 @@
 """Regroups an engine's deltas into the events that a client is sent."""
 
-import re
-from itertools import groupby
 from typing import Any
 
 from lanternfall.api.errors import ApiError
-from lanternfall.protocol.reply import Delta
 
 Choice = dict[str, Any]  # One of `choices`, in OpenAI's JSON.
-
-_STRUCTURE = rb'(?:[][{},0-9]|"(?:delta|tool_calls|function|index)":|"\w+":(?:""|null))*+'
-# A delta that says nothing but a piece of one text: all before that piece, the piece, and all after it.
-_PIECE = re.compile(
-    rb'(%b"(?:content|reasoning|arguments|text)":")((?:[^"\\]++|\\.)*+)("%b)' % (_STRUCTURE, _STRUCTURE)
-)
-
-
-def merged(deltas: list[Delta]) -> list[Delta]:
-    """Joins neighbours that add to the same text, without decoding them.
-
-    An engine gives a delta for each token. Joined, they make one event a frame, as plain text does.
-    """
-    found: list[Delta] = []
-    matches = [(delta.reasoning_tokens is None and _PIECE.fullmatch(delta.choice), delta) for delta in deltas]
-    for around, group in groupby(matches, lambda each: each[0] and each[0].group(1, 3)):
-        run = list(group)
-        if around and len(run) > 1:
-            text = b"".join([match[2] for match, _ in run if match])
-            found.append(Delta(b"".join([delta.tokens for _, delta in run]), text.join(around)))
-        else:
-            found += [delta for _, delta in run]
-    return found
 
 
 class BlockOrder:

@@ -81,7 +81,6 @@ def source_for(parsed: ParsedRequest) -> Source:
             sampling.choices,
             Transcript(mark, keeps_text=parsed.repeats_reply),
             is_resumable=parsed.is_resumable,
-            is_streamed=parsed.streamed,
             in_blocks=parsed.dialect.has_blocks,
             end=end,
         )

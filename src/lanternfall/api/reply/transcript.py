@@ -15,7 +15,7 @@ from zlib import crc32
 
 import msgspec
 
-from lanternfall.api.reply.deltas import BlockOrder, Choice, merged
+from lanternfall.api.reply.deltas import BlockOrder, Choice
 from lanternfall.api.resume.kept import MAX_SHORT_BYTES
 from lanternfall.api.tenants.quotas import Quota
 from lanternfall.protocol.reply import Delta, Finish, ParsedDelta, ReplyEvent, StopReason, WholeReply
@@ -147,7 +147,6 @@ class DeltaSource:
         transcript: Transcript,
         *,
         is_resumable: bool,
-        is_streamed: bool,
         in_blocks: bool,
         end: int,
     ) -> None:
@@ -155,7 +154,6 @@ class DeltaSource:
         self._quota = quota
         self._choices = choices
         self._is_resumable = is_resumable
-        self._is_streamed = is_streamed
         self._transcript = transcript
         self._block_order = BlockOrder() if in_blocks else None
         self._backlog = array("I")
@@ -190,8 +188,6 @@ class DeltaSource:
             self._drop_waiting()
             self._received_tokens = 0
             self._forget_packed(starts_again=self._is_resumable)
-        if self._is_streamed:  # Otherwise each is only a piece of a line of JSON.
-            deltas = merged(deltas)
         if self._has_packed_all:
             self._pack(deltas)
         for delta in deltas:
