@@ -23,9 +23,9 @@ _MAX_MOVES = 400
 class Weights:
     """journal/dealing-servers-to-models.md says what was tried."""
 
-    pool_lanes: float = 1.2  # What each pool wastes, mostly because its last decode lane is part empty.
+    pool_lanes: float = 0.7  # What each pool wastes, mostly because its last decode lane is part empty.
     pool_cache_lanes: float = 0.5  # Each pool also computes the model's popular prefixes again.
-    spare_lanes: float = 1.0  # Each model needs these too, or one long prompt would hold up all the rest.
+    spare_lanes: float = 0.8  # Each model needs these too, or one long prompt would hold up all the rest.
     swing: float = 0.35  # A model's load swings by this times its square root.
     drift: float = (
         0.015  # It also drifts by this share before pods can follow, which matters in a large fleet.
