@@ -39,6 +39,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [lanes-not-pods](lanes-not-pods.md): why prefill and decode are parted lane by lane, inside a pod.
 - [one-agent-over-an-engine](one-agent-over-an-engine.md): one pod for racks, stock servers and vLLM, and host memory as a second tier.
 - [servers-as-one-machine](servers-as-one-machine.md): how much of a rack's goodput ordinary servers can have, and where the rest goes.
+- [homes-for-agents](homes-for-agents.md): one decode server keeps each long conversation, in a pool that is sized by memory.
 - [keeping-conversations](keeping-conversations.md): waiting for the server that holds a context, what to demote to host memory, and why one copy lost.
 - [binding-late](binding-late.md): putting off when a prefill runs pays, and putting off where does not.
 - [noisy-engines](noisy-engines.md): early frames for streams that are short of slack, and telling noise from a slowdown.
@@ -83,6 +84,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-cheaper-reserve](a-cheaper-reserve.md): what the sizer did not know, and what learning it saved.
 - [safe-sizing](safe-sizing.md): room for a surge, a floor for each region, and what they cost.
 - [keeping-the-whole-reserve](keeping-the-whole-reserve.md): what it costs to hold every surge that a threshold holds.
+- [dealing-servers-to-models](dealing-servers-to-models.md): twelve models on one fleet, what small pools waste, and a pool for each model as the baseline.
 - [a-controller-that-hears-no-pod](a-controller-that-hears-no-pod.md): digests, rosters and a paged listing, up to 34,560 servers.
 - [letting-the-reserve-earn](letting-the-reserve-earn.md): flex work on idle pods, where it waits, and the egress that spoiled the first try.
 - [spot-market](spot-market.md): how hard the market hits, and what a preemption costs.

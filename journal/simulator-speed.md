@@ -73,3 +73,11 @@ time. It now runs only for regions that have declined.
 
 That fleet has four times the traffic on the same links, and a tenth of its CPU went to placing again requests whose offers were never
 answered. We guess that they overran their senders' shares of a link, and did not check.
+
+## Trying to win back what later features cost
+
+The aim was 1.7 times the requests a CPU-second of `5f4403d7`. **We missed it, and changed nothing.** On `peak` at scale 0.05 and load 0.7, for 15 s after 5 s, three pairs side by side on a busy
+machine took 24.1, 25.7 and 25.1 CPU-seconds there, and 28.8, 32.8 and 24.3 at `845b3285`. By the medians that is 0.87 times the speed.
+
+A sampler put 35% of the time in the scheduler, 21% in the lab, 18% in the pods and 11% in their engines. No function had over 3%. So even a lab and an engine that cost nothing would give only 1.3 times.
+The host, the network and the links' meters are the lab's hottest code, at about 8% together, which did not seem worth more C. Debian's Python 3.11 took 13% less time than a build without optimisations, in one pair.

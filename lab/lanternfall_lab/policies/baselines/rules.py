@@ -76,7 +76,7 @@ class Rule:
     # host memory. Turn on: where there are both, as `rule_of` does for `mooncake`.
     # See journal/keeping-conversations.md.
     decode_keeps: float = 0.0  # The share of new conversations that rest in a decode pod's host memory.
-    # 1 gives long conversations homes, as our planner does. Gain: on agents, far fewer contexts are computed again.
+    # 1 gives long conversations homes, as our planner does. Gain: with our pods it holds as many agents as we do.
     # Why off: no published router does it. Turn on: to compare on agents. See journal/homes-for-agents.md.
     homes: float = 0
     host_weight: float = 1.0  # What a hit in host memory counts for, where one in GPU memory counts for 1.
