@@ -81,8 +81,10 @@ def test_guidellm_runs_at_a_constant_rate(tools, model, start_cluster, tmp_path)
     assert counted([backend_url], "vllm:e2e_request_latency_seconds_count") == REQUESTS
     totals = report["request_totals"]  # It sometimes writes its report before counting the last reply.
     assert totals["errored"] == 0 and totals["successful"] >= REQUESTS - 1
-    names = "time_to_first_token_ms", "request_latency", "inter_token_latency_ms"
-    first_token_ms, whole_s, token_ms = (report[name]["successful"]["mean"] for name in names)
+    names = "time_to_first_token_ms", "request_latency"
+    first_token_ms, whole_s = (report[name]["successful"]["mean"] for name in names)
+    # Its own figure stops at the last token. Ours, like vLLM's benchmark, goes on to the ending.
+    token_ms = (1000 * whole_s - first_token_ms) / 99
     assert_agree(cluster, first_token_ms, 1000 * whole_s, token_ms)
 
 

@@ -77,15 +77,16 @@ class ReplyCounter:
         else:
             self.count_cache_hit(stream)
             self._count(self._of(stream), account, ending, reason, position, is_resume=False)
-            if ending == "completed" and position > 1:  # Only its ending waits for the record.
-                self._of(stream).token_s.observe((time.monotonic() - outcome.first_token_s) / (position - 1))
             if outcome.cached_tokens is None:
                 self._of(stream).transports[outcome.plans[0][1].transport] += 1
 
     def count_completion_sent(self, stream: ResponseStream) -> None:
         account, token = stream.parsed.account, stream.parsed.resume_token
         if not token:
-            self._of(stream).whole_s.observe(time.monotonic() - stream.parsed.request.arrived_s)
+            now_s = time.monotonic()
+            self._of(stream).whole_s.observe(now_s - stream.parsed.request.arrived_s)
+            if (position := stream.sse_encoder.position) > 1:  # To its ending, as `vllm bench` counts.
+                self._of(stream).token_s.observe((now_s - stream.outcome.first_token_s) / (position - 1))
         elif len(self._uncounted) < _MAX_UNCOUNTED:
             task = asyncio.create_task(
                 self._count_if_first(self._of(stream), account, stream.outcome.last_fact)
