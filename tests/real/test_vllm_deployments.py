@@ -165,16 +165,12 @@ def test_an_unseeded_stream_outlives_an_engine_that_drafts(tools, model, tmp_pat
 SHAPES = {
     "sliding window": {"model_type": "gemma2", "head_dim": 64, "sliding_window": 256}
     | dict.fromkeys(("attn_logit_softcapping", "final_logit_softcapping")),
-<<<<<<< HEAD
     "mamba": {
         "model_type": "lfm2",
         "conv_dim": 128,
         "block_dim": 128,
         "layer_types": ["conv", "full_attention"],
     },
-=======
-    "mamba": {"model_type": "lfm2", "layer_types": ["conv", "full_attention"]},
->>>>>>> parent of 75f100bc (Leave a completion's wait for its record out of the time per token)
 }
 
 
