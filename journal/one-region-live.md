@@ -19,11 +19,27 @@ tunnels on their own cores, and at any moment several had 25 to 50% of their CPU
 | 2, stopped at 640 s | 40 of 8 cores, and 5 of 4 | 94 to 98% from 240 to 450 s, and then down to 54% | Stalled from about 475 s |
 | 3, with peeks shared | The same | About 91% from 180 to 280 s, and then down to 70% | Refused some schedulers' writes by 550 s |
 
-The first two were stopped before any result, so their usage and limits were not checked. None of their 3.2 million ended requests was wrong or lost.
+None of the 6.2 million requests that ended was wrong, lost or failed. But **usage and limits were not checked in any run.** We stopped the first two, and in the third
+some load generators' last reports came cut short, which ended the drill with no result. An unbuffered write that is interrupted does that, so reports are now buffered. That has not been run at size.
+Usage was exact in two drills of 169 and 500 requests on one machine.
+
+Run 3 was already degraded when its phases began. These figures are from its machines' progress lines, and include the flooder:
+
+| Phase | Good a second | Good share |
+|---|--:|--:|
+| The best 20 s | 3,750 | 92% |
+| Twice the load, for 60 s | 2,390 | 33% |
+| The next 60 s | 2,190 | 53% |
+| A flood of cold prompts | 2,050 | 59% |
+| A store node's restart | 1,970 | 58% |
+| A cell with no schedulers | 1,820 | 49% |
+| Each 20 s after every node was killed | 50, 360, 1,180, 1,680 | 1, 10, 36, 49% |
+
+With no load, the whole region served 15 to 24 s after it was started.
 
 ## What we found
 
-- **Our estimate of CPU was half the truth.** The first run used about 110 cores at the usual load.
+- **Our estimate of CPU was half the truth.** The first run used about 105 cores at the usual load.
 - **A slow host costs its clients.** In 30 s of run 2, clients of undisturbed machines were about 99% good, and those of the worst were 70%.
 - **A resume reads far too much.** Slow schedulers send their streams away, which made 37,561 resumes in 420 s of run 2, and 189,396 in 550 s of run 3. Each reads its request's
   whole page, of about a thousand requests. In run 1 the store's nodes wrote 61 GB, nearly all to sockets, for a log of 0.34 GB.

@@ -121,8 +121,9 @@ class Generator:
 
 
 def _tell(report: Report) -> None:
-    sys.stdout.buffer.write(msgspec.json.encode(report) + b"\n")
-    sys.stdout.buffer.flush()
+    # With PYTHONUNBUFFERED, `sys.stdout` drops the rest of a long write that is interrupted.
+    with open(sys.stdout.fileno(), "wb", closefd=False) as output:
+        output.write(msgspec.json.encode(report) + b"\n")
 
 
 async def _run_while_wanted(generator: Generator, start_unix_s: float) -> tuple[ScoreCounters, Effort]:
