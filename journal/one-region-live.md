@@ -53,6 +53,9 @@ With no load, the whole region served 15 to 24 s after it was started.
 A resume's first, quick read of a page was neither shared nor kept, and we took that for the whole cause. With that fixed, the schedulers that read most had still each fetched about 300 MB after
 230 s, which is about the whole log. Resumes go to any scheduler, so every scheduler comes to read every page. The next thing to try is an answer that has only the request's own facts.
 
+Reading the code afterwards showed who asks. On engines that repeat themselves, a resume needs no record to be served. The reads come from
+`ReplyCounter._count_if_first`, which polls the log after each resumed completion only so that the metrics count it once. Asking the earlier connection's scheduler would do for that.
+
 We did not prove that resumes cause the decline. They rise with it, and records and the store's client were 15% of schedulers' samples then. But undisturbed machines were also half again as busy
 as earlier, and the hosts may have slowed. A run whose clients ignore hints would tell the two apart.
 

@@ -19,6 +19,7 @@ from openai._streaming import SSEDecoder
 from lanternfall.api import errors
 from lanternfall.api.reply import delivery as output
 from lanternfall.client import AsyncPools, AsyncResumingTransport, connect_async
+from lanternfall.cluster.local.layout import FreePorts
 from tests.api.rig import FLEET, completion, eventually, expected
 from tests.api.test_quotas import finish, head, is_served, status
 from tests.api.test_quotas import send as send
@@ -77,8 +78,8 @@ def test_the_shipped_configuration_never_takes_a_scheduler_for_dead():
 @asynccontextmanager
 async def front(folder, sites):
     """The shipped configuration, with its addresses changed and a short timeout."""
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    ports = FreePorts("127.0.0.1")  # It holds the port, or another test could take it first.
+    address = f"127.0.0.1:{ports.take()}"
     text = CONFIGURATION.replace("listen 8000", f"listen {address}").replace(
         "read_timeout 2d", "read_timeout 3s"
     )
@@ -210,8 +211,8 @@ async def test_it_soon_stops_waiting_for_a_body_that_it_has_refused_before_choos
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="httpx reads no answer until it has sent all.")
 async def test_the_shipped_client_hears_of_too_large_a_body_over_http_2(rig, tmp_path, monkeypatch):
     pytest.importorskip("h2")
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    ports = FreePorts("127.0.0.1")  # It holds the port, or another test could take it first.
+    address = f"127.0.0.1:{ports.take()}"
     text = CONFIGURATION.replace("listen 8000;", f"listen 8000; listen {address} http2;")
     monkeypatch.setitem(globals(), "CONFIGURATION", text)
     site, url = await rig.start(), f"http://{address}"
