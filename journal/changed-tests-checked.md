@@ -276,3 +276,5 @@ Changes that are not listed are renames, or follow a documented change of behavi
 | `test_live_bench.py` sends 300 requests, and not 120; it and `test_rollout.py` keep a drain of 15 s | As strict | By reading |
 | `test_real_engine_paths.py`: the stream that stays on a draining pod is seeded | By design, since a greedy one moves. `test_moves.py` covers that | By reading |
 | `test_large_regions.py`: a summary need only fit for two cells | By design, since no scheduler informs a whole region now | By reading |
+
+**Not read,** since they came later: `test_agents.py` expects 3 of 20 servers to prefill, and not 4, and `tests/real` changed its comparison with guidellm and one count of cache hits.
