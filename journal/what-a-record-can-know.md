@@ -79,3 +79,8 @@ earlier connection's event than the completion's. We take that for a late try. A
 A leg's rank is one more than that of the event that it resumes from. The live audit had a client leave a leg of rank 2, go back to an event of its first
 connection, and hear `deadline_exceeded` at rank 1. The record said `cancelled`. Now an error outranks a hang-up whose leg opened before it. If that error went to a try
 which its client had given up, the record says `failed` where `cancelled` was truer, but that contradicts nothing that the client received.
+
+## A store that comes back during a look-up
+
+In a later check of 51,936 requests, two final answers were each followed by one that was not final, with another pod or cache hit. Both schedulers had just been frozen or cut off.
+By reading, the store had failed for the verdict and then answered for the facts, which were taken for ones that had yet to be shipped. The verdict is now read again in that case.

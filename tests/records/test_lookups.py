@@ -1,6 +1,7 @@
 """What `GET /v1/requests/{id}` says, before a request's verdict and after it."""
 
 import asyncio
+from itertools import count
 
 import msgspec
 import pytest
@@ -155,6 +156,21 @@ async def test_without_the_store_only_a_completion_is_reported(rig):
     for fact in (HUNG_UP, resumed(), ended(REF)):  # A leg that was shipped may have decided otherwise.
         with pytest.raises(StoreAway):
             await rig.look_up(REF, View([fact], False, False), log=log)
+
+
+async def test_a_store_that_comes_back_during_a_look_up_gives_its_verdict(rig):
+    async def away_at_first():
+        if next(trips) == 0:
+            raise StoreAway
+
+    trips, facts = count(), [opened(REF), resumed()]
+    await rig.ship(*facts)
+    await rig.settle()
+    later = View([*facts, ended(REF)])
+    answer = await rig.look_up(REF, later, log=MemoryLog(rig.store, away_at_first))
+    assert answer["final"] and answer == await rig.look_up(REF)
+    with pytest.raises(StoreAway):
+        await rig.look_up(REF, later, log=MemoryLog(rig.store, away))
 
 
 async def test_a_request_whose_records_made_room_has_expired(rig):

@@ -54,7 +54,15 @@ class Lookups:
         if verdict:
             return answer_of(request, verdict, is_final=True)
         view, running = await self._view_with_running(request, ask_running)
-        has_store = whole_since_ms is not None and view.has_store
+        has_store = view.has_store
+        if (
+            has_store and whole_since_ms is None
+        ):  # It is back, and the view may have facts from after a verdict.
+            verdict, whole_since_ms = await self._read_verdict(request)
+            if verdict:
+                return answer_of(request, verdict, is_final=True)
+            if whole_since_ms is None:
+                raise StoreAway
         if request.arrived_ms < (whole_since_ms or 0) and not _has_first_open(view.facts):
             raise Expired  # The facts that are left might add up to another answer than its verdict gave.
         if view.facts and (has_store or _stands_without_store(view)):
