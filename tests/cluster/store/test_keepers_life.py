@@ -46,6 +46,11 @@ def is_alive(process: psutil.Process) -> bool:
         return False
 
 
+def keeper_of(node: psutil.Process) -> psutil.Process:
+    """It is the last child to start, and the archiver may start in the same tick of the kernel's clock."""
+    return max(node.children(), key=lambda child: (child.create_time(), child.pid))
+
+
 @asynccontextmanager
 async def open_node(folder: Path, own: str, peer: str) -> AsyncIterator[psutil.Process]:
     """It is started by hand, since `up`'s nodes ignore SIGHUP, and marked as new, so that it needs no peers."""
@@ -71,7 +76,7 @@ async def open_node(folder: Path, own: str, peer: str) -> AsyncIterator[psutil.P
 async def test_no_node_runs_on_without_its_keeper(tmp_path, number):
     own = f"127.0.0.1:{free_port_pair(2000)}"
     async with open_node(tmp_path, own, "127.0.0.1:1") as node:
-        its_keeper = max(node.children(), key=psutil.Process.create_time)
+        its_keeper = keeper_of(node)
         assert is_alive(its_keeper)
         its_keeper.send_signal(number)
         await asyncio.sleep(2)
@@ -99,7 +104,7 @@ async def test_a_node_that_was_frozen_while_its_namesake_got_in_is_not_the_one_t
     async with open_node(tmp_path / "first", first, second) as rightful:
         rightful.suspend()
         async with open_node(tmp_path / "second", second, first) as namesake:
-            (slower := max(namesake.children(), key=psutil.Process.create_time)).suspend()  # Its keeper.
+            (slower := keeper_of(namesake)).suspend()
             rightful.resume()
             await asyncio.sleep(6)
             assert is_alive(rightful)

@@ -5,6 +5,7 @@ a coroutine that runs outside the cluster, beside the engines, and plays its cli
 """
 
 import asyncio
+import gc
 import logging
 import random
 from collections import defaultdict
@@ -148,6 +149,7 @@ class World:
             await asyncio.sleep(_READY_S + _TIMES_LEASE_S * self.fleet.regions[0].engines_hand_off)
             return await story(self)
 
+        gc.collect()  # A task of an earlier run logs its exception when it is collected.
         with ExitStack() as stack:
             stack.enter_context(virtual_machine(self._seed, self.outside, self._dial_engine))
             logging.root.addHandler(handler := _ExceptionLog(self.errors))

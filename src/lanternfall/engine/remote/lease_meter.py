@@ -43,7 +43,8 @@ class LeaseMeter:
         pause_s = SHORTEST_S / 4
         while self.seen_s < leases.LEASE_S:
             with suppress(EngineError, TimeoutError):
-                await asyncio.wait_for(self._time_an_export(), 2 * leases.LEASE_S)
+                async with asyncio.timeout(2 * leases.LEASE_S):
+                    await self._time_an_export()
             self._has_tried = True
             # The pauses outgrow the lease, so in the end no trial is cut short by an earlier one's export.
             await asyncio.sleep(pause_s := min(2 * pause_s, _MAX_PAUSE_S))
