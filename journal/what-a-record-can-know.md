@@ -84,3 +84,5 @@ which its client had given up, the record says `failed` where `cancelled` was tr
 
 In a later check of 51,936 requests, two final answers were each followed by one that was not final, with another pod or cache hit. Both schedulers had just been frozen or cut off.
 By reading, the store had failed for the verdict and then answered for the facts, which were taken for ones that had yet to be shipped. The verdict is now read again in that case.
+That was not the whole cause. On another seed, two more such answers named other pods. The one that we read came a second after a partition healed, for a request that two
+connections had completed. Probably a recorder still had its first open while the winning end had been shipped, which `_stands_without_store` takes to be impossible.
