@@ -5,6 +5,7 @@ from array import array
 from dataclasses import replace
 from functools import partialmethod
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 from zlib import crc32
 
 import httpx2
@@ -374,6 +375,22 @@ async def test_a_reply_that_is_resumed_is_counted_once(rig, lost):
     pages = "".join(site.api_server._metrics.render().decode() for site in sites)
     for name, count in (("request_success", 1), ("generation_tokens", 20)):
         assert sum(map(float, re.findall(rf"^vllm:{name}_total.* (.*)$", pages, re.MULTILINE))) == count
+
+
+@pytest.mark.parametrize("has_completed", [False, True])
+async def test_a_resume_is_counted_without_reading_records_while_the_first_scheduler_runs(
+    rig, monkeypatch, has_completed
+):
+    sites = first, other = await rig.start("a", stepping=not has_completed), await rig.start("b")
+    heard = await first.open(completion())
+    await (heard.until() if has_completed else heard.until(lambda heard: heard.marks))
+    await heard.response.aclose()
+    await eventually(lambda: not first.core.jobs)
+    monkeypatch.setattr(other.records.views, "view", view := AsyncMock(wraps=other.records.views.view))
+    await other.run(completion(), last_event_id=heard.marks[0][0])
+    await other.counted()
+    assert sum(site.api_server._keyring.account_named("ada").totals.completed for site in sites) == 1
+    view.assert_not_called()
 
 
 async def test_a_reply_whose_end_is_fetched_again_across_a_partition_is_counted_once(rig):

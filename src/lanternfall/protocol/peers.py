@@ -19,6 +19,20 @@ class TellRunning(Message, tag="TellRunning"):
     facts: bytes  # The present state of each of its connections, as `decode_facts` reads it.
 
 
+class ClaimCompletion(Message, tag="ClaimCompletion"):
+    """Tells the scheduler that accepted a request that a resume has completed it. Only metrics rest on this."""
+
+    question: Id
+    request_id: Annotated[str, Meta(max_length=64)]
+    leg: Id
+
+
+class TellCompletion(Message, tag="TellCompletion"):
+    question: Id
+    leg: Id | None  # The first to complete, if that is known.
+    is_first_leg_open: bool
+
+
 class KeepReply(Message, tag="KeepReply"):
     """All the tokens of a reply that is on record as completed."""
 

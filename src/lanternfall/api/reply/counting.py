@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from lanternfall.api import errors
 from lanternfall.api.observe.metrics import Metrics, ModelMetrics
+from lanternfall.api.reply.claims import CompletionClaims
 from lanternfall.api.reply.stream import ResponseStream
 from lanternfall.api.resume.resolver import reading_cpu_s
 from lanternfall.api.running import RunningLegs
@@ -22,7 +23,10 @@ _MAX_UNCOUNTED = 20_000
 
 
 class ReplyCounter:
-    def __init__(self, metrics: Metrics, records: Records, running: RunningLegs) -> None:
+    def __init__(
+        self, metrics: Metrics, records: Records, running: RunningLegs, claims: CompletionClaims
+    ) -> None:
+        self._claims = claims
         self._running = running
         self._metrics = metrics
         self._records = records
@@ -75,6 +79,10 @@ class ReplyCounter:
             if reason in _LEFT_BY_CLIENT or not outcome.is_recorded:
                 _charge_for_resume(account)
         else:
+            if stream.parsed.is_resumable:
+                self._claims.note_first_leg_ended(
+                    stream.parsed.request.id, has_completed=ending == "completed"
+                )
             self.count_cache_hit(stream)
             self._count(self._of(stream), account, ending, reason, position, is_resume=False)
             if outcome.cached_tokens is None:
@@ -101,9 +109,29 @@ class ReplyCounter:
             task.cancel()
 
     async def _count_if_first(self, metrics: ModelMetrics, account: Account, own: Fact) -> None:
-        """Of a request's connections that complete, the one that was opened first counts.
+        is_repeat, pause_s = False, _FIRST_PAUSE_S
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_AWAIT_RECORDS_S):
+                unserved: set[int] = set()
+                while True:
+                    if answer := await self._claims.claim(own):
+                        found = None if answer.is_first_leg_open else answer.leg != own.leg
+                    else:
+                        found = await self._is_repeat_by_records(account, own, unserved)
+                    if found is not None:
+                        is_repeat = found
+                        break
+                    await asyncio.sleep(pause_s)
+                    pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+        if is_repeat:
+            _charge_for_resume(account)
+        else:
+            self._count_completion(metrics, account, own)
 
-        So this waits until each earlier one has ended, or its scheduler no longer serves it.
+    async def _is_repeat_by_records(self, account: Account, own: Fact, unserved: set[int]) -> bool | None:
+        """Whether a connection that was opened earlier has completed, or None while one still may.
+
+        It adds to `unserved` the open legs that no scheduler serves. Their ends have until the next call to appear.
         """
 
         def earlier_legs(facts: list[Fact]) -> list[Fact]:
@@ -113,26 +141,17 @@ class ReplyCounter:
         def has_completed(facts: list[Fact]) -> bool:
             return any(leg.ending == "completed" for leg in earlier_legs(facts))
 
-        facts: list[Fact] = []
-        not_running: list[Fact] = []
-        pause_s = _FIRST_PAUSE_S
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_AWAIT_RECORDS_S):
-                while True:
-                    view = await self._records.views.view(own.request, has_completed)
-                    facts = view.facts
-                    account.quota.cpu.charge(time.monotonic(), reading_cpu_s(facts))
-                    open_legs = [leg for leg in earlier_legs(facts) if not leg.ending]
-                    if has_completed(facts) or (view.is_complete and open_legs in ([], not_running)):
-                        break
-                    running = {leg.leg for leg in await self._running.ask(open_legs)} if open_legs else set()
-                    not_running = [leg for leg in open_legs if leg.leg not in running]
-                    await asyncio.sleep(pause_s)
-                    pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
-        if has_completed(facts):
-            _charge_for_resume(account)
-        else:
-            self._count_completion(metrics, account, own)
+        view = await self._records.views.view(own.request, has_completed)
+        account.quota.cpu.charge(time.monotonic(), reading_cpu_s(view.facts))
+        if has_completed(view.facts):
+            return True
+        open_legs = {leg.leg: leg for leg in earlier_legs(view.facts) if not leg.ending}
+        if view.is_complete and open_legs.keys() <= unserved:
+            return False
+        running = await self._running.ask(list(open_legs.values())) if open_legs else []
+        unserved.update(open_legs)
+        unserved.difference_update(leg.leg for leg in running)
+        return None
 
     def _count_completion(self, metrics: ModelMetrics, account: Account, own: Fact) -> None:
         self._count(

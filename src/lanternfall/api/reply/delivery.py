@@ -18,6 +18,7 @@ from lanternfall.api.intake import ParsedRequest
 from lanternfall.api.observe.metrics import Metrics
 from lanternfall.api.observe.tracing import Tracer
 from lanternfall.api.reply.batch import MakeStream
+from lanternfall.api.reply.claims import CompletionClaims
 from lanternfall.api.reply.counting import ReplyCounter
 from lanternfall.api.reply.limits import StreamLimits
 from lanternfall.api.reply.outcome import Outcome
@@ -78,7 +79,8 @@ class OutputProcessor:
         self.recent: deque[Outcome] = deque(maxlen=_RECENT_REQUESTS)  # The last to be accepted.
         self.limits = StreamLimits(scheduler, token_limits)
         self.running = RunningLegs(services.node, self._running_here)
-        self.counter = ReplyCounter(metrics, services.records, self.running)
+        claims = CompletionClaims(services.node, self._running_here)
+        self.counter = ReplyCounter(metrics, services.records, self.running, claims)
         self._scheduler = scheduler
         self._services = services
         self._metrics = metrics
