@@ -1,6 +1,6 @@
 # A census of nodes
 
-**Problem.** We claim that no node's load grows with the fleet, and had no repeatable way to see it. [The figures](../docs/census.md) are in the docs.
+**Problem.** We claim that no node's load grows with the fleet, and had no repeatable way to see it. [The final figures](#the-final-figures) are below.
 
 | Way to measure | Verdict |
 |---|---|
@@ -25,3 +25,57 @@ is a checker. Of its 19 MB, 16 are private pages, and we did not try to cut them
 
 At 8,640 servers a snapshot is 2.2 MB, and the page drew a tile for each pod. It now gets each region's totals and its 150 least healthy pods: 237 KB. Building both takes 66 ms.
 Those figures are from made-up answers, and not from a running fleet of that size.
+
+## The final figures
+
+The manual gave these for the code at about `2a4500c6`, and now has only the main rows.
+
+lanternfall census 864 8640 34560 --regions 1
+
+This runs the first region of the `servers` fleet at each size, in the simulator, under `peak` at load 0.6. It takes about 25
+minutes and 26 GB, nearly all for the last size. Each figure is the mean of the higher half of a sample of nodes, over 10 s after 20 s
+of warm-up. All figures on this page are from single runs on a shared 2.1 GHz Xeon, where CPU times vary by tens of percent.
+
+### Serving (simulated)
+
+CPU is that of a node's own decisions, without sockets, HTTP or records, which take a live scheduler about half a core more. Memory
+is what the node holds beyond its program. Connections are the peers that it would still be connected to, in each direction.
+
+| Servers in six regions | Node | Cores | MB | Connections | Messages/s |
+|--:|---|--:|--:|--:|--:|
+| 864 | Scheduler | 0.041 | 11 | 254 | 1,221 |
+| 8,640 | | 0.078 | 72 | 283 | 1,347 |
+| 34,560 | | 0.078 | 146 | 470 | 1,704 |
+| 864 | Pod | 0.0023 | 0.7 | 80 | 80 |
+| 8,640 | | 0.0035 | 0.8 | 166 | 93 |
+| 34,560 | | 0.0020 | 0.7 | 165 | 80 |
+| 864 | Controller, for this one region | 0.0004 | 0.1 | 10 | 7 |
+| 8,640 | | 0.0022 | 0.7 | 82 | 54 |
+| 34,560 | | 0.0062 | 2.9 | 322 | 210 |
+
+The whole fleet of 34,560 was not run. At the two smaller sizes, `lanternfall census 864 8640` runs all six regions:
+
+| Servers | Node | Cores | MB | Connections | Messages/s |
+|--:|---|--:|--:|--:|--:|
+| 864 | Scheduler | 0.077 | 12 | 462 | 1,579 |
+| 8,640 | | 0.107 | 95 | 810 | 1,803 |
+| 864 | Pod | 0.0028 | 0.8 | 96 | 96 |
+| 8,640 | | 0.0026 | 0.9 | 186 | 112 |
+| 864 | Gate | 0.0033 | under 0.1 | 158 | 364 |
+| 8,640 | | 0.0023 | under 0.1 | 50 | 146 |
+| 864 | Controller | 0.0014 | 0.4 | 50 | 33 |
+| 8,640 | | 0.0091 | 3.8 | 482 | 314 |
+
+### Membership (simulated)
+
+The same command meters the registry of pods by itself, while pods are preempted and replaced. Add these figures to
+those above. It mostly uses the same connections.
+
+| Servers in six regions | Node | Cores | MB | Messages/s |
+|--:|---|--:|--:|--:|
+| 864 | Scheduler | 0.0003 | 0.1 | 129 |
+| 8,640 | | 0.0006 | 0.8 | 174 |
+| 34,560 | | 0.0018 | 3.2 | 386 |
+| 864 | Pod | under 0.0001 | under 0.1 | 2 |
+| 8,640 | | under 0.0001 | 0.5 | 3 |
+| 34,560 | | 0.0002 | 2.0 | 4 |

@@ -2,7 +2,7 @@
 
 **Problem.** On a day that it was not tuned on, `dpp` was 8% cheaper than `threshold`, and missed five times as many requests. On other
 traffic it lost a load that `threshold` held. [sizing-rule](sizing-rule.md) blamed the reserve against preemption.
-[docs/controller.md](../docs/controller.md) has the rule and the final figures.
+[docs/controller.md](../docs/controller.md) has the rule. [The final figures](#the-final-figures) are below.
 
 ## The fluid model was wrong about the one thing that mattered
 
@@ -99,3 +99,46 @@ the bit. We did not measure whether the prices of decode, memory and forwarding 
   the journey. The debt and the cost of forwarding are the whole fleet's; one of each for every region is the next thing to try.
 - **Both sizers lose `long-documents` on servers,** we think because they shrink the cache until hits collapse. Neither knows that a pod's memory may be worth more than its lanes.
 - **A simulated day is no quicker:** about 40 minutes of a core on servers, and 80 on racks. So several runs were stopped before their end. The fluid model takes a third of the time it did.
+
+## The final figures
+
+The manual gave these for release 0.2.0.
+
+### What foresight is worth, in the fluid model
+
+`day`, seeds 200 to 215: mean dollars, and days held of 16.
+
+| | `servers-tiered`, 0.025 | `lanternfall-tiered`, 0.1 |
+|---|--:|--:|
+| `threshold` (0.68) | 2,820 (15) | 2,464 (16) |
+| `threshold,target=0.76` | 2,544 (13) | 2,302 (15) |
+| `threshold,target=0.84` | | 2,176 (14) |
+| **`dpp`** | **2,430 (16)** | **2,128 (16)** |
+| `foresight` | 2,237 (16) | 1,921 (16) |
+| Hindsight | 1,667 | 1,348 |
+
+`dpp` is 46% above hindsight on servers, and 58% on racks. `foresight` is still 34% and 43% above it. So about three quarters of the gap is the price of not knowing the preemptions, and
+perfect forecasts would save only 8 to 10%. `foresight` is a policy and not an optimum, and hindsight is spared drains, failed boots and lost cache, so that share is an estimate from above.
+
+On eight days each of `office-hours`, `launch`, `spikes` and `drift`, on racks, `dpp` was 15 to 17% cheaper than `threshold`. It lost one day of `drift` that `threshold` held.
+
+### The curves
+
+These charts are older than the three limits, which added about 3% to `dpp`'s bill. The first is simulated, on seeds 1001 to 1003 at `06ecf24`. The others are 48 days of the fluid model.
+
+![Dollars per million good requests against the share missed, on servers](frontier.png)
+
+![The same for racks, on 48 days of the fluid model](frontier-racks-fluid.png)
+
+![The same for servers](frontier-servers-fluid.png)
+
+### Live
+
+    lanternfall bench --fleet journal/short-day.toml --workload day --load 0.15 --preemptions 1.76 --seconds 900 --warmup 90 --sizer dpp --seed 1002
+
+That is a day in a quarter of an hour on real processes: 18 small pods in three regions, boots of 30 s, 18 price moves and five or six reclaims. `sim` takes the same options. These two runs are older than the three limits.
+
+| Seed | Live: dollars | Good | Worst minute | Held | Simulated: dollars | Difference |
+|---|--:|--:|--:|---|--:|--:|
+| 1001 | 3,826 | 99.96% | 99.6% | yes | 3,804 | 0.6% |
+| 1002 | 4,050 | 99.99% | 99.9% | yes | 4,015 | 0.9% |

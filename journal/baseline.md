@@ -25,7 +25,7 @@ Scheduler CPU is 19% and 13% less in the two pairs. The baseline's own runs diff
 both runs are below all three of the baseline's. Some of it is fuller writes. The aim of 2.5 ms is not met.
 
 **At 2,500 requests a second** on the same machine, `033f262` held three runs of three (99.35–99.42% good, 3.60–4.04 ms a request), with a
-ramped warm-up. The baseline, which has no ramp, ran once and failed (87.65%, 4.36 ms). [The table](../docs/benchmarks.md#one-machine-live)
+ramped warm-up. The baseline, which has no ramp, ran once and failed (87.65%, 4.36 ms). [The table](#one-machine-live)
 has the command. The two were not warmed alike, so that is no measure of the policy alone.
 
 **The simulator,** alone on that machine, did 1,663 and 1,333 requests a CPU-second in two runs of
@@ -79,3 +79,24 @@ So no CPU, but 63 MB. The second tokenizer accounts for about 32 of them, and th
 
 A request takes 13% more scheduler CPU at the median, and more in every pair. That is the sum of quotas, heartbeats, the ledger's coverage, the watch on pods and the
 new planner, and we have not divided it among them. So we cannot claim that hiding failures costs under 5%, which was the aim. The load generators, whose client also changed, took 16% more.
+
+## The final figures
+
+The manual gave these for release 0.1.0.
+
+### One machine, live
+
+    lanternfall bench --fleet lanternfall --scale 0.1 --load 1.0 --warmup 150 --seconds 40 --seed 11 --ramp
+
+That is 2,500 requests a second on an otherwise idle 32-core AMD machine, load generators included. All three runs of `033f262` were held.
+The baseline ran once, between the first two, and without `--ramp`, which it lacks, so its warm-up was harsher.
+
+| | Good | Held | Scheduler CPU a request | Cluster's cores | Tokens a write | Generator lag p99 |
+|---|---|---|---|---|---|---|
+| `033f262` | 99.40, 99.42, 99.35% | yes, yes, yes | 3.67, 3.60, 4.04 ms | 13.8, 13.6, 15.1 | 4.54, 4.55, 4.55 | 4, 4, 6 ms |
+| `7c00cd5`, the baseline | 87.65% | **no** | 4.36 ms | 18.1 | 4.07 | 16 ms |
+
+The generators took about 6 cores more. Nearly all that was not good was refused: about 560 requests of 100,178 in each of our runs.
+The scheduler's CPU is well over our aim of 2.5 ms. The machine's host withheld three to seven times as much CPU during the third run and the
+baseline's as during the other two. [The baseline's page](baseline.md) has `make bench`, where both commits hold the load and
+a request takes 13–19% less scheduler CPU than it did. peers.md has the real routers.

@@ -67,7 +67,7 @@ asked them, because it assumed that a request in a hurry passes only 70% of a qu
 over the fallen link.
 
 A pod now reports how much of its queue need not start within 2 s, and a request that is due sooner counts none of that. None of 6,066 later
-requests was late in 60 seeds; [docs/links.md](../docs/links.md#when-a-link-collapses) has the rest. `peak` on 24 pods at load 0.98 went from 97.8% to 98.3% good
+requests was late in 60 seeds; [the final figures](#the-final-figures) have the rest. `peak` on 24 pods at load 0.98 went from 97.8% to 98.3% good
 (one seed).
 
 One seed in 60 still misses the 2 s for replanning, since a transfer that had nearly arrived was left to finish. Revoking it would have met the
@@ -76,3 +76,38 @@ target and, judging by its neighbours, made its client wait 11 s longer, so we l
 One of those was traced, and shows two choices and no fault. `flex` work whose transfer is revoked gives way for 2 s before it asks as a recovery, and at this
 load no pod takes it sooner, so replanning took 3.4 s. Its recomputing then holds the receiver's lanes for 5 s, and later requests cannot be on time. Ten of 218
 were admitted late, as best effort over the slow link, with true quotes of 3 to 15 s. The rest were good or refused, and nothing was lost.
+
+## The final figures
+
+The manual gave these for release 0.2.0.
+
+### When a link collapses
+
+The `herding` workload drops a busy link from 10 Gb/s to 400 Mb/s for 30 s, under thirty schedulers. It runs in `sim`
+and `bench` like any other. To time the response as well:
+
+    lanternfall herding [--live] [--policy blind-gate]
+
+`blind-gate` is the same system with a gate that goes on believing its best estimate.
+
+| | Ours, simulated (worst of 12 seeds) | Ours, live (worst of 2) | Blind, live (1 run) |
+|---|---|---|---|
+| Gate follows the fall | 0.76 s | 0.79 s | never |
+| Granted on the old estimate after 1 s | 0 | 0 | 9 |
+| Requests in flight replanned (all complete) | 0.87 s | 0.74 s | 21 s |
+| Later requests neither good nor refused | 0 | 0 | 36 of 48 |
+| Link used again after it recovers | 4.5 s | 4.6 s | it never stopped |
+| Longest wait for a first token (`flex`) | 24 s | 11 s | 128 s |
+
+`--load 2` is more than even the fast link can carry:
+
+| At twice the load | Simulated (worst of 60 seeds) | Live (worst of 4) |
+|---|---|---|
+| Gate follows the fall | 0.76 s | 0.51 s |
+| Requests in flight replanned (all complete) | 1.33 s, but for one | 1.21 s |
+| Later requests neither good nor refused | 0 of 6,066 | 0 of 377 |
+| Link used again after it recovers | 4.9 s | 4.8 s |
+
+That one was never replanned. It had nearly arrived, so the gate let it finish, and its first token came 3.4 s after the
+fall; those that were replanned waited 14 s. At four times the load the targets are missed: about 13 of 200 later
+requests are accepted and then late, and the last replanning takes 2 to 18 s.

@@ -3,7 +3,7 @@
 **Problem.** The target is stated for real processes and sockets, which no one machine can hold. So the whole fleet had to run on many.
 
 All figures are live, on 48 virtual machines of 8 cores whose traffic goes through tunnels that use those same cores.
-[docs/benchmarks.md](../docs/benchmarks.md) has the final table.
+[The final figures](#the-final-figures) are below.
 
 **Where the load comes from.** Two of these machines exchange about 110 MB/s at most, and the clients' traffic is over
 1 GB/s. So each machine runs the load generators for its own schedulers (`--beside-schedulers`), and client traffic never
@@ -76,10 +76,60 @@ The skew of demand needs 15% of the *work* to move, and a few large requests can
 At the limit, 1,279 a second, 0.25 and 0.5 gave 99.17% and 99.09% against 99.15%. So half of all forwarding had been buying nothing. The toll is 0.3 from
 400 pods up, and nothing below 100, where frames are shared and where we have not measured what it does to following spot prices.
 
-With all three, made together, the wires' tunnels ran at 39–59%, and 480 pods held 25,063 requests a second in one run of three (docs/benchmarks.md).
+With all three, made together, the wires' tunnels ran at 39–59%, and 480 pods held 25,063 requests a second in one run of three.
 The others lost a few machines' requests to lateness. The load generators are pinned to their own machine's schedulers, so nothing moves
 clients off a slow one, as a real balancer would.
 
 **What remains:** a fleet whose network saturates during an overload can stay
 collapsed. Nothing limits how fast declined and failed-over prompts are sent again but the link's share, which was far above what these machines could carry.
 ([Since cured](jammed-links.md) at a small size, where failovers turned out to be the lesser part. It was not repeated at full size.)
+
+## The final figures
+
+The manual gave these for release 0.1.0.
+
+### Full size, on 48 machines
+
+480 pod processes and 144 schedulers on 48 machines of 8 cores, with the 15 link emulators on machines of 3 cores each. Six regions,
+`peak` over HTTP, every token checked, after a ramped warm-up of 200 s. **The load generators ran on the schedulers' machines**, so client
+traffic did not cross the network. The kernel's least retransmission timeout was set to 30 ms (`net.ipv4.tcp_rto_min_us`). Commit `4062ffa`.
+
+| Seed | Time | Requests/s | Good | Held | First token p50, p99 | Gap p99 | Hits | $ / M good | Generator lag p99 |
+|--:|--:|--:|--:|---|--:|--:|--:|--:|--:|
+| 11 | 10 min | 25,083 | 96.63% | **no** | 401, 4,168 ms | 289 ms | 58.0% | 1,979 | 12 ms |
+| 12 | 10 min | 25,063 | 99.21% | yes | 384, 3,819 ms | 241 ms | 58.1% | 1,931 | 8 ms |
+| 13, with faults | 13 min | 25,075 | 98.49% | **no** | 385, 3,891 ms | 244 ms | 58.1% | 1,949 | 7 ms |
+
+**So one run of three was held.** In the third, the ten minutes before any fault averaged 98.99% good. At 10 min 50 s the busiest decode pod vanished, one
+machine's schedulers were killed and a link fell to 400 Mb/s; 9,375 streams resumed. That minute was 97.1% good, and the two from 10 s after it
+98.0% and 95.3%, so the load was not held again. In the first of those the median machine's clients saw 99.3%, and a few machines accounted for the rest. The
+last minute's fall was worst in `asia-east`, far from the faults, and we have not traced it.
+
+In the first run the hosts withheld 15–29% of five machines' CPU. Most of what was late was on four of those, and its last three
+minutes were 99.2–99.4% good. There is little slack: 2.6% of lane time was idle, and half a percent of requests were refused.
+The cluster used 140 cores, a write carried 4.2 tokens, a scheduler spent 3.8 ms of CPU on a request, and the largest took 427 MB. (Schedulers have [since grown](baseline.md#what-the-later-safety-fixes-cost) by about 60 MB.)
+
+**Two attempts before these collapsed in their warm-up** and were stopped, when a cold start saturated the network of the machines that
+carried the links. [The journal](full-size-live.md) has that, and the earlier runs, which needed 528 pods.
+Schedulers now [back off from a jammed link](jammed-links.md). That cures such a collapse on 24 simulated pods and on 9 live ones, but
+every run in this section was made before that.
+
+    # On machine I of 63:
+    lanternfall up --fleet lanternfall --sizer fixed --schedulers 33,30,27,21,18,15 \
+        --machines HOST,... --machine I --wire-machines 15 --secret-file secret
+    # On each of the first 48:
+    lanternfall bench --cluster .lanternfall/cluster.json --beside-schedulers --shard I/48 --start-at UNIX_TIME \
+        --workload peak --load 0.992 --ramp --warmup 200 --seconds 600 --seed 12 --json part-I.json
+    # Then, on any:
+    lanternfall merge part-*.json
+
+### A tenth of the size, and the simulator beside it
+
+Scale 0.1 at load 1, seed 11, 90 s after 150 s, one run each. The live one had six such machines, and no ramp.
+
+| | Requests/s | Good | First token p50, p99 | Hits | Idle lanes | Scheduler CPU a request |
+|---|--:|--:|--:|--:|--:|--:|
+| Live, `7badd6f` | 2,544 | 99.35% | 358, 3,729 ms | 57.9% | 1.9% | 3.3 ms |
+| Simulated, `37710ec` | 2,541 | 99.34% | 368, 3,810 ms | 57.9% | 1.5% | |
+
+So CPU for a request grows by 17% from a tenth to full size, though not on the very same machines. We did not search for goodput live.

@@ -9,7 +9,7 @@ so a full pod would have to be full to within 1%. We took the profile: three lan
 had turned a pod of the prefill-only region into a decode pod, and nothing crossed the link again. It now leaves
 such a region alone. A scenario has to assert that its requests were really caught in flight, and this one does.
 
-**Results** are in [docs/links.md](../docs/links.md). Undefended, the longest wait was 107 and 110 s simulated and 128 s live. The
+**Results** are in [collapsed-links](collapsed-links.md#the-final-figures). Undefended, the longest wait was 107 and 110 s simulated and 128 s live. The
 schedulers' own timeouts do not save it: they replan after 21 s, onto the same link, behind their own dead bytes.
 
 **Overload** (simulated). At twice the load, four seeds: the gate followed in at most 0.56 s and everything was

@@ -40,7 +40,7 @@ recomputing rose from 3.6% of the time to 9.3%. We guess that a guest which is p
 
 ## Results on new seeds
 
-[The manual](../docs/agents.md#results-simulated) has them. The loads were tried in steps of 4% to 7%, and 300 sessions was the only step tried on seeds 101 and 103.
+[The manual](../docs/benchmarks.md#coding-agents) has them. The loads were tried in steps of 4% to 7%, and 300 sessions was the only step tried on seeds 101 and 103.
 On seed 102, 318 sessions were 98.74% good. So the aim of 1.2 times was shown on two seeds, and on the third the ratio lies near it, at 1.19 as measured.
 Mooncake's split was not tuned again, and its limit was not searched for.
 

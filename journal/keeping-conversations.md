@@ -121,3 +121,36 @@ served 15–50% of the time on half of all seeds. Holding back stopped at once w
 They share the pods and the placer, so they have write-back, the early announcement, the advice on host memory and the wait. Their routers also wait for a holder (`stays`), and Mooncake
 keeps a share in its decode pods' host memory (`decode_keeps`; 96.0% → 98.7% on tiered `peak` at 610/s). **Write-back helps Mooncake more than it helps us**: with replies returned, it went from
 91.9% to 99.2% on `tool-loops` at 878/s, so that is now its default. On `peak` returning replies is within the noise (+0.4 and −1.1 points).
+
+## The final figures
+
+The manual gave these for release 0.2.0.
+
+### On servers, simulated
+
+`servers` at scale 0.025 is 216 servers in six regions. Commit `505f094`, `--shed 0`, seed 202, one run each, after 300 s. We had planned three seeds, and ran one.
+Runs marked † were stopped after 420 to 540 s: they give the share that was good so far, and were not checked by region, minute or band.
+
+| Traffic | Fleet | Requests/s | Good | Release 0.1.0 held | We aimed at |
+|---|---|--:|--:|--:|--:|
+| `peak` (chat) | `servers` | 538 | 99.18%, held for 600 s | 530 | 560 |
+| | `servers-tiered` | 644 | 99.86%† | 604 | 660 |
+| `tool-loops` (agents) | `servers` | 875 | 99.98%†; 98.93%† at 910 | 841 | 1,000 |
+| | `servers-tiered` | 989 | 99.69%† | 753 | 1,050 |
+
+The tiered fleet adds host memory, so the difference between the two fleets is a gain from hardware. The next table is the gain from scheduling alone.
+
+### Against a re-implemented Mooncake
+
+Both sides have the same engine, `+noise` and `--shed 0`. These ran on three regions of `servers`, and the rates are doubled to compare with the whole. Seed 201, for 60 to 240 s,
+a few commits before `505f094`. Each cell is the highest rate that was held, and the next that was not. Mooncake had one split for each workload, so a better one may exist.
+
+| Traffic | Ours | Mooncake | Ratio | We aimed at |
+|---|---|---|--:|--:|
+| `peak` | 526; 550 | 478; none higher was run | at most 1.10 | 1.10 |
+| `tool-loops` | 934; 976 | 910; 940 | 1.03 | 1.15 |
+| `long-documents` | 160; 166 | 142; 148 | 1.13 | 1.15 |
+| Long sessions, their number | 420; 440 | 400; 420 | 1.05 | 1.15 |
+
+The steps are 3–5% apart, so the two smaller leads may be ties. [The journal](keeping-conversations.md) has the ablations, and what limits us.
+Noise of 10% on every iteration [costs under 2% of goodput](noisy-engines.md#what-noise-costs-now).

@@ -1,7 +1,7 @@
 # Letting the reserve earn
 
 **Problem.** A quarter to a third of a sized fleet's lanes are idle, as a reserve against surges and reclaims. Work that can wait an hour could run there for nothing. But `flex` work was served at
-once and counted as demand, so the sizer rented pods for it, and a reserve on top of those. [docs/controller.md](../docs/controller.md#letting-the-reserve-earn) has the rule and the final figures.
+once and counted as demand, so the sizer rented pods for it, and a reserve on top of those. [docs/controller.md](../docs/controller.md#letting-the-reserve-earn) has the rule. [The final figures](#the-final-figures) are below.
 
 Unless a line says otherwise, figures here are simulated, on `servers-tiered`, with `+noise`, `dpp` and the default shedding, for 600 s after 120 s. We tuned on seeds 1 to 3.
 
@@ -86,4 +86,29 @@ queue in order of arrival let one tenant's batch keep another's request waiting.
 Seeded runs of `peak` and of a short `day` under `dpp`, and of `flex-batch` under `fixed`, gave the same result in every field before and after. That is why the load goes in a message of its own: one more byte in `Demand` would have
 moved every later packet on its link. With every `flex` request deferred, 300 seeds of the fuzzer broke no promise.
 
-Live, `flex-day` on `docs/short-day.toml` for 240 s was held, with 99.81% of urgent requests good and all 4,166 `flex` ones. We made no live run without deferral to set beside it.
+Live, `flex-day` on `journal/short-day.toml` for 240 s was held, with 99.81% of urgent requests good and all 4,166 `flex` ones. We made no live run without deferral to set beside it.
+
+## The final figures
+
+The manual gave these for release 0.2.0.
+
+### A day with flex work, simulated
+
+`flex-day` on `servers-tiered` at scale 0.025, in which a fifth of the requests can wait an hour. The day takes 1,800 s, after 300 s. Its requests are a little cheaper than `day`'s, so these figures stand
+apart from the rest. Each cell has seeds 2001, 2002 and 2003. **All nine runs were held, with or without counting `flex` work, and every `flex` request was good.**
+
+| | `dpp`, `flex` served at once | **`dpp`, deferred** | `threshold,target=0.76`, deferred |
+|---|---|---|---|
+| Dollars per million good | 1,956; 1,697; 2,106 | 1,701; 1,462; 1,845 | 1,927; 1,560; 1,964 |
+| Of that, rent | 1,923; 1,664; 2,077 | 1,667; 1,429; 1,816 | 1,893; 1,526; 1,934 |
+| Of that, egress | 33; 33; 29 | 33; 34; 30 | 34; 34; 30 |
+| `flex` requests left for after the bill closed, of 141,000 | under 40 | 25,800; 15,200; 10,500 | 27,600; 27,600; 24,100 |
+| **Dollars, not counting those as served** | 1,956; 1,697; 2,106 | **1,766; 1,495; 1,873** | 2,007; 1,623; 2,033 |
+| Urgent requests good, % | 99.88; 99.90; 99.95 | 99.80; 99.84; 99.84 | 99.92; 99.95; 99.97 |
+| In their worst minute, % | 99.5; 99.3; 99.5 | 98.9; 99.4; 99.4 | 99.5; 99.8; 99.8 |
+| `flex` TTFT, median, s | 0.5; 0.4; 0.4 | 116; 31; 8 | 121; 124; 112 |
+| Its p99, s | 6; 6; 5 | 603; 292; 163 | 611; 530; 553 |
+
+By the bold row, deferral saves `dpp` 11%, and `dpp` is then 9% below that one setting of `threshold`. It is not free: urgent requests miss about twice as often, 0.17% against 0.09%, and `threshold` misses only 0.05%.
+Half of so short a day is inside the surge trial, whose larger reserve has more room for `flex` work, so a longer day should save less. These runs are from `84c3e38` with the queue's present limit,
+before tenants took turns. In shorter runs, turns left the bill alone, shortened the median wait by a third and lengthened the p99 by 35 to 55%.

@@ -6,7 +6,7 @@ At `30afe4a` two full-size live runs collapsed in their warm-up, with no fault. 
 requests had failed over. Nobody knew what had set it off.
 
 All figures here are live unless marked, on `lanternfall-tiered` with `peak` at load 0.992 and `--shed 0`, from cold. Machines were virtual, with 8 cores, and their
-traffic went through a tunnel that one thread carries. The load generators ran on the schedulers' machines. [docs/benchmarks.md](../docs/benchmarks.md) has the final runs.
+traffic went through a tunnel that one thread carries. The load generators ran on the schedulers' machines. [The final figures](#the-final-figures) are below.
 
 ## Finding the trigger
 
@@ -81,6 +81,88 @@ That is why it took 72 machines where `4062ffa` took 48, and that run was held o
 
 - A scheduler takes 4.5 to 4.8 ms of CPU a request at full size, and over 40% of that is writing to clients' sockets. In `make bench` it takes [22% more](where-a-schedulers-cpu-went.md) than at `8471fd1`.
 - Nearly all failovers on a healthy fleet are still false alarms: 9,926 of 10,032 in the third attempt's ten minutes. The budget bounds them, and does not prevent them.
-- 432 servers did not hold `outages` live ([97.88%](../docs/benchmarks.md#on-servers-live)), where the simulator had held a smaller fleet at 99.35%. That has [since been traced](room-for-jitter.md).
+- 432 servers did not hold `outages` live ([97.88%](room-for-jitter.md#on-servers-live)), where the simulator had held a smaller fleet at 99.35%. That has [since been traced](room-for-jitter.md).
 - With several tenants, every scheduler tells every other its usage once a second. At 216 schedulers that would be 46,000 messages a second. No full-size run has had more than one tenant.
 - The simulator has no event loop, so the trigger itself is held by tests on real sockets (`test_stampede.py`), and only the budgets by simulated ones.
+
+## The final figures
+
+The manual gave these for release 0.2.0.
+
+### Full size, live
+
+`lanternfall-tiered` is 480 pod processes in six regions. They ran with 216 schedulers on 72 machines, and the link emulators and the store had 18 more.
+The workload is `peak` at 25,000 requests/s over HTTP, from cold with no ramp, and every token is checked.
+
+### The latest run, on smaller machines
+
+One run of `77929d3`, with the default settings and seed 52, went through all of these in turn, after a warm-up of 240 s. The machines had 6 cores, and the other 18 had 3. The one later change to the product does not affect racks.
+
+| Minutes | What happened | Offered/s | Good | Worst minute | Held |
+|---|---|--:|--:|--:|---|
+| 0–10 | Nothing | 24,985 | **99.98%** | 99.97% | yes |
+| 10–13 | The faults of `outages` | 24,773 | 99.12% | 98.46% | yes |
+| 13–15 | 10,000 more requests a second | 34,233 | **44.9%, or 15,400 a second** | | **no** |
+| 15–18 | The extra load had stopped | 24,728 | 92.8%, 97.7% and 98.98%, by minute | | **no** |
+
+"Held" is by the good shares here. The p99 gap is known only for the whole 18 minutes, overload included, and was 313 ms. The largest scheduler had 471 MB.
+
+**The machines limited that overload, and it went badly.** The median machine had used 4.2 of its 6 cores before it, and had none to spare during it. The load generators, which had the lowest priority,
+were 470 ms behind at p99, and their lag counts against us. Schedulers made 3,200 ejections of pods that were only starved. So when its machines run out of CPU, the fleet serves well under its goodput,
+and it was still just short of 99% in the third minute afterwards. We could not afford to repeat it on larger machines, so we repeated it at a twentieth of the size.
+
+### Earlier runs, on 8 cores a machine
+
+The other 18 had 4 cores, and scoring started after 300 s. One run of `50b1f98`, with the default settings and seed 42, went through these:
+
+| Minutes | What happened | Offered/s | Good | Worst minute | Held | Failovers |
+|---|---|--:|--:|--:|---|--:|
+| 0–10 | Nothing | 24,930 | **99.99%** | 99.96% | yes | 0.07% |
+| 10–15 | The faults of `outages` | 25,147 | 99.81% | 99.46% | yes | 0.22% |
+| 15–17 | 10,000 more requests a second | 34,972 | 90.1%, or **31,504 a second** | | no | |
+| 17–19 | The extra load had stopped | 24,957 | 99.71% | 99.43% | yes | |
+| 19–20 | Nothing | 24,980 | 100.00% | | yes | |
+
+The faults are the loss of a region's 8 busiest decode pods, a tenth of the schedulers stopped for 8 s, and a region cut off for 20 s. Nothing was refused in the first ten minutes.
+In the overload the lanes were full, 4.6% of requests were refused, and 5.3% were late, which we did not trace. Prompts of over 32k tokens did worst, at 61% good.
+
+Over the twenty minutes, TTFT was 200 ms at the median and 3,112 ms at p99, the p99 gap was 231 ms, hits were 68.3%, and a million good requests cost $1,939. A request took 4.5 ms of
+scheduler CPU, the largest scheduler had 477 MB, and the cluster used 195 cores. The warm-up was not clean: its first minute was about 95% good, and it passed 99.9% after three.
+
+An earlier run, of `01d201a`, had `--shed 0` and seed 22:
+
+| Minutes | What happened | Offered/s | Good | Worst minute | Held | Failovers |
+|---|---|--:|--:|--:|---|--:|
+| 0–10 | Nothing | 25,032 | 99.93% | 99.88% | yes | 0.27% |
+| 10–15 | The faults of `outages` | 25,032 | 99.40% | 98.85% | yes | 0.43% |
+
+Most of its first failovers came when three machines lost their network for about a second. Its p99 TTFT was 2,791 ms, and a million good requests cost $1,923.
+
+**How the machines were set up.** The load generators ran on the schedulers' machines, so client traffic did not cross the network. Schedulers had priority over them
+(`nice -8`, with autogroups off). The kernel's least retransmission timeout was 30 ms (`net.ipv4.tcp_rto_min_us`). There was one tenant, and the fleet's size was fixed.
+For the run of `01d201a` we timed 80 machines and kept the best 72, and raised the schedulers' priority only 220 s into the warm-up. For the later runs we took the machines as they came.
+
+An attempt before these was stopped after three minutes, at 97–99% good. [The journal](never-amplifying-trouble.md) has it, and why the last release collapsed here.
+
+    # On machine I of 90:
+    lanternfall up --fleet lanternfall-tiered --sizer fixed --schedulers 51,45,39,33,27,21 \
+        --machines HOST,... --machine I --wire-machines 18 --secret-file secret
+    # On each of the first 72:
+    lanternfall bench --cluster .lanternfall/cluster.json --beside-schedulers --shard I/72 --start-at UNIX_TIME \
+        --workload peak --load 0.992 --warmup 300 --seconds 600 --seed 42 --json part-I.json
+    # Then, on any:
+    lanternfall merge part-*.json
+
+### The overload, at a size that one machine can carry
+
+`lanternfall-tiered` at scale 0.05, with 24 schedulers, on one 32-core machine at `bedb093`. It had the same loads in proportion: 1,250 requests/s, and 500 more for two minutes. Seeds 54 and 55, default settings, after 240 s.
+
+| The machine | Before | In the overload | In each minute after it | Generator lag p99 |
+|---|--:|--:|---|--:|
+| Otherwise idle | 100.0% | 96.7%, or **about 1,690 a second** | 99.7, 100.0, 100.0% | 5 ms |
+| Shared with other work, at a load average of 31 to 37 | 100.0% | 70%, or about 1,220 a second | 99.6, 100.0, 100.0% | 102 ms |
+
+The shared run came first. On the idle machine the lanes were full, the excess was refused, and 25 requests were late. So with CPU to spare the fleet serves more than its usual load throughout. Without it, streams that were accepted fall behind:
+a full fleet keeps them only just on time, and refuses for want of lanes, but not for want of its clients' or pods' CPU.
+
+The other target of scale, 100,000 requests/s in the simulator, was not run again. It needs about 65 GB.

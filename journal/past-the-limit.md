@@ -1,7 +1,7 @@
 # Past the limit
 
 **Problem.** On racks, more load gave fewer good requests. On a trace of long sessions that 12 racks held at 431 requests a second, 587 offered gave 384 good, and
-858 gave 291 and falling. Nearly all of the 8–32k band was refused, after 3.4 offers a request. [docs/overload.md](../docs/overload.md) says what was built, and has the final curves.
+858 gave 291 and falling. Nearly all of the 8–32k band was refused, after 3.4 offers a request. [docs/overload.md](../docs/overload.md) says what was built. [The final figures](#the-final-figures) are below.
 
 All figures here are simulated, one run each. Unless a row says otherwise they are on **a third of the fleet** (its first two regions at scale 0.025: four racks, or 72 servers),
 with that trace scored from 240 s to 480 s. That fleet holds about 144 a second of it. "1.4×" offers 197, and "2×" offers 290.
@@ -99,3 +99,45 @@ So a conversation under way is favoured only because it is cheap. On `tool-loops
 | `tool-loops`, with `prefill_share=0.62` | 367 | 351 |
 
 No band of ours was under half of the overall share in those runs. Azure's trace lasts 12 s at that speed, so shedding had hardly begun. With its split for `peak`, `mooncake` left 13–53% of its lanes idle, and another split would do better.
+
+## The final figures
+
+The manual gave these for release 0.2.0.
+
+### Good requests against load
+
+![Good requests a second against offered load, for three workloads on four fleets](overload.png)
+
+Simulated at scale 0.025 on seed 7, one run each, from a cold start. Workloads are scored for 60 s after 150 s, which is too short to fill host memory. The trace is of long
+sessions, like the workload `sessions` but starting from none, and is scored from 240 s to 480 s. The runs were made on several commits, from just after these mechanisms
+were built until the release. Two that were repeated at the end moved by 1% or less. The grey points are from `30afe4a`, on seed 1.
+
+    lanternfall sim --fleet lanternfall --scale 0.025 --workload peak --load 1.95 --warmup 150 --seconds 60 --seed 7
+
+Each cell is good requests a second, of those offered. The first column has `--shed 0`, and the rest have the defaults. We did not search for each goodput: it is at least
+the first figure where that was held, and lower where it is marked †. A dash was not run.
+
+| Traffic | Fleet | Near the limit | About 1.1× | About 1.4× | About 2× | There: worst band ÷ overall | There: conversations served whole |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `peak` | `lanternfall` | 607 of 608 | 655 of 662 | 789 of 853 | 965 of 1,203 | 0.61 | 80% |
+| | `lanternfall-tiered` | 671 of 676† | 696 of 703 | – | 1,023 of 1,301 | 0.60 | 79% |
+| | `servers` | 536 of 550† | 563 of 591 | 658 of 741 | 796 of 1,065 | 0.63 | 75% |
+| | `servers-tiered` | 599 of 602 | 650 of 668 | – | 896 of 1,214 | 0.63 | 74% |
+| `tool-loops` | `lanternfall` | 1,059 of 1,059 | 1,146 of 1,204 | 1,243 of 1,538 | 1,296 of 2,194 | 0.64 | 50% |
+| | `lanternfall-tiered` | 1,058 of 1,059 | 1,148 of 1,204 | – | 1,311 of 2,194 | 0.67 | 53% |
+| | `servers` | 912 of 974† | 959 of 1,006 | 1,036 of 1,253 | 1,121 of 1,807 | 0.65 | 56% |
+| | `servers-tiered` | 964 of 974 | 1,021 of 1,067 | – | 1,183 of 1,926 | 0.66 | 55% |
+| The trace | `lanternfall` | 430 of 430 | 466 of 470 | 544 of 599 | 591 of 846 | 0.63 | 52% |
+| | `lanternfall-tiered` | 468 of 468 | – | – | 648 of 935 | 0.64 | 53% |
+| | `servers` | 345 of 352† | 350 of 357 | – | 444 of 646 | 0.62 | 52% |
+| | `servers-tiered` | 424 of 430† | – | – | 548 of 767 | 0.65 | 58% |
+
+At 2× on `lanternfall`, `llm-d` with the same shedding serves 911, 1,216 and 581 a second of those three. The other baselines and fleets were compared only on a third
+of the fleet, [in the journal](past-the-limit.md#traffic-that-broke-it), where we are behind in one row of thirteen.
+
+**Emptied caches.** On a third of the fleet at about 95% of what it holds, every cache was emptied at once. The first half minute was 78–85% good, and 99% were good again after
+90 s on racks with the trace, 120 s on racks with `mixed`, and 60 s on servers with the trace.
+
+**Below the limit.** At about 90% of goodput, on that fleet or on `laptop`, nothing was shed after the warm-up in ten runs of eleven. In the other, `long-documents` on racks, 0.01% was, as a cold start ended.
+
+**Live.** Six racks were offered 1.4 times `peak` with `--shed 0`, for 25 s after 10 s from cold, on a busy machine. 82% were good, all but 8 of the others were refused, and a request took 3.4 ms of scheduler CPU. At `30afe4a`, run once just after, it was 70% and 3.6 ms.

@@ -4,7 +4,7 @@
 of 1,000 readers finished in 40 s on four store cores. Every node also rewrote 2.4 MB on its disk after each change.
 
 **Result.** Pods register with a scheduler, and the table has about 250 records at 8,640 servers. Live, against played members on three cores in all,
-a store node's restart was over in at most 4.2 s, and a cold start in 52 s (one run). See [the census](../docs/census.md).
+a store node's restart was over in at most 4.2 s, and a cold start in 52 s (one run). See [the census](../docs/benchmarks.md#each-nodes-cost-in-a-large-fleet).
 
 ## Where pods are listed
 

@@ -1,7 +1,7 @@
 # Letting other routers drive our pods, fairly
 
 **Problem.** Our baselines are re-implementations, and the CPU target was set against peers that relayed one token an
-event. Both needed checking against the real programs. The results are in [docs/peers.md](../docs/peers.md); all figures here are live,
+event. Both needed checking against the real programs. The results are [below](#the-final-figures), and later ones in [docs/peers.md](../docs/peers.md); all figures here are live,
 on 32 cores that were shared with other work.
 
 **Where the door goes.** A second entry into the pod's core would have to be kept in step with the first. Our own
@@ -34,3 +34,106 @@ ranking in two minutes, at the price of figures too high to compare with a ten-m
 
 **A tool's own slip.** guidellm once reported 199 of 200 requests, with the last still listed as in progress and no error. Its
 test allows that one, and counts all 200 at the scheduler instead.
+
+## The final figures
+
+The manual gave these for release 0.2.0.
+
+### First tokens at a busy scheduler (`--trials busy`)
+
+The `busy` trial is ours alone. A crowd of 6,000-token requests, of 70 writes each, is tuned to keep a scheduler 70% busy, while a client
+times 1,000 first tokens from pods that take no time. The times include that client and the pod; idle, they are 3.7 ms and 5 to 6 ms.
+Our aim for the p99 is 10 ms.
+
+At `e969e01`, on five cores of a 32-core AMD machine at a load average of 28 to 29, it missed that aim in all three runs:
+
+| Scheduler's CPU | Requests/s | CPU ms/request | First token, p50 ms | p99 ms | Failed, of 1,000 | KB for each open stream |
+|---|---|---|---|---|---|---|
+| 68 / 68 / 72% | 226 / 230 / 227 | 3.0 / 3.0 / 3.2 | 4.9 / 5.4 / 6.2 | 18.9 / 16.7 / 17.3 | 0 / 0 / 0 | 21 / 21 / 23 |
+
+The trial needs 70% of a core, and **it failed at `c4c23f6`** on the machine described below, where the scheduler got at most 60%. The crowd
+therefore kept growing, and the timed requests failed or waited for a minute. The runs above had the CPU that they needed, so they do not test that.
+A scheduler that is held to half a core now refuses the excess, and answers `/health` within about a second.
+The trial would still fail there, since its timed requests are among those refused.
+
+**The three comparisons below are from `c4c23f6`, on a very busy machine:** 32 cores shared with other work, at a load average of 61 to 113,
+with seven runs at once. Seeds are 0, 1 and 2, and shedding is on, as it is by default. Survival, hits and memory can be trusted. CPU times
+are inflated for all, so compare them only within a table. Goodput and latency are rough, since every process was short of CPU.
+
+### Goodput and CPU on chat traffic (`--trials stairs`)
+
+`peak`'s traffic with shorter pauses, rising in 10 s steps from 61 to 272 requests/s. Goodput is the highest step with
+99% good. Short steps flatter everyone, so do not compare it with the goodput in other documents. CPU, hits and
+memory are read at 61 requests/s, where events carried the same 7.6 tokens for all (5.8 to 6.9 with prefill pods).
+No token was wrong and no stream lost.
+
+| Mode | Contender | Goodput, requests/s | Prefix hits, % | CPU ms/request | RSS MB |
+|---|---|---|---|---|---|
+| regular | **lanternfall** | 159 / 194 / 194 | 45 / 42 / 43 | 3.1 / 2.7 / 3.1 | 327–333 |
+| | vllm-router | 159 / 126 / 158 | 44 / 42 / 42 | 5.7 / 5.2 / 5.1 | 307–314 |
+| | smg | 214 / 194 / 158 | 44 / 42 / 42 | 3.2 / 3.0 / 3.2 | 159–162 |
+| 3 prefill, 1 decode | **lanternfall** | 159 / 84 / 133 | 45 / 42 / 43 | 3.2 / 2.9 / 3.1 | 328–334 |
+| | vllm-router | 85 / 62 / 61 | 43 / 41 / 42 | 6.9 / 6.3 / 6.6 | 417–437 |
+| | smg | 85 / 62 / 84 | 39 / 41 / 38 | 4.1 / 3.9 / 4.3 | 244–246 |
+
+Every contender held less than it did at `ae6419f`, at a load average of 34 to 102. There, in regular mode, we held 272 / 213 / 272 and smg 238 / 238 / 239.
+
+The second mode overstates our lead. Behind a router the one decode pod also tokenises and writes HTTP, in Python, so a
+busy machine hurts the routers more.
+
+At the top step, 272 requests/s, every contender collapsed. In regular mode 0 to 13% of our requests were good, and 5 to 55% of smg's. To see
+whether our code had got worse, we ran it beside `30afe4a`, with two seeds, at a load average of 45. In regular mode it held 214 / 238 against 238 / 238, and
+had 80 / 82% good at the top step against 78 / 77%. With prefill pods it held 159 / 156 against 189 / 156. So the machine explains most of the fall.
+
+Our CPU is the scheduler's alone. It includes tokenising, hashing and signing, which the routers leave to pods. It leaves out our pod agents and the store.
+
+### Is our `smg` policy like the real one?
+
+`--policy smg` is a re-implementation that comes with stock pods, so here the real smg drives those too.
+
+| Mode | | Goodput, requests/s | Prefix hits, % |
+|---|---|---|---|
+| regular | real (`smg-stock`) | 214 / 156 / 158 | 44 / 41 / 42 |
+| | ours (`smg-copy`) | 159 / 126 / 158 | 44 / 42 / 43 |
+| 3 prefill, 1 decode | real | 85 / 0 / 84 | 40 / 41 / 38 |
+| | ours | 189 / 126 / 194 | 44 / 41 / 42 |
+
+It finds at least the same hits. It is meant to err in smg's favour: it has an exact index, and refuses what would be late. At `ae6419f` it
+never held less than the real one, but here it did in two regular runs of three. With prefill pods it also held more than our own policy, in
+all three runs. We have not traced either result.
+
+### One shape of request (`--trials probe,latency`)
+
+6,000 tokens in and 300 out, at 100 requests/s. Then `kill -9` of one pod, and later of the router, each under 200
+streams; a stream survives if it comes whole and exact. Latency is the time to a first token from pods that take no
+time. Straight to a pod's own vLLM API, which tokenises, it was 4.7 to 9.1 ms.
+
+| Mode | Contender | Tokens/event | RSS MB | First token, p50 ms | p99 | Survive a pod, % | a router |
+|---|---|---|---|---|---|---|---|
+| regular | **lanternfall** | 4.3 | 315–317 | 5.4 / 8.1 / 7.5 | 12 / 26 / 15 | 100 | 100† |
+| | vllm-router | 4.3 | 214–220 | 12.8 / 18.4 / 16.8 | 33 / 73 / 35 | 78 / 72 / 78 | 0 |
+| | smg | 4.3 | 106–109 | 5.7 / 9.8 / 7.6 | 19 / 20 / 17 | 80 / 78 / 74 | 0 |
+| | Dynamo | 1.1 | 464–498 | 4.7 / 8.6 / 6.2 | 13 / 17 / 21 | 100 | 0 |
+| 2 prefill, 2 decode | **lanternfall** | 4.3 | 316–318 | 4.9 / 9.8 / 6.9 | 14 / 22 / 22 | 100 | 100† |
+| | vllm-router | 4.3 | 234–243 | 15.6 / 29.8 / 15.0 | 32 / 87 / 40 | 49 / 44 / 50 | 0 |
+| | smg | 4.3 | 121–126 | 8.9 / 17.0 / 9.9 | 22 / 40 / 34 | 46 / 52 / 50 | 0 |
+| | Dynamo | 1.1 | 470–489 | 9.6 / 10.5 / 7.6 | 29 / 21 / 27 | 100 | 0 |
+
+† Only because the client resumed at a second scheduler. With the stock OpenAI SDK, none of ten streams survived.
+
+Behind vllm-router and smg, the survivors are just the streams on other pods. Dynamo (`--migration-limit 3`) relays four
+times as many events, so its CPU is not comparable, and its tokens are random, so they were not checked. Our CPU and memory are
+again one scheduler's, without the pod agents and the store.
+
+### Real clients
+
+`make test-real` also runs aiperf 0.13.0 and guidellm 0.8.1, unmodified, against the `laptop` fleet, and holds their
+means against the schedulers' own `/metrics`. The test has both command lines; set
+`MOONCAKE_TRACE` for aiperf. One earlier live run each, of 200 requests with no errors, in ms:
+
+| | First token: theirs, ours | Each later token | Whole reply |
+|---|---|---|---|
+| aiperf, replaying Mooncake's conversation trace | 1,638, 1,598 | 24.2, 24.2 | 10,110, 10,069 |
+| guidellm, 10 requests/s of 4,000 tokens in and 100 out | 384, 382 | 23.8, 23.8 | 2,741, 2,738 |
+
+A client's clock starts before it has connected and sent its prompt, and ours when the first byte is read.

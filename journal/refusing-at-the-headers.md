@@ -4,7 +4,7 @@
 waited in its tenant's unbounded queue, with heartbeats. Each refusal told its client to try another scheduler, so there were 3.2 tries a request, and 2,347 streams moved.
 
 Figures are live, from `lanternfall_lab.studies.overload`, one run each. The machine's speed changed twofold during the work, so only rows of one table compare, and we did not
-make the three alternating runs that would settle small differences. [The docs](../docs/overload.md#short-of-cpu-live) have the final figures.
+make the three alternating runs that would settle small differences. [The docs](../docs/benchmarks.md#short-of-cpu) have the final figures.
 
 ## The limit
 

@@ -42,7 +42,7 @@ A resume could be made cheaper, by tokenising its prompt only if its pod is lost
 
 ## The result
 
-The same run on 15 machines (seed 41, 300 s after 300 s), with the halfway frame and six schedulers in each region, was **99.42% good, and held**. [The benchmarks](../docs/benchmarks.md#on-servers-live) have the rest.
+The same run on 15 machines (seed 41, 300 s after 300 s), with the halfway frame and six schedulers in each region, was **99.42% good, and held**. [The final figures](#the-final-figures) have the rest.
 
 - Two things changed, and the hosts withheld next to no CPU this time, so that run does not say what each was worth. With the fleet's own two schedulers a region, it is not shown to hold.
 - More schedulers cost CPU: 8.2 ms a request against 4.9, since each reads every pod's reports.
@@ -57,3 +57,24 @@ The audit then found that [live servers never looked idle](audit-eighth.md#the-f
 
 The three undisturbed runs are in bold. They miss about 1,350 requests where two schedulers a region missed 3,600, so the schedulers were most of it, and the fix shows no effect here. None held, since all the faults come within two scored minutes and not five.
 The other three show what a starved machine does to any of this: the load generators were over a second behind.
+
+## The final figures
+
+The manual gave these for release 0.2.0.
+
+### On servers, live
+
+`servers-tiered` at scale 0.05 is 432 pod processes. They ran on 12 machines, with the link emulators on three more, and the load generators on the schedulers' machines. The workload was `outages` at load 0.83,
+or 1,042 requests/s. That is about 80% of the load that the simulator holds without faults (1.02 held and 1.06 did not, on seed 31, for 120 s after 300 s). Seed 41, default shedding, 300 s after 300 s, one run each.
+
+| Commit | Schedulers | Good | In each minute | Held | TTFT p50, p99 | Hits | $ / M good | Scheduler CPU a request |
+|---|--:|--:|---|---|--:|--:|--:|--:|
+| `77929d3`, on 6 cores a machine | 36 | **99.42%** | 99.5, 98.4, 99.4, 99.9, 99.9% | yes | 380, 3,678 ms | 66.7% | 2,334 | 8.2 ms |
+| `50b1f98`, on 8 | 12 | 97.88% | 98.8, 95.7, 97.3, 98.8, 98.9% | **no** | 396, 3,679 ms | 66.6% | 2,377 | 4.9 ms |
+
+The later run has more room for jitter in its streams, and `--schedulers 6`. The scaled fleet's own two in a region are too few to cover for one that freezes, and we have not shown it to hold with those.
+It was also luckier: in the earlier run one host withheld 41% of its machine's CPU, which caused a third of the misses. [The journal](room-for-jitter.md) separates these as far as we could.
+
+Both runs were made while [every idle server looked busy](audit-eighth.md#the-faults) to live schedulers. That is fixed in `bedb093`, on which this run was not repeated. In a shorter run on one machine, [the fix made no difference](room-for-jitter.md#the-result).
+
+Nearly all of the 1,799 requests that were not good came from `us-east`, which lost its 8 busiest decode servers. Of those, 111 were refused, and the rest completed exactly but late.

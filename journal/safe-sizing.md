@@ -1,6 +1,6 @@
 # Safe first, and what that costs
 
-**Problem.** `dpp` lost loads that `threshold` held, so nobody would switch it on. [docs/controller.md](../docs/controller.md) has the rule and the final figures.
+**Problem.** `dpp` lost loads that `threshold` held, so nobody would switch it on. [docs/controller.md](../docs/controller.md) has the rule. [The final figures](#the-final-figures) are below.
 Unless a line says otherwise, figures here are simulated, on `servers-tiered` at scale 0.025, with `+noise` and `--shed 0`, for 600 s after 180 s, on seed 1.
 Seeds 1 to 3, and 0 to 23 in the fluid model, are the ones that we tuned on.
 
@@ -96,10 +96,69 @@ requires it to hold a ramp that `dpp` misses.
 
 ## On three new seeds
 
-[The final figures](../docs/controller.md#cost-against-service) corrected two of our beliefs.
+[The final figures](#the-final-figures) corrected two of our beliefs.
 
 - **We had said that `dpp` was only 1% cheaper than a tuned threshold.** That came from one calm day. With three days and three settings, it is the cheapest on every day on servers, and 15% below the only setting that holds them all.
   But it lost a day that that setting held, so we do not claim the 15%.
 - **On racks a tight threshold is cheaper on a calm day.** `dpp` cost 8% more on three days of half an hour. The fluid model says 4% for the same days, and 2% for days of an hour, of which the threshold lost one.
 
 We changed nothing in response, since a day takes an hour to simulate and these seeds would then have been tuned on. The first thing to try is to count a pod under notice as lost to decode 30 s before it goes.
+
+## The final figures
+
+The manual gave these for release 0.2.0, which had `surge_share = 0.5` and `surge_trial_s = 600`.
+
+A few large reclaims decide whether a day is held, so no setting holds every day, and sizers must be compared at equal service. No figure below is from a seed that
+was tuned on. Days have 0.44 preemptions a pod-hour, and no `flex` work unless they say so. Dollars are for a million good requests. Simulated runs have the policy `lanternfall+noise`, and the
+default shedding for every sizer.
+
+| Aim | Measured | |
+|---|---|---|
+| Hold `surge`, `short-chats` and `tool-loops` on servers, at the defaults | All held, on three seeds | met, within the surge trial |
+| Hold every other workload wherever `threshold` does | Every short workload held, on servers and racks, mostly on one seed. But `dpp` lost one `day` of three on servers, which `threshold` at its default held | missed |
+| Servers, `day`: 12% below the cheapest baseline that holds | 15% below the only setting that held all three days, but `dpp` held only two. On those it was 15% and 2% below the cheapest setting to hold that day | missed |
+| Racks, `day`: 10% below | On a day of half an hour, 8% **above** `threshold,target=0.84`. Both held all three | missed |
+
+### Safety, simulated
+
+`dpp` at its defaults, at `77929d3`, for 600 s after 180 s. **Every run was held,** so `threshold` was not run. On `servers-tiered` at scale 0.025, each cell has dollars, the good share, and the worst minute:
+
+| `--workload`, `--load` | Seed 2001 | 2002 | 2003 |
+|---|---|---|---|
+| `surge`, 0.6 | 2,890; 99.87%; 99.2% | 2,847; 99.93%; 99.7% | 2,834; 99.93%; 99.6% |
+| `short-chats`, 0.4 | 791; 99.99%; 100.0% | 796; 100.00%; 100.0% | 792; 99.99%; 100.0% |
+| `tool-loops`, 0.5 | 1,949; 100.00%; 100.0% | 1,911; 100.00%; 100.0% | 1,946; 100.00%; 100.0% |
+
+On seed 2003 we also ran `peak` at load 0.8, `flash-crowd` and `flex-batch` at 0.7, `mixed` at 0.6, `sessions` and `long-documents` at 0.5, and `light`. On servers the worst was `mixed`, at 99.87% good.
+On `lanternfall-tiered` at scale 0.05, those and the three above were all 100.00% good. `office-hours`, `launch`, `spikes` and `drift` were run only in the fluid model.
+
+These runs are mostly inside the surge trial, and with flat prices `dpp` is then no cheaper than `threshold`. With no trial, `short-chats` was 99.54% good over 900 s, for $694 (seed 1, no shedding).
+
+### A day on servers, simulated
+
+`servers-tiered` at scale 0.025, a day of an hour after 300 s. A day takes about an hour of a core. `forecast` was not run.
+
+| | Seed 2001 | 2002 | 2003 |
+|---|---|---|---|
+| `dpp` | 2,310; 99.84%; 96.3% | 1,841; 99.91%; 99.6% | 2,270; 99.46%; 85.4%; **not held** |
+| `threshold` (0.68) | 2,712; 99.95%; 97.9% | 2,184; 99.99%; 99.9% | 2,709; 99.89%; 95.6% |
+| `threshold,target=0.76` | 2,449; 99.83%; 93.4%; **not held** | 2,008; 99.98%; 99.8% | 2,514; 99.73%; 92.2%; **not held** |
+| `threshold,target=0.84` | 2,319; 99.62%; 92.1%; **not held** | 1,870; 99.91%; 99.0% | 2,379; 99.55%; 89.1%; **not held** |
+
+`dpp` ran at `77929d3`, and the thresholds at `4162fe8`, but for the first two of the last row, at `e72bb02`. `dpp` ran at all three commits, with the same verdicts and bills within 1%.
+
+`dpp` was the cheapest on every day, and held more days than either of the tighter thresholds. But only the default threshold held all three, and that one narrowly.
+`dpp` lost seed 2003 in the two minutes after AWS reclaimed 82% of `eu-west`. We did not trace it. A likely cause is that the reserve counts on pods under a long notice to the end, though in their last 30 s they take no streams.
+
+### A day on racks, simulated
+
+`lanternfall-tiered` at scale 0.1, at `c6f632a`. An hour's day would take three hours of a core, so **this day takes 1,800 s,** after 300 s. Every run was held, at 100.00% good.
+
+| Dollars | Seed 2001 | 2002 | 2003 |
+|---|--:|--:|--:|
+| `dpp` | 1,917 | 1,687 | 2,166 |
+| `threshold,target=0.76` | 1,968 | 1,522 | **1,958** |
+| `threshold,target=0.84` | **1,881** | **1,491** | 1,964 |
+
+`dpp` was the dearest on two days of three. Nothing on these days troubled even the tightest threshold, so its reserve went unused, and half of so short a day is inside the surge trial.
+On these seeds the fluid model puts it 4% above `threshold,target=0.84` on the short day. On an hour's day it is 2% above, but holds all three where that setting holds two.

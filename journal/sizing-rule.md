@@ -6,7 +6,7 @@ This is the first rule. [a-cheaper-reserve](a-cheaper-reserve.md) corrects it: a
 rent little and still hold the load.
 
 The aims, on `day`: 30% fewer dollars per good request than `fixed`, 20% fewer than the best tuned sizer that holds the load, and within
-10% of hindsight. [docs/controller.md](../docs/controller.md) has the rule and the latest figures. By the fluid model, with the load held:
+10% of hindsight. [docs/controller.md](../docs/controller.md) has the rule. By the fluid model, with the load held:
 
 | Preemptions a pod-hour | Below `fixed` | Below the best baseline | Above hindsight |
 |---|---|---|---|
@@ -80,7 +80,7 @@ The first complete simulated comparison (scale 0.05, 17 minutes, 0.06) had `dpp`
 
 ## The whole day at scale 0.1
 
-Once the simulator was quick enough (`cc3aa80`, seed 0; docs/controller.md has the table), `dpp` cost $2,031 a million good requests, `fixed`
+Once the simulator was quick enough (`cc3aa80`, seed 0), `dpp` cost $2,031 a million good requests, `fixed`
 $2,791 and `threshold` $2,017, and all three held. So 27% below `fixed` stood, but **the lead over `threshold` did not**: the fluid model had given 12%, and
 scale 0.05 10%. With twice the pods a loss is a smaller share of a region, which probably lets a plain utilisation target ride it out. Hindsight that must keep the
 same reserve against preemption costs $1,955, so on this market the reserve, and not the rule, is what is left. V = 3 spends it: 36% below `fixed`, with one minute at 91.9%.

@@ -211,3 +211,119 @@ On `flash-crowd`, `flex-batch` and `light` the best split was the lowest tried, 
 on `light` were stopped within 4%. The other demand shapes, `outages`, `herding` and the two `preemption` workloads were not run.
 
 On racks nothing moved: at scale 0.05 on seed 11, `llm-d` and `mooncake` still hold 0.92 and not 0.94, and `llm-d` does not hold 0.94 with `--shed 0.009`.
+
+## The final figures
+
+The manual gave these for release 0.1.0.
+
+### Against published policies on racks, simulated
+
+These figures are from before shedding became a setting: ours shed up to 0.9%, and the baselines did not. `colocated` has since been removed, since `colocated-packed` on `servers` is that engine.
+
+The baselines are tuned re-implementations on our own engine. All but `colocated` get its packing of decode onto few
+lanes, which no stock engine has, and tuning then chose no prefill pods for any of them.
+
+    lanternfall compare lanternfall llm-d mooncake smg dynamo skywalker --scale 0.05 --seconds 600
+
+`peak` on 24 pods, for ten minutes after 150 s, on seeds that nothing was tuned on. Loads are tried 2% apart. Commit `cc3aa80`.
+
+| Policy | Goodput, seeds 11, 12, 13 | Hits | $ / M good | Ours is |
+|---|---|--:|--:|--:|
+| **lanternfall** | **1,277, 1,286, 1,274** | 58% | 1,897–1,914 | |
+| `llm-d`, `mooncake`, `smg` and `skywalker` alike | 1,159, 1,142, 1,151 | 57% | 2,100–2,129 | 1.10×, 1.13×, 1.11× |
+| `dynamo` | 1,134, 1,142, 1,151* | 57% | 2,116–2,144 | 1.13×, 1.13×, 1.11× |
+| Bound, with knowledge of the future | 1,917, 1,926, 1,921 | 72% | | 66–67% |
+
+\* The next load up was not run; the one after it failed.
+
+At the best baseline's goodput on seed 11, the p99 of first-token time less ideal prefill is 1,667 ms for us and 1,816 ms for it. We take most of that
+to be long prompts that had been evicted, which no order of work can shorten.
+
+**What limits it.** The baselines get the same hits, because they too keep one copy of each prefix; our lead is in running lanes fuller and in whom
+we refuse. The bound's cache knows the future, and so keeps only what will be wanted, and hits 72%. One that knows every document's true popularity but
+not the future would save only 4% of prefill over plain recency ([the journal](eviction.md)).
+
+### Other traffic
+
+Every figure in this section and the next two is a goodput search on seed 11 alone, in requests a second. Loads are tried 2% apart, so a ratio
+can be 2% out. The policy is that of `0ba3213`; later changes touch only recoveries and fleets of over 100 pods. Workloads ran for 60 s after 150 s,
+against `llm-d` and `mooncake`; the traces ran whole, against the seven below.
+
+    lanternfall compare lanternfall llm-d mooncake smg dynamo skywalker round-robin --seed 11 --trace FILE
+    lanternfall compare lanternfall llm-d mooncake --scale 0.025 --seed 11 --workload NAME
+
+| Traffic | Fleet | Ours | Best baseline | Ratio | Of the bound | Extra p99 first token: ours, theirs |
+|---|---|--:|--:|--:|--:|--:|
+| Mooncake conversation | `laptop` | 172 | 155 | 1.10 | 94% | 9,591, 8,680 ms |
+| Mooncake synthetic | `laptop` | 213 | 162 | 1.32 | 68% | 3,420, 3,349 ms |
+| Azure conversation | `laptop` | 829 | 797 | 1.04 | 62% | 506, 368 ms |
+| `short-chats` | 12 pods | 2,278 | 2,199 | 1.04 | 80% | 386, 356 ms |
+| `long-documents` | 12 pods | 258 | 241 | 1.07 | 39% | 9,043, 6,927 ms |
+| `tool-loops` | 12 pods | 1,065 | 1,065 | **1.00** | 78% | 1,204, 1,358 ms |
+| `flash-crowd` | 12 pods | 687 | 624 | 1.10 | 80% | 1,551, 1,603 ms |
+| `flex-batch` | 12 pods | 451 | 430 | 1.05 | 68% | 1,103, 1,157 ms |
+| `peak` | `small-kv`, 8 pods | 1,556 | 1,417 | 1.10 | 61% | 278, 416 ms |
+
+`llm-d` was the best baseline, or level with it, in every row. On `tool-loops` we only draw, and at that load it missed 0.05% of requests
+to our 0.21%. Extra first-token time is taken at the baseline's goodput, and we are *behind* on it in five rows: pods spend a long
+prompt's slack so as to run fuller.
+
+For `small-kv` the baselines were [tuned again](tuning-the-baselines.md#tuning-for-small-kv), on two of its regions, so that
+each keeps three prefill pods to one decode pod. An earlier ratio of 1.52 came from a size too small for that split, and no tuning.
+
+    sed -E 's/^name = "small-kv"/name = "pair"/; /^  \{.*(asia|us-west|central|north)/d; /^utc_offset_h = 0/q' \
+        src/lanternfall/config/fleets/small-kv.toml > pair.toml
+    lanternfall compare lanternfall llm-d,local_tokens=512 --fleet pair.toml --scale 0.05 --seed 11
+
+### What each idea is worth
+
+`peak` on 24 pods. The first rows are ours with one thing changed. The last four are baselines, which differ from ours in many ways, and
+from each other in what they name.
+
+    lanternfall compare lanternfall POLICY... --scale 0.05 --seed 11
+
+| Policy | What it lacks | Goodput | Against ours | Hits |
+|---|---|--:|--:|--:|
+| **lanternfall** | | **1,275** | | 57.7% |
+| `--shed 0` | [Refusing the costliest first](running-nearly-full.md) | 1,225 | −4% | 56.8% |
+| `lru-eviction` | [Eviction by learned odds](eviction.md) | 1,275 | **the same** | 57.5% |
+| `placement-first` | Choosing transport together with placement | 1,275 | **the same** | 57.7% |
+| `exact-directory` | Nothing: it indexes every block, where [ours is sparse](directory-race.md) | 1,275 | the same | 57.5% |
+| `bloom-directory` | Prompt news of what pods hold | 1,225 | −4% | 55.1% |
+| `no-directory` | Any news: each prefix has a fixed home | 1,089 | −15% | 47.4% |
+| `llm-d` | All of our policy, but it has our engine | 1,162 | −9% | 57.6% |
+| `mooncake,prefill_share=0.75` | Prefill and decode in one pod | 1,026 | −20% | 53.0% |
+| `round-robin` | Following the prefix | 1,002 | −21% | 46.3% |
+| `colocated` | [Packing decode onto few lanes](lanes-not-pods.md) | 621 | −51% | 63.3% |
+
+Two ideas show no gain here. With this model, cache rarely crosses regions, so there is little transport to choose. Learned eviction
+saves less than one step of the search; at `llm-d`'s goodput its extra p99 first token was 1,094 ms, against 1,307 without it. Our lead
+over `llm-d` is not in hits. It comes from holding the load with 2% of lanes idle, where `llm-d` needs 8%.
+
+### Sensitivity
+
+`peak`, with one assumption changed.
+
+| Change | Pods | Ours | Against unchanged | `llm-d` | Ratio |
+|---|--:|--:|--:|--:|--:|
+| None: 70% reusable | 12 | 652 | | | |
+| 40% reusable | 12 | 418 | −36% | 383 | 1.09 |
+| 80% reusable | 12 | 834 | +28% | 765 | 1.09 |
+| Pods take 20% longer than the planner's model says | 12 | 513 | −21% | | |
+| Pods take 20% less | 12 | 787 | +21% | | |
+| None: 12 replicas | 24 | 1,275 | | 1,162 | 1.10 |
+| 6 replicas | 24 | 1,275 | the same | | |
+| 120 replicas | 24 | 1,275 | the same | | |
+
+With slower or faster pods, lanes were still 98% busy at goodput, so the wrong model left no capacity unused. From 6 replicas to 120 the good
+share barely moves either: 99.46% and 99.49% at 1,264 a second, and 99.36% for both at 1,275. With only four pods in a region,
+that says little about herding in a large fleet.
+
+    lanternfall compare lanternfall llm-d --scale 0.025 --seed 11 --reusable 0.4    # or 0.8
+
+    echo '{"event": "slow", "fraction": 1, "factor": 1.2, "for_s": 1000}' > slower.jsonl    # or 0.8, in another file
+    lanternfall compare lanternfall --scale 0.025 --seed 11 --events slower.jsonl
+
+    # At this scale, 89 schedulers a region become 20, and 4 become 1.
+    sed 's/^schedulers = 8/schedulers = 89/' src/lanternfall/config/fleets/lanternfall.toml > replicas-120.toml
+    lanternfall compare lanternfall --scale 0.05 --seed 11 --fleet replicas-120.toml

@@ -2,7 +2,7 @@
 
 **Problem.** In `make bench` a scheduler took 3.69 ms of CPU a request, against 3.02 at `8471fd1`, and 415 to 438 MB against 339 to 349. We had aimed at no more, and had never profiled it.
 
-**Result.** Most of the memory had one cause, which is fixed, and a scheduler now takes 360 MB. The CPU has a dozen, and we took none of it back: the final runs were 15% above `8471fd1`. [docs/benchmarks.md](../docs/benchmarks.md#a-schedulers-cpu-live) has them.
+**Result.** Most of the memory had one cause, which is fixed, and a scheduler now takes 360 MB. The CPU has a dozen, and we took none of it back: the final runs were 15% above `8471fd1`. [The final figures](#the-final-figures) are below.
 
 The runs here are live: `make bench` at half its scale, with the same 12 schedulers, on five cores of a busy machine. Runs of the same code differed by up to 7%. To judge a
 change we therefore made it in one of each region's two schedulers, and compared the halves of one run. Unchanged halves agreed to within 2%.
@@ -45,3 +45,26 @@ serves only 20 to 110 requests a second. A region is pinged only when its tokens
 **Why it stays.** The large items change what a scheduler decides or how soon it notices a fault. What could go with no change of behaviour is a handful of calls of 10 to 30 µs each: a rounding, the
 hang-up check by `poll`, the sweep on a bare timer. Together they come to about 2%, by the profile, which we could not have measured, so we left the plainer code.
 One run with no pings at all came out 7% *dearer* than the run after it. That shows the noise, and leaves the pings' share resting on the profile alone.
+
+## The final figures
+
+The manual gave these for release 0.2.0.
+
+### A scheduler's CPU, live
+
+`make bench` on an otherwise idle 32-core AMD machine, alternating with the older commit. Each pair of rows is from a machine of its own, so compare only within a pair.
+Every run was held, at 100.00% good.
+
+| Commit | Scheduler CPU a request | TTFT p50 | Scheduler RSS |
+|---|---|--:|--:|
+| `8471fd1` | 3.11, 2.97, 3.15 ms | 192 ms | 338 MB |
+| **`77929d3`, release 0.2.0** | 3.59, 3.69, 3.36 ms | 195 ms | 360 MB |
+| `30afe4a`, release 0.1.0 | 3.39, 3.39, 3.56 ms | 195 ms | 349 MB |
+| **`77929d3`** | 3.23, 3.36, 3.49 ms | 196 ms | 359 MB |
+| `8471fd1` | 2.99, 3.02, 3.02 ms | 192 ms | 339 MB |
+| `c4c23f6`, before 0.2.0 | 3.79, 3.69, 3.66 ms | 195 ms | 438 MB |
+| `30afe4a` | 3.66, 3.77, 3.12 ms | 195 ms | 349 MB |
+| `93cc202`, before 0.2.0 | 3.49, 3.44, 3.46 ms | 195 ms | 415 MB |
+
+We had aimed at no more CPU than `8471fd1`, and take **15% more**. It was 22% at `c4c23f6`, but nothing was made cheaper in between, so take the difference as noise. Against 0.1.0 no change in CPU is shown.
+A scheduler has 6% more memory than at `8471fd1`, and 3% more than 0.1.0. [The journal](where-a-schedulers-cpu-went.md) says where both went.
