@@ -14,9 +14,9 @@ done
 port=$((FIRST_PORT + slot))
 url=http://127.0.0.1:$port
 flags=(--host 127.0.0.1 --port "$port")
-# KV_EVENTS. Gain: the pod learns what its engine evicts; not measured. Why off: no reason is recorded, and
-# commands.toml sets it. Turn on: for any engine that takes vLLM's --kv-events-config.
-# See journal/one-agent-on-vllm.md.
+# KV_EVENTS. Gain: the pod learns what its engine evicts; not measured. Why off: an engine that lacks the flag
+# would not start, but commands.toml sets it. Turn on: for any engine that takes vLLM's --kv-events-config. See
+# journal/one-agent-on-vllm.md.
 if [[ ${KV_EVENTS:-} ]]; then # They hold prompts' tokens, so they go over sockets in this pod's own folder.
     url+="?kv_events=ipc://$home/events&kv_replay=ipc://$home/replay"
     ends='"endpoint": "ipc://'$home'/events", "replay_endpoint": "ipc://'$home'/replay"'

@@ -25,6 +25,8 @@ pods:
   max: 8
   maxUnavailable: 1
   drainSeconds: 300 # How long a pod's streams have to move or finish, once it is evicted.
+  # Gain: prefill and decode run apart, and streams move off a draining pod. Why off: vLLM needs a KV connector.
+  # Turn on: once it has one. See journal/moving-streams-on-vllm.md.
   handOff: false # Whether `engine.args` give vLLM a KV connector.
   spotNodes: {} # Node selectors.
   onDemandNodes: {}
@@ -46,6 +48,8 @@ engine:
 
 # With a selector, the release serves from vLLM pods that you run. It then has no controller, and starts no engine.
 discovery:
+  # Gain: engines that you already run are served. Why off: the chart then sizes nothing. Turn on: if something
+  # else starts your engines. See journal/a-helm-chart.md.
   selector: {}
   namespace: "" # By default the release's.
   url: http://{host}:8000
@@ -72,6 +76,8 @@ controller:
 store:
   replicas: 3 # 1, 3 or 5. It cannot change later.
   storage: 100Gi
+  # Gain: the store can be restored after the loss of every disk. Why off: it needs a bucket. Turn on: wherever
+  # usage is billed. See journal/archiving-the-store.md.
   archive: "" # A bucket's URL. Each node copies its archive to a folder of its own there.
   envFrom: [] # For that bucket's credentials.
   resources:

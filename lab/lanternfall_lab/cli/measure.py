@@ -53,8 +53,8 @@ def bench(
     json: o.Json = None,
     cluster: Annotated[Path | None, _live("The cluster.json of a running cluster, to use instead.")] = None,
     state: Annotated[Path | None, _live("Keep the cluster's cluster.json, disks and logs here.")] = None,
-    # Gain: `check` can judge each promise afterwards; not measured. Why off: no reason is recorded. Turn on: for
-    # a run with faults. No journal entry covers it; see docs/workloads.md.
+    # Gain: `check` can judge each promise afterwards; not measured. Why off: the file holds every token. Turn on:
+    # for a run with faults. See journal/switches-that-are-off.md.
     history: Annotated[Path | None, _live("Record what clients sent and got, for `check`.")] = None,
     processes: Annotated[int | None, _live("Load generators. By default, enough for the rate.")] = None,
     shard: Annotated[str, _live("I/N: send the I-th of N shares, counting from 0. See `merge`.")] = "0/1",
@@ -66,8 +66,8 @@ def bench(
     beside_schedulers: Annotated[
         bool, _live("Shard I runs on the cluster's machine I, and loads that machine's schedulers.")
     ] = False,
-    # Gain: it avoids the overload of cold caches; not measured alone. Why off: no reason is recorded. Turn on:
-    # for a load near the limit. See journal/full-size-live.md.
+    # Gain: it avoids the overload of cold caches; not measured alone. Why off: it spares the fleet a cold start
+    # at full load. Turn on: for a load near the limit. See journal/full-size-live.md.
     ramp: Annotated[bool, _live("Start at half the rate, and reach all of it late in the warm-up.")] = False,
 ) -> None:
     """Run a workload against real processes over HTTP, check every token, and score it."""
@@ -164,6 +164,8 @@ def campaign(
     # spoil replies, so the promises go unchecked. Turn on: as a second run, after changing a message or its
     # handler. See journal/the-fault-campaign.md.
     hostile: Annotated[bool, typer.Option(help="Forge messages too, and look only for crashes.")] = False,
+    # Gain: it also checks resumes, look-ups and bills. Why off: a seed takes about five times the CPU. Turn on:
+    # as a second run, after changing those. See journal/the-campaign-through-the-api.md.
     api: Annotated[
         bool, typer.Option(help="Go through the real API servers, and check the records.")
     ] = False,

@@ -54,15 +54,15 @@ class _OfEveryRun:
     preemptions_per_pod_hour: Preemptions = None
     trace: Trace = None
     speedup: Speedup = 1.0
-    # Gain: it undoes bursts that a trace's logging made; not measured. Why off: no reason is recorded. Turn on:
-    # for a trace with coarse timestamps. No journal entry covers it; see docs/workloads.md.
+    # Gain: it undoes bursts that a trace's logging made; not measured. Why off: it would hide real bursts. Turn
+    # on: for a trace with coarse timestamps. See journal/switches-that-are-off.md.
     smear_s: Smear = 0.0
     spread: Spread = True
     events: Events = None
     policy: Policy = "lanternfall"
     # `fixed` leaves autoscaling off. Gain: an early `dpp` cost 27% less than `fixed` over one simulated day, at
-    # scale 0.1. Why off: no reason is recorded. Turn on: with `dpp`, to study cost or changing demand.
-    # See journal/sizing-rule.md.
+    # scale 0.1. Why off: goodput is defined for a fleet of a given size. Turn on: with `dpp`, to study cost or
+    # changing demand. See journal/sizing-rule.md.
     sizer: Sizer = "fixed"
     seed: Seed = 0
     shed: Shed = None

@@ -48,8 +48,8 @@ def cores_for(policy: str) -> Cores:
     if policy.endswith(f"+{LAG}"):
         return with_lag(cores_for(policy.removesuffix(f"+{LAG}")))
     # `+noise`. Gain: it shows what depends on an exact cost model. Simulated, `servers` once held load 0.75 with
-    # it and 0.86 without. Why off: no reason is recorded. Turn on: for figures that should hold on engines that
-    # vary. See journal/noisy-engines.md.
+    # it and 0.86 without. Why off: it departs from the frozen cost model. Turn on: for figures that should hold
+    # on engines that vary. See journal/noisy-engines.md.
     if policy.endswith(f"+{NOISE}"):
         return with_noise(cores_for(policy.removesuffix(f"+{NOISE}")))
     if "," in policy and is_baseline(policy):

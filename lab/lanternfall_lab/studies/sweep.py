@@ -26,8 +26,9 @@ def sweep(
     common: Annotated[str, typer.Option("--all", help="Fields that every run has.")] = "",
     jobs: int = 1,
     shard: Annotated[str, typer.Option(help="I/N: take only the I-th of every N runs.")] = "0/1",
-    # Gain: no time is spent on a run that has already failed; not measured. Why off: no reason is recorded.
-    # Turn on: when only whether a load is held matters. journal/tuning-the-baselines.md uses it.
+    # Gain: no time is spent on a run that has already failed; not measured. Why off: a run that is cut short has
+    # only partial figures. Turn on: when only whether a load is held matters. journal/tuning-the-baselines.md
+    # uses it.
     stop_early: Annotated[bool, typer.Option(help="End a run once it cannot be held.")] = False,
 ) -> None:
     first, step = map(int, shard.split("/"))

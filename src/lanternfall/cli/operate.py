@@ -254,8 +254,8 @@ def calibrate(
         float | None, Option(min=0, help="The sampling temperature. By default the engine's own.")
     ] = None,
     # Gain: `fabric_bytes_per_s` is timed and not assumed; what that is worth was not measured. Why off: it needs
-    # a second engine with a KV connector. Turn on: for a fleet with `engines_hand_off`. No journal entry covers
-    # it; see docs/cli.md.
+    # a second engine with a KV connector. Turn on: for a fleet with `engines_hand_off`. See
+    # journal/switches-that-are-off.md.
     peer: Annotated[
         str | None,
         Option(metavar="URL", help="A second engine, to time a transfer of KV cache to the first."),

@@ -37,8 +37,8 @@ class Profile(Struct, frozen=True, kw_only=True):
     fabric_bytes_per_s: _Bandwidth = 1.8e12
     # A second tier of KV cache, which cannot be computed on.
     # Gain: more hits, and room for replicas. Simulated on `peak`, racks held 1,430 requests/s with it (on one
-    # seed of three), and 1,214 without. Why off: no reason is recorded. Turn on: if pods have such memory, as in
-    # the `-tiered` fleets. See journal/servers-as-one-machine.md and journal/a-second-copy.md.
+    # seed of three), and 1,214 without. Why off: not every engine offloads to host memory. Turn on: if pods have
+    # such memory, as in the `-tiered` fleets. See journal/servers-as-one-machine.md and journal/a-second-copy.md.
     host_memory_bytes: Annotated[int, Meta(ge=0, le=10**18)] = 0
     host_read_bytes_per_s: _Bandwidth = 3.6e12
     host_write_bytes_per_s: _Bandwidth = 2.88e12

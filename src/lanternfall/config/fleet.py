@@ -50,8 +50,8 @@ class Region(Struct, frozen=True, kw_only=True):
     # See journal/renting-pods-from-kubernetes.md.
     guests: Annotated[int, Meta(ge=0, le=16)] = 0
     # Both minimums. Gain: a floor under the sizer. Simulated, regions of eight servers made 0.3% of requests
-    # late, and regions of two 1.5 to 3%. Why off: no reason is recorded. Turn on: with eight in all for a region
-    # of servers, or for bursts shorter than `boot_s`. See journal/a-cheaper-reserve.md.
+    # late, and regions of two 1.5 to 3%. Why off: those pods are paid for while they idle. Turn on: with eight in
+    # all for a region of servers, or for bursts shorter than `boot_s`. See journal/a-cheaper-reserve.md.
     min_prefill_pods: Size = 0
     min_decode_pods: Size = 0
     max_pods: PositiveSize | None = None  # The cloud's quota; twice the starting size if not given.
@@ -177,8 +177,9 @@ class Fleet(Struct, frozen=True, kw_only=True, dict=True):
     # Gain: engines that Kubernetes already runs are served; not measured. Why off: the fleet then has no pods of
     # its own. Turn on: with `lanternfall discover`. See journal/a-helm-chart.md.
     discovers_engines: bool = False  # Whether pods have real engines that something else starts and stops.
-    # Gain: other routers can be compared with us on the same pods; no gain to serving was measured. Why off: no
-    # reason is recorded. Turn on: for such a comparison. See journal/real-routers-on-our-pods.md.
+    # Gain: other routers can be compared with us on the same pods; no gain to serving was measured. Why off:
+    # requests there pass no scheduler, so they are neither recorded nor billed. Turn on: for such a comparison.
+    # See journal/real-routers-on-our-pods.md.
     pod_doors: bool = False  # Whether simulated pods also serve vLLM's HTTP dialect, for other routers.
     # Simulated KV cache is sent as this many times fewer real bytes than the link is charged for.
     cache_shrink: Annotated[int, Meta(ge=1, le=10**6)] = 1000

@@ -41,6 +41,9 @@ class Model(Struct, frozen=True, kw_only=True):
     name: ModelName
     # Its identity, as far as that is declared. Engines must match the digests, and each other.
     revision: str = ""
+    # Both digests. Gain: an engine with other files is refused, even the first to join. Why off: they must be
+    # worked out for each revision, and pods must be able to read the files. Turn on: in any real deployment. See
+    # journal/a-declared-identity.md.
     config_sha256: Sha256 = ""
     weights_sha256: Sha256 = ""
     tokenizer: str | None = None  # The path of a tokenizer.json.
@@ -52,6 +55,9 @@ class Model(Struct, frozen=True, kw_only=True):
     # The most tokens in a prompt and its reply. By default, 128,000 on simulated pods, or else the engines' window.
     max_context_tokens: Annotated[int, Meta(ge=16, le=MAX_CONTEXT_TOKENS)] | None = None
     share: Positive = 1.0  # Its weight when the simulated pods that a fleet starts with are dealt out.
+    # Gain: its first requests wait for no change of model; not measured. Why off: the pods idle while it has no
+    # traffic. Turn on: for a rare model that must answer at once, or before an alias moves to it. See
+    # journal/switches-that-are-off.md.
     min_pods: Size = 0  # The fewest pods that the controller leaves it, even with no traffic.
 
     @property

@@ -80,9 +80,9 @@ class Rule:
     # Why off: no published router does it. Turn on: to compare on agents. See journal/homes-for-agents.md.
     homes: float = 0
     host_weight: float = 1.0  # What a hit in host memory counts for, where one in GPU memory counts for 1.
-    # Gain: a conversation returns to the decode pod that has its KV cache; not measured alone. Why off: no reason
-    # is recorded. Turn on: on servers with no host memory, as `rule_of` does for `dynamo` and `mooncake`. No
-    # journal entry covers it; see docs/policies.md.
+    # Gain: a conversation returns to the decode pod that has its KV cache; not measured alone. Why off: it needs
+    # prefill pods, and racks by default have none. Turn on: on servers with no host memory, as `rule_of` does for
+    # `dynamo` and `mooncake`. See journal/switches-that-are-off.md.
     decode_overlap_weight: float = 0.0  # How much a decode pod's hit counts against its load.
     every_block: float = 1.0  # 0 indexes only our few keys of each radix node, in much less memory.
 
@@ -189,8 +189,8 @@ class Mooncake(Rule):
     """The soonest predicted first token, where a pod may fetch the best prefix from any pod of its region."""
 
     fetch_ratio: float = 1.1  # The paper's threshold, whose value it does not give.
-    # Gain: fewer small fetches; not measured. Why off: no reason is recorded. Turn on: only to tune it, since no
-    # fleet's defaults do. No journal entry or doc covers it.
+    # Gain: fewer small fetches; not measured. Why off: no value is known to help. Turn on: only to tune it, since
+    # no fleet's defaults do. See journal/switches-that-are-off.md.
     least_fetch_tokens: float = 0.0  # A shorter prefix is computed again.
     fetch_weight: float = 400.0  # 1. On so fast a fabric, a fetch costs mainly the memory for a second copy.
     request_s: float = 0.002  # The wait expected from each request already there.

@@ -133,9 +133,9 @@ class RequestOptions(Struct):
     stream_options: StreamOptions = StreamOptions()
     return_token_ids: bool = False
     return_token_strs: bool = False
-    # Gain: requests with different salts share no KV cache; not measured. Why off: no reason is recorded.
-    # Turn on: to keep apart the prefixes of one domain's users. They still share a tokenizer.
-    # See journal/a-tokenizer-for-each-domain.md.
+    # Gain: requests with different salts share no KV cache; not measured. Why off: requests with different salts
+    # lose hits on common prefixes. Turn on: to keep apart the prefixes of one domain's users. They still share a
+    # tokenizer. See journal/a-tokenizer-for-each-domain.md.
     cache_salt: Annotated[str, Meta(max_length=1024)] = ""
     # `flex`. Gain: with a distant deadline, it runs on idle pods. Simulated over three short days, a million good
     # requests cost 11% less, and urgent ones missed 0.17% of the time against 0.09%. Why off: it gives up the
