@@ -449,7 +449,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After hundreds of resumes, a client could void its bill or be sent other tokens](bugs/bug-new-merged-connections-hid-their-replies.md)
 - [Without the store, a failure that was already final named no pods](bugs/bug-new-a-failure-lost-its-pods.md)
 - [A late try completed a reply whose client had been told of an error](bugs/bug-new-a-late-try-completed-after-an-error.md) (**partly fixed**)
-- [A resume was sent an older attempt than the one on its record](bugs/bug-new-a-claim-names-no-attempt.md) (**open**)
+- [A resume was sent an older attempt than the one on its record](bugs/bug-new-a-claim-names-no-attempt.md)
+- [After a failover, the rest of a tool call's arguments came as text](bugs/bug-new-arguments-became-text.md)
 - [A resume whose claim was lost began another reply](bugs/bug-new-a-lost-claim-began-another-reply.md)
 - [A scheduler with an unconfirmed clock timed resumes out](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md)
 - [A resume failed while a connection that its client had left went on to complete](bugs/bug-new-a-resume-gave-up-on-open-legs.md) (**open**)

@@ -1,6 +1,8 @@
 """Reasoning and tool calls as the blocks of Messages and Responses. `tests/real` compares them with vLLM's."""
 
 import json
+from collections import defaultdict
+from itertools import islice
 
 import msgspec
 import pytest
@@ -12,8 +14,12 @@ from pydantic import TypeAdapter
 
 from lanternfall.api.errors import ApiError
 from lanternfall.api.reply.deltas import BlockOrder
+from lanternfall.api.reply.transcript import DeltaSource, Transcript
+from lanternfall.api.tenants.quotas import Quotas
+from lanternfall.config.tenants import Tenant
 from lanternfall.engine.remote import joining
 from lanternfall.protocol.reply import Delta
+from lanternfall.protocol.tokens import GOES_ON
 from lanternfall_lab.emulation.fake_vllm import reply_to
 from lanternfall_lab.fuzz.api.dialects import MESSAGES, RESPONSES, text_of
 from tests.api.dialects import CONVERSATIONS, greeting, limit, read
@@ -100,6 +106,36 @@ def test_text_that_interrupts_a_call_follows_it():
     assert list(filter(None, parts)) == [deltas[0], deltas[2], deltas[1], deltas[3]]
     with pytest.raises(ApiError):
         order.parts_of({"index": 0, "delta": call(0, arguments="late")})
+
+
+def events_of_attempt(transcript, deltas):
+    """Yields what an attempt with those deltas adds to a reply."""
+    quota = Quotas(100).of(Tenant(name="any"))
+    source = DeltaSource(quota, 1, transcript, is_resumable=False, in_blocks=True, end=GOES_ON)
+    choices = [*({"delta": each} for each in deltas), {"finish_reason": "tool_calls"}]
+    source.take_deltas(
+        [Delta(b"", msgspec.json.encode(each | {"index": 0})) for each in choices], from_start=True
+    )
+    while event := source.next_event(0):
+        yield event
+
+
+@pytest.mark.parametrize("delivered", range(8))
+def test_a_call_stays_whole_if_the_next_attempt_sends_it_in_one_delta_with_the_text_that_follows(delivered):
+    fine = [{"content": "A"}, call(0, name="a"), call(0, arguments='{"x"'), call(0, arguments=":1}")]
+    fine += [{"content": "B"}, call(1, name="b"), call(1, arguments="{}"), {"content": "C"}]
+    calls = (
+        call(0, name="a", arguments='{"x":1}')["tool_calls"] + call(1, name="b", arguments="{}")["tool_calls"]
+    )
+    transcript = Transcript()
+    events = [*islice(events_of_attempt(transcript, fine), delivered)]
+    events += events_of_attempt(transcript, [{"content": "ABC", "tool_calls": calls}])
+    texts, open_block = defaultdict(str), "text"
+    for message in filter(None, (event.message for event in events)):
+        function = message["tool_calls"][0]["function"] if "tool_calls" in message else {"name": "text"}
+        open_block = function.get("name", open_block)
+        texts[open_block] += message.get("content") or function.get("arguments", "")
+    assert texts == {"text": "ABC", "a": '{"x":1}', "b": "{}"}
 
 
 PIECE = st.text('a"\\\n{}:,é', max_size=5)

@@ -12,9 +12,13 @@ class BlockOrder:
 
     Each part adds to one block, so each gets an event id of its own. Text that comes during a call is kept until
     that call has ended. A call begins only once it has a name.
+
+    A delta does not say whether its text came before its calls or after them. So a later attempt gives no text
+    until it is past the calls that the client has begun, of which the last may still be open.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, delivered_name_characters: int = 0) -> None:
+        self._names_to_repeat = delivered_name_characters  # In characters.
         self._open_call = -1
         self._unnamed: dict[int, dict[str, Any]] = {}
         self._kept: list[dict[str, Any]] = []
@@ -26,9 +30,10 @@ class BlockOrder:
         for call in filter(None, map(self._named, delta.get("tool_calls") or ())):
             if call["index"] > self._open_call:
                 self._open_call = call["index"]
-                parts += self._release()
+                parts += [] if self._names_to_repeat > 0 else self._release()
+                self._names_to_repeat -= len(call["function"]["name"])
             parts.append({"tool_calls": [call]})
-        if self._open_call < 0 or choice.get("finish_reason"):
+        if (self._open_call < 0 and not self._names_to_repeat) or choice.get("finish_reason"):
             parts += self._release()
         *earlier, last = parts or [{}]
         return [*[{"index": 0, "delta": each} for each in earlier], choice | {"delta": last}]

@@ -66,6 +66,9 @@ class Transcript:
     def said(self, field: str) -> str:
         return self._texts[field].getvalue()
 
+    def delivered_length(self, field: str) -> int:
+        return self._delivered.get(field, (0, 0))[0]
+
     def check_complete(self) -> None:
         if self._read != self._delivered:
             raise Diverged
@@ -184,7 +187,7 @@ class DeltaSource:
     def take_deltas(self, deltas: list[Delta], *, from_start: bool) -> None:
         if from_start:
             self._transcript.start_again()
-            self._block_order = self._block_order and BlockOrder()
+            self._block_order = self._block_order and BlockOrder(self._transcript.delivered_length("name"))
             self._drop_waiting()
             self._received_tokens = 0
             self._forget_packed(starts_again=self._is_resumable)
