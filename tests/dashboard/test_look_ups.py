@@ -1,4 +1,4 @@
-"""`explain` says no more of a request than its scheduler did."""
+"""`explain` says no more of a request than its scheduler did, and `usage` waits out an election."""
 
 from contextlib import aclosing
 from pathlib import Path
@@ -11,6 +11,7 @@ from lanternfall.api import outcomes
 from lanternfall.cluster.manifest import ClusterManifest, NodeEntry
 from lanternfall.config.errors import InputError
 from lanternfall.dashboard.poller import Poller
+from lanternfall.records.usage import Query
 from tests.cluster.live import small_fleet
 
 CASES = {
@@ -32,3 +33,18 @@ async def test_a_request_whose_record_has_expired_is_not_denied(error, words):
         async with aclosing(Poller(Path(), manifest, None)) as poller:
             with pytest.raises(InputError, match=words):
                 await poller.look_up("req-1")
+
+
+async def test_an_export_outlasts_an_election_in_the_store():
+    statuses = [200, 503, 503]
+
+    async def answer(_):
+        return web.json_response({"data": []}, status=statuses.pop())
+
+    app = web.Application()
+    app.router.add_get("/v1/usage", answer)
+    async with TestServer(app) as server:
+        node = NodeEntry("scheduler", "scheduler", "us-east", 0, f"http://{server.host}:{server.port}")
+        manifest = ClusterManifest("", "", [node], "", "", [], [], None, small_fleet(regions=1))
+        async with aclosing(Poller(Path(), manifest, None)) as poller:
+            assert await poller.usage(Query()) == [] == statuses

@@ -39,6 +39,7 @@ from lanternfall.records.usage import Export, Query, Row, read_time_s
 
 _CONNECT_S, _READ_S = 1.5, 6.0
 _EXPORT = aiohttp.ClientTimeout(sock_connect=_CONNECT_S, sock_read=30)
+_ELECTION_S, _RETRY_S = 15.0, 0.5  # An export waits out an election in the store.
 _STORE_WRITE = aiohttp.ClientTimeout(total=2.0)  # As long as any node waits for one.
 
 
@@ -142,16 +143,20 @@ class Poller:
     async def _usage_page(self, query: Query) -> Export:
         parameters = {"from": _iso_time(query.from_s), "to": _iso_time(query.to_s)}
         parameters |= {} if query.tenant is None else {"tenant": query.tenant}
-        for scheduler in self.schedulers()[:3]:
-            try:
-                async with self.session.get(
-                    f"{scheduler.url}/v1/usage", params=parameters, timeout=_EXPORT
-                ) as response:
-                    if response.status == 200:
-                        return msgspec.json.decode(await response.read(), type=Export)
-            except (aiohttp.ClientError, OSError):
-                continue
-        raise NoAnswer("no scheduler can read the usage totals just now")
+        give_up_s = time.monotonic() + _ELECTION_S
+        while True:
+            is_store_away = False
+            for scheduler in self.schedulers()[:3]:
+                with suppress(aiohttp.ClientError, OSError):
+                    async with self.session.get(
+                        f"{scheduler.url}/v1/usage", params=parameters, timeout=_EXPORT
+                    ) as response:
+                        if response.status == 200:
+                            return msgspec.json.decode(await response.read(), type=Export)
+                        is_store_away |= response.status == 503
+            if not is_store_away or time.monotonic() > give_up_s:
+                raise NoAnswer("no scheduler can read the usage totals just now")
+            await asyncio.sleep(_RETRY_S)
 
     async def tell_emulation(self, name: str, body: bytes) -> None:
         if not self.manifest.is_emulated:
