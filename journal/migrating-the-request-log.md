@@ -43,6 +43,9 @@ start without the store, so it decides from its own files whether anything is pe
 cluster without `up` killed. For the killed ones the store was frozen first, so that five requests are only on schedulers'
 disks. They take 0.6 MB together.
 
+Two more are of 5dd928bc, the first commit with the new records: `laptop` stopped, and the cluster without `up` killed. They add
+tenants that commands made, an alias, usage totals, the archive's files, facts that are only on recorders' disks, and a backup.
+
 - A fleet file would not do for `up`. It is known by its inode, so an unpacked copy counts as newly written and replaces what
   was published. The built-in fleet has no such identity.
 - **A wrong guess:** that the old release, started again on a copy, gives *the* answer for the requests that nobody had looked

@@ -5,6 +5,9 @@
 Each archive holds `state/`, and `expected.json` with the keys, the requests and what that release said of them.
 A request has up to two answers: `before` the cluster was stopped or killed, and `after` the same release was
 started again on a copy of the directory. The script uses only the release's commands and its HTTP API.
+
+A release that has `lanternfall tenants` also has aliases, usage and backups, so its directory holds those too.
+If it was stopped in good order, the archive has its `backup/` as well.
 """
 
 import hashlib
@@ -25,6 +28,8 @@ import httpx2
 import psutil
 
 KEYS = {"search": "the key of search", "batch": "the key of batch", "revoked": "a key that was revoked"}
+KEYS_BY_COMMAND = {"added": "the key of added", "removed": "the key of a tenant that was removed"}
+ALIASES = "[aliases]\nlatest = { lanternfall = 1 }\n"
 DEADLINE_MS = 8000
 SETTLED_S = 25  # By then, each release has made final whatever it can.
 BARE_FLEET = """
@@ -39,7 +44,7 @@ decode_pods = 1
 schedulers = 2
 """
 BARE_SCHEDULERS = ("home-scheduler-0", "home-scheduler-1")
-LEFT_OUT = ("logs", "cluster.json", "targets.json", "admission.log", "nats.log")
+LEFT_OUT = ("logs", "cluster.json", "targets.json", "admission.log", "nats.log", "archive.log")
 
 
 def tenants(*search_keys):
@@ -75,14 +80,26 @@ class Cluster:
     def __init__(self, program, state):
         self.program, self.state = program, state
         self.processes, self.urls, self.store_pids, self.access = [], [], [], []
+        self.has_tenant_commands = not subprocess.run(
+            [program, "tenants", "--help"], capture_output=True
+        ).returncode
+
+    def command(self, *words):
+        return subprocess.check_output([self.program, *words, *self.access])
 
     def spawn(self, *words):
         self.processes.append(subprocess.Popen([self.program, *words], stdout=subprocess.DEVNULL))
 
     def publish(self, *search_keys):
         path = self.state.with_suffix(".toml")
-        path.write_text(self.fleet_text() + tenants(*search_keys))
-        subprocess.run([self.program, "publish", f"--fleet={path}", *self.access], check=True)
+        path.write_text(self.fleet_text() + tenants(*search_keys) + ALIASES * self.has_tenant_commands)
+        self.command("publish", f"--fleet={path}")
+
+    def edit_tenants(self):
+        for name, key in KEYS_BY_COMMAND.items():
+            self.command("tenants", "add", name, f"--key-sha256={hashlib.sha256(key.encode()).hexdigest()}")
+        self.command("tenants", "set", "added", "max_tokens_per_min=90000")
+        self.command("tenants", "remove", "removed")
 
     def cluster_key(self):
         lines = subprocess.check_output([self.program, "keys", f"--secret-file={self.state / 'secret'}"])
@@ -136,7 +153,7 @@ class Bare(Cluster):
         if is_new:
             self.publish("search")
         where = "--region=home", f"--state={self.state}", *self.access
-        self.spawn("node", "decode", "--name=home-decode-0", *where)
+        self.spawn("node", "decode", "--name=home-pod-0", *where)  # By that name it is the third recorder.
         for name in BARE_SCHEDULERS:
             self.spawn("node", "scheduler", f"--name={name}", f"--http-port={(port := free_port())}", *where)
             self.urls.append(f"http://127.0.0.1:{port}")
@@ -195,6 +212,9 @@ def run(cluster, is_killed):
     cluster.publish("search", "revoked")
     cluster.publish("search")
     keys = KEYS | {"default": cluster.cluster_key()}
+    if cluster.has_tenant_commands:
+        cluster.edit_tenants()
+        keys |= KEYS_BY_COMMAND
     stories = ["completed", "cancelled", "failed"]
     stories += [f"{story} resumable" for story in (*stories, "resumed")]
     plan = [(tenant, story) for tenant in ("default", "search") for story in stories]
@@ -213,6 +233,8 @@ def run(cluster, is_killed):
         cluster.kill()
     else:
         time.sleep(SETTLED_S)
+        if cluster.has_tenant_commands:
+            cluster.command("store", "backup", str(cluster.state.with_name("backup")))
         cluster.stop()
     return keys, requests
 
@@ -226,8 +248,9 @@ def pack(folder, target):
     for path in folder.glob("state/**/nats.conf"):
         path.write_text(path.read_text().replace(str(folder), "."))
     with tarfile.open(target, "w:xz") as archive:
-        for name in ("expected.json", "state"):
-            archive.add(folder / name, name, filter=anonymous)
+        for name in ("expected.json", "state", "backup"):
+            if (folder / name).exists():
+                archive.add(folder / name, name, filter=anonymous)
     with tarfile.open(target) as archive:
         contents = (archive.extractfile(each).read() for each in archive if each.isfile())
         assert not any(str(folder.parent).encode() + b"/" in each for each in contents)

@@ -19,6 +19,10 @@ from tests.cluster.live import eventually
 
 FROZEN = Path(__file__).with_name("frozen")
 NAMES = sorted(path.name.removesuffix(".tar.xz") for path in FROZEN.glob("*.tar.xz"))
+_RELEASES_WITH_OLD_LOG = ("09c286b", "5f4403d7")  # Those had no aliases, backups or `lanternfall tenants`.
+WITH_BACKUP = [
+    name for name in NAMES if name.endswith("stopped") and not name.startswith(_RELEASES_WITH_OLD_LOG)
+]
 _START_S = 150
 _OUTCOME = (
     "id",
@@ -41,6 +45,7 @@ class FrozenState:
         expected = json.loads((folder / "expected.json").read_text())
         self.keys, self.requests = expected["keys"], expected["requests"]
         self.folder, self.state, self.is_under_up = folder, folder / "state", "-up-" in name
+        self._has_old_log = name.startswith(_RELEASES_WITH_OLD_LOG)
         self.urls: list[str] = []
         self.access: list[str] = []  # The options by which a command finds the running cluster.
         self._processes: list[subprocess.Popen] = []
@@ -80,12 +85,20 @@ class FrozenState:
 
     def check_keys_and_settings(self) -> None:
         """The last publication gave `search` and `batch` their keys, revoked a third, and limited `batch`."""
+        expected = {"default": 200, "search": 200, "batch": 200, "revoked": 401}
+        if not self._has_old_log:
+            expected |= {"added": 200, "removed": 401}
         for url in self.urls:
-            statuses = {tenant: self.get("/v1/models", tenant, url).status_code for tenant in self.keys}
-            assert statuses == {"default": 200, "search": 200, "batch": 200, "revoked": 401}
+            assert {
+                tenant: self.get("/v1/models", tenant, url).status_code for tenant in self.keys
+            } == expected
         body = {"model": "lanternfall", "prompt": [1, 2, 3], "max_tokens": 1}
         url = f"{self.urls[0]}/v1/completions"
         assert self._ask("POST", url, "search", body).is_success
+        if not self._has_old_log:
+            by_alias = self._ask("POST", url, "added", body | {"model": "latest"})
+            assert by_alias.json()["model"] == "lanternfall"
+            assert by_alias.headers["x-ratelimit-limit-tokens"] == "90000"
         with ThreadPoolExecutor(20) as threads:  # In turn, a busy machine may not send two a second.
             assert 429 in threads.map(lambda _: self._ask("POST", url, "batch", body).status_code, range(40))
 
@@ -167,9 +180,10 @@ class FrozenState:
         self.access = [f"--store=127.0.0.1:{free_port_pair(2000)}", f"--secret-file={self.state / 'secret'}"]
         self._spawn("store", "--name=store", f"--state={self.disks[0]}", *self.access)
         where = "--region=home", f"--state={self.state}", *self.access
-        if (self.state / "disks").exists():  # Otherwise it has been restored.
+        if self._has_old_log and (self.state / "disks").exists():  # Without those it has been restored.
             self.run("migrate", f"--state={self.state}", *self.access)
-        self._spawn("node", "decode", "--name=home-decode-0", *where)
+        pod = "home-decode-0" if self._has_old_log else "home-pod-0"
+        self._spawn("node", "decode", f"--name={pod}", *where)
         ports = [self._ports.take(), self._ports.take()]
         for number, port in enumerate(ports):
             self._spawn("node", "scheduler", f"--name=home-scheduler-{number}", f"--http-port={port}", *where)

@@ -3,7 +3,7 @@
 import pytest
 
 from lanternfall.cluster.store.disk import store_id
-from tests.migrations.frozen_state import NAMES, FrozenState
+from tests.migrations.frozen_state import NAMES, WITH_BACKUP, FrozenState
 
 pytestmark = pytest.mark.live
 
@@ -33,10 +33,14 @@ def test_it_survives_a_backup_and_a_restore(name, tmp_path):
     assert store_id(frozen.disks[0]) not in ("", old_id)
 
 
-@pytest.mark.parametrize("name", [name for name in NAMES if name.endswith("up-stopped")])
-def test_a_store_is_restored_from_an_earlier_releases_disks(name, tmp_path):
+@pytest.mark.parametrize(
+    ("name", "source"),
+    [(name, "lost") for name in NAMES if name.endswith("up-stopped")]
+    + [(name, "backup") for name in WITH_BACKUP],
+)
+def test_a_store_is_restored_from_an_earlier_releases_disks_or_backup(name, source, tmp_path):
     frozen = FrozenState(name, tmp_path)
-    frozen.restore_from(tmp_path / "lost")
+    frozen.restore_from(tmp_path / source)
     with frozen.running():
         frozen.check_usage()
         frozen.check_keys_and_settings()
