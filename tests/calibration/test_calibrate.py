@@ -78,6 +78,14 @@ def test_bad_timings_are_refused_by_name(tmp_path, content, complaint):
         fit_phases(read_points([tmp_path / "bad.csv"], None))
 
 
+@pytest.mark.parametrize("delimiter", ",;\t")
+def test_a_spreadsheets_file_keeps_its_optional_columns(tmp_path, delimiter):
+    text = "new_tokens,Cached Tokens,BATCH ,latency_ms\r\n  \r\n128,1024,2,18.5\r\n,,,\r\n"
+    (tmp_path / "saved.csv").write_text(text.replace(",", delimiter))
+    (point,) = read_points([tmp_path / "saved.csv"], None).prefill
+    assert (point.new_tokens, point.cached_tokens, point.batch, point.latency_ms) == (128, 1024, 2, 18.5)
+
+
 @pytest.mark.skipif(not PUBLISHED.exists(), reason="the timings behind the default profile are not here")
 def test_the_default_profile_follows_from_its_timings():
     answer = json.loads(calibrate(PUBLISHED, "--config=llama405b-gb200-fp4-tp4", "--json"))

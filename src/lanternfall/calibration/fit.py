@@ -19,7 +19,7 @@ from array import array
 from collections.abc import Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
-from itertools import combinations
+from itertools import chain, combinations
 from pathlib import Path
 from random import Random
 from typing import Annotated, NamedTuple
@@ -103,10 +103,15 @@ def read_points(paths: Sequence[Path], config: str | None) -> Points:
 def _read(path: Path, by_config: dict[str, Points]) -> None:
     try:
         with path.open(newline="", encoding="utf-8-sig") as file:
-            rows = csv.DictReader(file, skipinitialspace=True, restkey="surplus")
-            if not {"latency_ms", "step_ms"} & set(rows.fieldnames or ()):
+            header = file.readline()
+            delimiter = max(",;\t", key=header.count)
+            rows = csv.DictReader(
+                chain([header], file), delimiter=delimiter, skipinitialspace=True, restkey="surplus"
+            )
+            rows.fieldnames = ["_".join(name.lower().split()) for name in rows.fieldnames or ()]
+            if not {"latency_ms", "step_ms"} & set(rows.fieldnames):
                 raise InputError(f"{path} needs a column `latency_ms` (prefill) or `step_ms` (decode)")
-            for row in rows:
+            for row in (row for row in rows if any(row.values())):
                 points = by_config.setdefault(row.get("config") or "", Points())
                 if "latency_ms" in row:
                     points.prefill.append(msgspec.convert(row, PrefillPoint, strict=False))
@@ -114,7 +119,9 @@ def _read(path: Path, by_config: dict[str, Points]) -> None:
                     points.decode.append(msgspec.convert(row, DecodePoint, strict=False))
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
-    except (msgspec.ValidationError, csv.Error, UnicodeDecodeError) as error:
+    except UnicodeDecodeError:
+        raise InputError(f"{path} is not UTF-8") from None
+    except (msgspec.ValidationError, csv.Error) as error:
         raise InputError(f"{path}, line {rows.line_num}: {error}") from None
 
 
