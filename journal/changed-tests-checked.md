@@ -278,3 +278,24 @@ Changes that are not listed are renames, or follow a documented change of behavi
 | `test_large_regions.py`: a summary need only fit for two cells | By design, since no scheduler informs a whole region now | By reading |
 
 **Not read,** since they came later: `test_agents.py` expects 3 of 20 servers to prefill, and not 4, and `tests/real` changed its comparison with guidellm and one count of cache hits.
+
+## The four that were looser
+
+| Test | What was done | Evidence |
+|---|---|---|
+| `test_full_engines.py` | Nothing, since the old case no longer applies. It was an expected failure, and `test_so_is_one_that_crawls` requires the opposite of an engine that is so far below its profile | By reading |
+| `test_engine_race.py` | The old load of 12 requests/s is back as a second test. The old margin cannot hold there, so it requires more misses, and a median first token that is later by twice a request's cost | Run: 5 misses against 0, and 206 and 239 ms against 150 and 156 |
+| `test_sizing.py` | A new test has the old story at the default sizing. **The old claim is false there:** the region that loses pods keeps 6, like its neighbours. The test requires that it gets no more than any other, and that 99.9% stay good | Run, also with 90% of its pods reclaimed |
+| `fuzz/api/checks.py`, waivers | The old rule is back, except for a client that resumes on real engines. No other can leave a completion for another branch | Run: 100 new seeds pass, with 98 waivers |
+
+## The checkers, from 5f4403d7 to 5dd928bc
+
+Someone who wrote none of the changes read the whole difference of each checker that has lost lines.
+
+| Checker | Verdict |
+|---|---|
+| `score.py` | As strict. The limits for "held" are untouched, and "held for all" only adds rules. A run may now stop measuring before it ends, but wrong and lost requests count throughout |
+| The campaign's `clients`, `fault_schedule`, `fleets`, `hits`, `hostile`, `leftovers`, `run`, `stage` and `traffic` | As strict. They gained models, cells and agents. With one model, healing boots a spare pod just when it did |
+| The audit's `judge`, `probes` and `streams` | Stricter: the totals must add up, and fewer `503`s are excused |
+| The audit's `store/` | As strict. It still leaves out the `usage` table |
+| The audit's `outcomes` | It follows the changed promise about doubt, as above. **It was looser than that promise,** since a final `unknown` could be billed any amount. Its usage must now lie within the whole request, and a new test spoils both figures |

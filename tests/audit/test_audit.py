@@ -209,6 +209,16 @@ def test_an_unknown_outcome_is_final_only_with_such_a_cause_and_its_usage_in_dou
     assert (outcomes.is_true.__doc__ in broken(record)) != (victim == "a" and is_flagged)
 
 
+@pytest.mark.parametrize("excess", [{"prompt_tokens": 4}, {"completion_tokens": 5}])
+def test_usage_in_doubt_is_never_more_than_the_whole_request(excess):
+    record = honest()
+    record.faults = [Fault("SIGKILL scheduler", 1.5, 6, ["a"])]
+    del record.exchanges[0].attempts[1]
+    for lookup in record.exchanges[0].lookups:
+        lookup.body |= {"status": "unknown", "usage_in_doubt": True, "usage": lookup.body["usage"] | excess}
+    assert outcomes.is_true.__doc__ in broken(record)
+
+
 @pytest.mark.parametrize("completed", [True, False])
 def test_a_start_up_does_not_excuse_what_the_new_process_alone_can_settle(completed):
     record = honest()

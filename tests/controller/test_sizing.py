@@ -284,6 +284,16 @@ def test_a_region_that_keeps_losing_pods_is_left_for_safer_ones():
     assert rig.rented()["us-west"] < min(rig.rented()[name] for name in ("us-central", "eu-north"))
 
 
+def test_by_default_the_room_for_a_surge_covers_those_losses():
+    rig = Rig(boot_s=60, sizing=Sizing())
+    for _ in range(12):
+        rig.run(150)
+        rig.cloud.apply(Reclaim(region="us-west", fraction=0.6, notice_s=30))
+    rig.run(150)
+    assert rig.worst_good_share(1800) > 0.999
+    assert rig.rented()["us-west"] == min(rig.rented().values())
+
+
 def test_rent_that_is_already_committed_does_not_steer_requests():
     rig = Rig()
     rig.cloud.apply(SetPrice(region="us-west", factor=1.2))

@@ -38,6 +38,15 @@ def test_the_cost_of_requests_lowers_the_prediction():
     assert missed(predict(stairs, FLEET)) > 2 * missed(predict(stairs, free)) + 10
 
 
+def test_it_shows_in_the_first_tokens_at_a_load_that_is_still_held():
+    free = replace(FLEET, profiles={"default": replace(PROFILE, request_ms=0.0)})
+    stairs = STAIRS._replace(rates_per_s=[7.0, 12.0, 12.0])
+    costly, cheap = predict(stairs, FLEET), predict(stairs, free)
+    assert missed(costly) > missed(cheap)
+    for slow, quick in zip(costly, cheap, strict=True):
+        assert slow.ttft_p50_ms > quick.ttft_p50_ms + 2 * PROFILE.request_ms
+
+
 def test_streams_that_are_ahead_lend_their_time_to_prefill_and_stay_on_time(monkeypatch):
     lending = predict(STAIRS, FLEET)
     monkeypatch.setattr(PrefillScheduler, "_mixes_every_prefill", lambda _: False)

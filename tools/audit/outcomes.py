@@ -172,7 +172,11 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
     ):
         possible = {"cancelled"}
     if status == "unknown" and outcome.get("usage_in_doubt") and may_stay_unknown(record, exchange):
-        return  # Its usage is only what is proven.
+        # Its usage is only what is proven, so it may be less than its client has.
+        whole = {"prompt_tokens": exchange.prompt_tokens, "completion_tokens": len(exchange.expected.tokens)}
+        if (usage := outcome["usage"]) and any(usage[name] > most for name, most in whole.items()):
+            yield f"its usage is {usage}, though the whole request has {whole}"
+        return
     if status not in possible:
         yield f"it is {status} ({outcome['error']}), not {possible}"
     counts = outcome["usage"]["prompt_tokens"], outcome["usage"]["completion_tokens"]

@@ -120,8 +120,11 @@ def calls(clients: list[Client], finals: list[Answer], trouble: Trouble) -> Iter
         if len(billed) != min(len(completed), 1):
             yield f"billed: of {len(completed)} completed tries of one call, these are billed: {billed}"
         # A completion earns the waiver even if the client then went on with another branch of that request.
+        may_branch = client.world.engines and client.habit.resumes
         steps = {step["event"] for final in tries if not final.get("waived") for step in final["timeline"]}
-        if any(final.get("waived") for final in tries) and "completed" not in steps:
+        if any(final.get("waived") for final in tries) and not (
+            billed or (may_branch and "completed" in steps)
+        ):
             yield f"billed: {client.id} has a try that is waived, and no billed one that completed"
         if any(final["tenant"] != client.tenant for final in tries):
             yield f"billed: {client.id} is on another tenant's bill"
