@@ -25,6 +25,12 @@ At first only plain replies of up to 16,384 tokens were kept, for two minutes. N
 is a passthrough with up to 64 KiB of deltas. A longer plain reply is served only by its own scheduler and the neighbour,
 since a tenant could fill a link by asking for it. Some bound must remain, because no disk may hold a reply. Beyond it a pod is asked.
 
+**A client can outrun the copy.** A later live check had 21 such timeouts, which we first took for the limit below. But only one had a partition, and nine had no fault at all.
+The client had the last token, and was at another region's scheduler within a millisecond, before the reply's copy had crossed the link and before its end had been sent to the recorders. That scheduler
+asked once, found nothing, and gave up, sometimes after 0.09 s of its 0.3 s. It now asks its region's two outposts seven times, 40 ms apart, and gives up only when its time is up. Having outposts remember
+a question would save six small messages to each within the region, but needs state with its own bound. Copies also go to outposts from 1.5 s before the error is due, not 1 s, since a resume's last look can be 1.25 s before it.
+`tests/api/test_across_regions.py` shows the race in virtual time. It failed there only with round trips of 250 ms.
+
 The rest cannot be fixed. A scheduler that hears from nobody who knows cannot tell a completed reply from one whose
 client was told that it timed out, and it must still answer before the deadline. Nor can a reply be kept at every
 scheduler before it ends, since no ending may wait for one that is away.
@@ -43,5 +49,3 @@ holds up to 64 KiB more, out of the room for prompts, while that is less than ha
 A late resume costs two questions to every scheduler, and hears `resume_timed_out` up to 0.3 s later if one is silent.
 
 **Known issue.** A client that loses the end of a completed reply, and resumes in the last 1.5 s before its deadline or too late for a pod to make it again, gets `resume_timed_out` if its record and a scheduler that has the reply cannot both be reached in time: because they are silent or far away, or it is very long, was crowded out of memory or was lost with both its holders.
-gets `resume_timed_out` if no scheduler that has the reply answers in time: because they are silent, or are far away in the last half second, or it
-is very long, was crowded out of memory or was lost with both its holders.

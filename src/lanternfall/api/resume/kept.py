@@ -29,7 +29,8 @@ from lanternfall.protocol.node import Member, Node
 from lanternfall.protocol.peers import AskReply, KeepReply, TellReply
 
 _ASK_S = 0.75
-_JUST_IN_TIME_S, _OUTPOSTS = 1.0, 2
+# A resume last looks for the record up to 1.25 s before it is given up, and an end takes a moment to be saved.
+_JUST_IN_TIME_S, _OUTPOSTS = 1.5, 2
 _REVIEW_S = 0.5
 _SWEEP_S = 10.0
 _MAX_KEPT_BYTES, MAX_SHORT_BYTES = 32 * 1024 * 1024, 64 * 1024

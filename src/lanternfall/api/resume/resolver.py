@@ -38,6 +38,7 @@ _CLOCK_SLACK_MS = 2000  # An event's time is read on other clocks than the one t
 _WORLD_TRIP_S = 0.3  # There and back.
 _LAST_WAIT_SHARE = 0.2  # Of the time that is left, for a resume that comes too late for any margin.
 _FIRST_TOKEN_S = 0.15  # A latest resume with no token by then looks for a kept reply too.
+_OUTPOST_ASKS, _ASK_OUTPOSTS_AGAIN_S = 7, 0.04
 _SUGGEST_MOVING_S = 1.5
 _VIEW_TRIPS, _MIN_VIEW_S = 4, 0.75  # A view that takes longer than these is held up by a fault.
 _ASK_AGAIN_S, _AWAIT_ENDS_S = 0.25, 3.0  # An open leg whose client has left ends within moments, if it can.
@@ -273,8 +274,6 @@ class Resolver:
         repeat = await self._finish_if_kept(extends_time=True)
         if repeat and self._left_s > 0:
             self._follow(repeat)
-        elif not stream.is_over:
-            raise TimeoutError
 
     async def _make_last_try(self) -> None:
         """Looks for a kept reply shortly before the resume is given up, perhaps waiting for a place or a pod."""
@@ -326,10 +325,19 @@ class Resolver:
             self._finish_with(reply)
 
     async def _finish_from_outposts(self) -> None:
+        """The client may have come by a quicker way than their copies, so they are asked for a while."""
         kept, request_id = self._services.kept, self._request.id
         outposts = kept.outposts(request_id, self._services.node.io.me.region)
-        if reply := await kept.fetch(request_id, outposts, self._stream.can_finish_from):
-            self._finish_with(reply)
+        fetch = partial(kept.fetch, request_id, outposts, self._stream.can_finish_from)
+
+        async def ask() -> None:
+            if reply := await fetch():
+                self._finish_with(reply)
+
+        for _ in range(_OUTPOST_ASKS):
+            if not self._stream.is_over:
+                self._stream.start(ask())  # One of them may be frozen, so no question waits for the last.
+                await asyncio.sleep(_ASK_OUTPOSTS_AGAIN_S)
 
     def _finish_with(self, reply: KeepReply) -> None:
         started_s = time.monotonic()
