@@ -84,5 +84,25 @@ which its client had given up, the record says `failed` where `cancelled` was tr
 
 In a later check of 51,936 requests, two final answers were each followed by one that was not final, with another pod or cache hit. Both schedulers had just been frozen or cut off.
 By reading, the store had failed for the verdict and then answered for the facts, which were taken for ones that had yet to be shipped. The verdict is now read again in that case.
-That was not the whole cause. On another seed, two more such answers named other pods. The one that we read came a second after a partition healed, for a request that two
-connections had completed. Probably a recorder still had its first open while the winning end had been shipped, which `_stands_without_store` takes to be impossible.
+That was not the whole cause, as the next section shows.
+
+## What can be said without the store
+
+On another seed, two more answers that were not final named other pods than a final one had. In both, two resumes had completed on the two sides of a partition, and the side with the
+store had shipped its end, had it settled and forgotten it. Then the partition healed, and the other side's connections to the store came back last. For that second, every trio answered and the first
+open was still at a recorder, which a look-up took for proof that nothing had been shipped. It proves that only of one trio.
+
+The rule is now: **without the store, an answer has only what every possible verdict must agree with.** A verdict may have been made from more facts than the view has, or from fewer.
+
+| Option | Why, or why not |
+|---|---|
+| `503` for every resumable request | True, and the simplest. But no reply to the shipped client could be looked up during an outage, which a live test requires |
+| Recorders say how recent a fact or mark they have given the log, and the answer is whole if that is before the request | Our first choice, and not enough. A scheduler that reaches the store but no recorder saves its resumes in the log. To the recorders, that looks just like a store that is down. A test in virtual time shows the other pods |
+| Ask every scheduler too | Exact, but it is the broadcast that the records were built to remove, and one dead scheduler would block every answer |
+| Settle a resumed completion only after marks | The recorders would then know. Every such verdict would come 2 to 4 s later, and none while no trio runs |
+| **Use the recorders' word, and leave out the plan and the hit** | Chosen. Two completions of a reply that repeats itself differ in nothing else. On other engines the answer already has `usage_in_doubt` |
+
+The recorders' word is still needed. A verdict that lacks the completion needs marks past the deadline, so it protects the status, also of a request that cannot be resumed. And if the store is at work elsewhere, `503` tells a client to ask
+again, where a vaguer answer after a final one would only confuse it. It costs one integer in each answer.
+
+The campaign had compared final answers only with each other. It now compares every later answer with the first final one.

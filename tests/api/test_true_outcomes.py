@@ -182,6 +182,10 @@ async def test_without_the_store_no_field_of_a_final_answer_is_another(rig, resu
     if is_old:
         rig.is_store_away = True
         early = await second.look_up(heard.id)
+    if resumable == "1":  # Another connection may have completed it too, on other pods.
+        unknown = ("prefill_pod", "decode_pod", "transport", "reason", "plan")
+        answer |= dict.fromkeys(unknown) | {"earlier_plans": []}
+        answer["usage"]["prompt_tokens_details"]["cached_tokens"] = None
     assert (is_old and early.status_code == 503) or early.json() | {"final": True} == answer
 
 

@@ -47,7 +47,7 @@ class View(NamedTuple):
     is_complete: bool = True
     has_store: bool = True
     lagging: tuple = ()
-    has_every_trio: bool = True
+    stored_ms: int = 0
     starts_ms: dict | None = None
 
 

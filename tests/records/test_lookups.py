@@ -158,6 +158,18 @@ async def test_without_the_store_only_a_completion_is_reported(rig):
             await rig.look_up(REF, View([fact], False, False), log=log)
 
 
+@pytest.mark.parametrize(
+    ("resumes", "since_ms"), [(Resumes.SAME_REPLY, NOON_MS - 5000), (Resumes.NEVER, NOON_MS - 3000)]
+)
+async def test_nor_is_that_once_the_log_has_had_what_another_verdict_would_need(rig, resumes, since_ms):
+    """That is a rival's facts, or else marks past its deadline, which settle a lost connection as unknown."""
+    ref, log = request(arrived_ms=NOON_MS - 5000, allowed_ms=2000), MemoryLog(rig.store, away)
+    view = View([opened(ref, resumes), ended(ref, resumes)], False, False, stored_ms=since_ms - 1)
+    assert (await rig.look_up(ref, view, log=log))["status"] == "completed"
+    with pytest.raises(StoreAway):
+        await rig.look_up(ref, view._replace(stored_ms=since_ms), log=log)
+
+
 async def test_a_store_that_comes_back_during_a_look_up_gives_its_verdict(rig):
     async def away_at_first():
         if next(trips) == 0:

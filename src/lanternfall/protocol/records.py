@@ -62,6 +62,7 @@ class TellFacts(Message, tag="TellFacts"):
     question: Id
     facts: list[PackedFact]  # Those that the sender has not yet seen into the log.
     mark: bytes  # Which stamps the answer speaks for, as an encoded `Mark`. Empty if it may lack some facts.
+    stored_ms: Amount = 0  # The time of the newest fact or mark that it knows the log to have been given.
 
 
 class AskClock(Message, tag="AskClock"):

@@ -2,13 +2,16 @@
 
 A completion needs only its own fact. Any other status of a resumable request needs a complete view, since a resume
 that is missing from the view may have completed the reply.
+
+Without the store a verdict may exist unseen, made from more facts than the view has or from fewer. So an answer then
+has only what every such verdict must agree with.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
-from lanternfall.records.answers import Answer, answer_of, blank_answer
+from lanternfall.records.answers import Answer, answer_of, blank_answer, without_plan
 from lanternfall.records.facts import Fact, RequestRef, Resumes
 from lanternfall.records.interfaces import Clock
 from lanternfall.records.log import Entry, Kind
@@ -54,10 +57,9 @@ class Lookups:
         if verdict:
             return answer_of(request, verdict, is_final=True)
         view, running = await self._view_with_running(request, ask_running)
-        has_store = view.has_store
-        if (
-            has_store and whole_since_ms is None
-        ):  # It is back, and the view may have facts from after a verdict.
+        if not view.has_store:
+            return self._without_store(request, view, running)
+        if whole_since_ms is None:  # The store is back, and the view may have facts from after a verdict.
             verdict, whole_since_ms = await self._read_verdict(request)
             if verdict:
                 return answer_of(request, verdict, is_final=True)
@@ -65,19 +67,29 @@ class Lookups:
                 raise StoreAway
         if request.arrived_ms < (whole_since_ms or 0) and not _has_first_open(view.facts):
             raise Expired  # The facts that are left might add up to another answer than its verdict gave.
-        if view.facts and (has_store or _stands_without_store(view)):
-            found = outcome([*running, *_others(view.facts, running)], view.starts_ms)
-            if has_store and (verdict := await self._await_verdict(request, found)):
+        if view.facts:
+            found = _outcome_of(view, running)
+            if verdict := await self._await_verdict(request, found):
                 return answer_of(request, verdict, is_final=True)
             if answer := _before_verdict(request, found, view, is_running=bool(running)):
                 return answer
-        if not has_store:
-            raise StoreAway
-        if view.facts:
             return _unknown(request, found) | {"unaccounted_for": _missing(view, found, running)}
         if request.arrived_ms < 1000 * self._clock.now_s() - _UNRECORDED_FOR_MS:
             raise Expired
         return blank_answer(request) | {"last_known": None, "unaccounted_for": sorted(view.lagging)}
+
+    def _without_store(self, request: RequestRef, view: View, running: list[Fact]) -> Answer:
+        if not view.facts:
+            raise StoreAway
+        answer = _before_verdict(request, _outcome_of(view, running), view, is_running=bool(running))
+        if answer and view.facts[0].resumes is Resumes.NEVER:
+            # It has one leg, and a verdict does without that leg's end only once marks have passed the deadline.
+            if min(view.stored_ms, 1000 * self._clock.now_s()) < request.deadline_ms:
+                return answer
+        elif answer and view.stored_ms < request.arrived_ms and _has_first_open(view.facts):
+            # Even so, a scheduler that reaches only the store may have completed it too, on other pods.
+            return without_plan(answer)
+        raise StoreAway
 
     async def _read_verdict(self, request: RequestRef) -> tuple[Verdict | None, int | None]:
         """Also returns the time since which the log is whole, or `None` if the store did not answer."""
@@ -141,14 +153,8 @@ def _first_verdict(entries: list[Entry], request_id: str) -> Verdict | None:
     return next((each for each in verdicts if each.id == request_id), None)
 
 
-def _stands_without_store(view: View) -> bool:
-    """Whether the store can have no verdict that another leg decided, with another plan.
-
-    It may have, if the first leg's facts have been shipped, or if a region that still reaches it is cut off.
-    """
-    if view.facts[0].resumes is Resumes.NEVER:
-        return True
-    return view.has_every_trio and _has_first_open(view.facts)
+def _outcome_of(view: View, running: list[Fact]) -> Outcome:
+    return outcome([*running, *_others(view.facts, running)], view.starts_ms)
 
 
 def _has_first_open(facts: Sequence[Fact]) -> bool:

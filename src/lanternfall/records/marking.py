@@ -95,6 +95,10 @@ class Marker:
         return self._refuses_through_ms < FOREVER_MS
 
     @property
+    def highest_mark_ms(self) -> int:
+        return self._highest_mark_ms
+
+    @property
     def runs(self) -> tuple[int, ...]:
         return tuple((self._numbers | {self._io.me.name: self._number}).values())
 

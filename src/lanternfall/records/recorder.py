@@ -67,6 +67,7 @@ class Recorder:
         self._marker = Marker(node.io, trio, clock, disk, shipper, source, self._shipped_through_ms)
         self._spool: Spool | None = None  # None while it does not hold the disk.
         self._store_back_s = 0.0  # When a shipment last failed. No receipt could have come before then.
+        self._dropped_ms = 0  # The time of the newest batch that it has forgotten, since the log has it.
 
     @property
     def handlers(self) -> dict[type, Callable[[str, Any], None]]:
@@ -172,6 +173,7 @@ class Recorder:
         self._acknowledge([batch for batch in shipped if not batch.segment])
         for batch in shipped:
             spool.drop(batch)
+            self._dropped_ms = max(self._dropped_ms, batch.holds_marks_at_ms)
 
     def _on_beat(self, sender: str, beat: RecorderBeat) -> None:
         if self._spool and beat.trio == self.trio:
@@ -189,7 +191,8 @@ class Recorder:
             if room_bytes < 0:  # The asker tries again, and by then the log has them.
                 facts, mark = facts[:count], None
                 break
-        self._io.send(sender, TellFacts(ask.question, facts, encode_mark(mark) if mark else b""))
+        stored_ms = max(self._dropped_ms, self._marker.highest_mark_ms)
+        self._io.send(sender, TellFacts(ask.question, facts, encode_mark(mark) if mark else b"", stored_ms))
 
     def _shipped_through_ms(self) -> int:
         spool = self._spool

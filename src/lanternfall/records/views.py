@@ -42,7 +42,8 @@ class View(NamedTuple):
     is_complete: bool  # It has every open and move that was saved before it was asked for.
     has_store: bool  # The log was read.
     lagging: tuple[str, ...] = ()  # The recorders for want of whose word it is not complete.
-    has_every_trio: bool = False  # Most of each trio answered, so no region is cut off from this one.
+    # Recorders have given the log no fact or mark of a later time. That is known only if most of each trio answered.
+    stored_ms: int = FOREVER_MS
     starts_ms: Mapping[str, int] | None = None  # As in `Coverage`.
 
 
@@ -61,6 +62,7 @@ class _Question:
     facts: dict[str, dict[Fact, None]]  # By request.
     unanswered: set[str]
     answers: list[Mark] = field(default_factory=list)
+    stored_ms: int = 0
     starts_ms: Mapping[str, int] | None = None
     has_news: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -177,11 +179,14 @@ class Views:
             has_all = all(
                 2 * len(question.unanswered & {*each.recorders}) < len(each.recorders) for each in self._trios
             )
+            stored_ms = question.stored_ms if has_all else FOREVER_MS
             for asker in askers:
                 if not asker.view.done():
                     facts = list(question.facts[asker.request.id])
                     asker.view.set_result(
-                        View(facts, asker in complete, has_store, asker.lagging, has_all, question.starts_ms)
+                        View(
+                            facts, asker in complete, has_store, asker.lagging, stored_ms, question.starts_ms
+                        )
                     )
 
     async def _await_coverage(self, question: _Question) -> list[_Asker]:
@@ -245,6 +250,7 @@ class Views:
     def _on_answer(self, sender: str, answer: TellFacts) -> None:
         if question := self._questions.get(answer.question):
             question.unanswered.discard(sender)
+            question.stored_ms = max(question.stored_ms, answer.stored_ms)
             question.add_packed(answer.facts)
             if answer.mark:
                 question.answers.append(decode_mark(answer.mark))

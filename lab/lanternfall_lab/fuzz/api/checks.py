@@ -17,6 +17,7 @@ Answer = dict[str, Any]
 
 _TIMED_OUT = ("deadline_exceeded", "resume_timed_out")
 _NO_ERROR = ("completed", "left", "refused", "lost")
+_DOUBTED = ("status", "finish_reason", "error", "completion_tokens")  # By `usage_in_doubt`.
 _RECOVERY_S = 12.0
 _RUNS_ON_S = 10.0  # How long an attempt outlives its connection.
 _TOTALS = (
@@ -191,12 +192,35 @@ def _look_ups(client: Client) -> Iterator[str]:
     finals = [answer for answer in client.answers if answer["final"]]
     if any(final != finals[0] for final in finals):
         yield "changed: a final answer changed"
+    yield from _after_final(client)
     is_whole = client.ending == "completed"
-    for asked_s, status, answer in client.look_ups:
+    for asked_s, status, answer, _ in client.look_ups:
         if status not in (200, 429, 503):
             yield f"untrue: a look-up got {status}, {answer['error']['code']}"
         elif is_whole and asked_s > client.ended_s and answer.get("status") in ("failed", "cancelled"):
             yield f"untrue: a look-up said {answer['status']} after the reply was received whole"
+
+
+def _after_final(client: Client) -> Iterator[str]:
+    """A scheduler without the store may know less than a final answer said, but nothing else."""
+    if not (final := next((each for each in client.look_ups if each.answer.get("final")), None)):
+        return
+    settled = _claims(final.answer)
+    for later in client.look_ups:
+        if later.status == 200 and later.asked_s > final.answered_s:
+            doubted = _DOUBTED if later.answer.get("usage_in_doubt") else ()
+            for name, value in _claims(later.answer).items():
+                if value not in (None, settled[name]) and name not in doubted:
+                    yield f"changed: a final answer was followed by one whose {name} is {value}"
+
+
+def _claims(answer: Answer) -> Answer:
+    used = answer["usage"] or {}
+    names = ("status", "finish_reason", "error", "prefill_pod", "decode_pod", "transport")
+    return {name: answer[name] for name in names} | {
+        "completion_tokens": used.get("completion_tokens"),
+        "cached_tokens": used.get("prompt_tokens_details", {}).get("cached_tokens"),
+    }
 
 
 def _final(client: Client, trouble: Trouble) -> Iterator[str]:

@@ -50,6 +50,7 @@ class LookUp(NamedTuple):
     asked_s: float
     status: int
     answer: dict[str, Any]
+    answered_s: float
 
 
 @dataclass
@@ -288,5 +289,5 @@ async def look_up(world: World, rng: Random, request_id: str, tenant: str) -> Lo
     with suppress(TimeoutError):
         async with asyncio.timeout(_LOOK_UP_S):
             if answer := await call.json():
-                return LookUp(asked_s, call.status, answer)
+                return LookUp(asked_s, call.status, answer, time.monotonic())
     return None
