@@ -3,7 +3,7 @@
 A completion needs only its own fact. Any other status of a resumable request needs a complete view, since a resume
 that is missing from the view may have completed the reply.
 
-Without the store a verdict may exist unseen, made from more facts than the view has or from fewer. So an answer then
+Without the store a verdict may exist unseen, made from more facts than the view has or from fewer. So an answer
 has only what every such verdict must agree with.
 """
 

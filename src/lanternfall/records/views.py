@@ -42,7 +42,7 @@ class View(NamedTuple):
     is_complete: bool  # It has every open and move that was saved before it was asked for.
     has_store: bool  # The log was read.
     lagging: tuple[str, ...] = ()  # The recorders for want of whose word it is not complete.
-    # Recorders have given the log no fact or mark of a later time. That is known only if most of each trio answered.
+    # Recorders have given the log no fact or mark of a later time. It is known if most of each trio answered.
     stored_ms: int = FOREVER_MS
     starts_ms: Mapping[str, int] | None = None  # As in `Coverage`.
 
