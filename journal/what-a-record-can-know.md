@@ -106,3 +106,22 @@ The recorders' word is still needed. A verdict that lacks the completion needs m
 again, where a vaguer answer after a final one would only confuse it. It costs one integer in each answer.
 
 The campaign had compared final answers only with each other. It now compares every later answer with the first final one.
+
+## Unfinished requests that stayed unknown
+
+Twenty live runs left 170 of them.
+
+| How many | What happened | What we did |
+|--:|---|---|
+| 135 | Two disks of one trio were wiped together, so the marks had a gap, and every unfinished request of that time waited six hours | They now settle once every recorder has marked 5 s past the deadline. They are still `unknown` |
+| 29 | The last connection died with its scheduler | Nothing can be known |
+| 3 | The same, and they could not be resumed, but waited for a distant deadline | Kept. A start does not prove that a machine of that name has stopped serving, and a verdict would drop the bill of a reply that it completes |
+| 2 | The scheduler died within 50 ms of the `200`, before any fact had left it | Kept. No settler knows of such a request, so it is never final or billed. Only a wait before every `200` would close that |
+| 1 | Its client heard `deadline_exceeded`, and the scheduler died 50 ms later, while the end waited 0.1 s for company | An error's end now leaves in the same turn of the loop as the error, in a batch of its own if need be. To hold the error until it is saved would spend the margin that gets it there by the deadline |
+
+**No system can give the 135 their status.** Take two runs in which a stream is hung up on. In one, nothing more happens. In the other, the two nodes are cut off with a pod, serve a resume to its end, and then lose their disks. All that
+survives is the same, and `cancelled` would contradict the second run's client. Any region's request may be resumed there. Saving each resume in two regions would only raise the number of disks, and a region that is cut off could then serve none.
+The timeline still shows each ending that is known.
+
+The earlier verdict has one cost. A completion is no longer billed if its open was only on the two lost disks, and its scheduler stays cut off from every recorder and the store until after the verdict. Before, it had six hours to return.
+A gap from a restore, or from a retired trio, still waits six hours, since the missing facts may yet exist.

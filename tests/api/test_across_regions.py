@@ -1,4 +1,4 @@
-"""Look-ups and late resumes whose facts and replies are on their way between regions, in virtual time."""
+"""Look-ups, endings and late resumes whose facts and replies are still on their way, in virtual time."""
 
 import asyncio
 from contextlib import suppress
@@ -106,3 +106,19 @@ def test_a_client_that_outruns_the_copy_of_a_reply_completed_just_in_time_gets_i
 
     endings = world_of(rtt_ms, east=3, west=3).run(story)
     assert endings == {("completed", "completed"), ("deadline_exceeded", "resume_timed_out")}
+
+
+@pytest.mark.parametrize("habit", [Habit.SILENT, Habit.STOCK])
+def test_an_error_that_its_client_heard_outlasts_a_scheduler_that_dies_just_after(habit):
+    async def story(world):
+        client = client_of(world, 500, allowed_s=3.0)
+        client.habit = habit
+        await read(client, "west-scheduler-2")
+        await asyncio.sleep(0.001)
+        world.kill("west-scheduler-2")
+        await world.restart("west-scheduler-2")
+        return client, await final(client, "east-scheduler-0")
+
+    client, answer = world_of(east=2, west=3).run(story)
+    assert (answer["status"], answer["error"]) == ("failed", client.ending)
+    assert answer["usage"]["completion_tokens"] == len(client.tokens) > 0

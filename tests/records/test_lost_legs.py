@@ -2,6 +2,7 @@
 
 import pytest
 
+from lanternfall.records.facts import Resumes
 from lanternfall.records.log import Pages
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, View, ended, opened, request
 
@@ -60,3 +61,25 @@ async def test_a_scheduler_that_comes_back_after_the_deadline_settles_it_then():
 async def test_an_earlier_look_up_gives_the_same_status_and_the_same_doubt():
     answer = await Rig().look_up(REF, View([opened(REF), LEFT], starts_ms=dict([RESTART])))
     assert (answer["status"], answer["final"], answer["usage_in_doubt"]) == ("cancelled", False, True)
+
+
+@pytest.mark.parametrize("fact", [ended(REF, ending="cancelled"), opened(REF, Resumes.NEVER)])
+async def test_a_gap_left_by_two_lost_disks_is_waited_for_only_until_every_recorder_has_shipped(fact):
+    rig, far = Rig(), ("x", "y", "z")
+    await rig.mark(NOON_MS)
+    await rig.ship(fact)
+    await rig.start(*RESTART)
+    await rig.mark(DEADLINE_MS + 60_000, "ab", from_ms=NOON_MS + 5000)
+    await rig.mark(DEADLINE_MS + 60_000, "c")
+    await rig.mark(DEADLINE_MS + 60_000, "xy", far)
+    await rig.mark(NOON_MS, "z", far)  # It may have the only copy of a completion.
+    await rig.settle()
+    assert not rig.verdicts()
+    await rig.mark(DEADLINE_MS + 60_000, "z", far)
+    await rig.settle()
+    verdict = rig.verdicts()[REF.id]
+    assert (verdict.status, verdict.completion_tokens, verdict.is_in_doubt) == (
+        "unknown",
+        fact.position,
+        True,
+    )

@@ -18,6 +18,7 @@ FOREVER_MS = 2**62
 # Facts reach the log ahead of the marks that speak for them, by at most this much of stamp time. A mark that was
 # on its way when the store was lost is not as far ahead of the others.
 _AHEAD_OF_MARKS_MS = 10_000
+_RESENT_MS = 5000  # A scheduler sends its unsaved ends again more often than this.
 # In place of a trio's name, in a mark that only tells the time. Schedulers write those while no recorder marks.
 NO_TRIO = ""
 OPERATOR = ""  # In place of a recorder's name, in the mark that retires a trio whose recorders are gone.
@@ -151,6 +152,23 @@ class Coverage:
     def lagging(self, from_ms: int, through_ms: int) -> list[str]:
         """Returns the trios that have not covered that stretch."""
         return [trio for trio in self._runs if self._covered_through_ms(trio, from_ms) < through_ms]
+
+    def has_lasting_gap(self, from_ms: int, through_ms: int) -> bool:
+        """Whether that stretch has a gap that waiting will not fill, since no recorder has more of it to ship.
+
+        That takes all of each trio, since any one recorder may have the far copy of an end.
+        """
+
+        def has_shipped(trio: str) -> bool:
+            if self.reached_ms(trio) == FOREVER_MS:  # One that was retired may only be cut off.
+                return self._covered_through_ms(trio, from_ms) >= through_ms
+            marks = self.marks_of(trio)
+            past = (each for each in marks if each.through_ms >= max(through_ms, each.from_ms) + _RESENT_MS)
+            return {each.recorder for each in past} >= {*recorders_of(trio)}
+
+        is_whole = min(self._newest_ms, _before_next(self._voids, from_ms)) >= through_ms
+        trios = self._runs.keys() - {NO_TRIO}
+        return is_whole and not self.covers(from_ms, through_ms) and all(map(has_shipped, trios))
 
     def forget_before(self, at_ms: int) -> None:
         """Drops the runs that ended earlier and have a successor. Earlier moments may then show as not covered."""

@@ -286,7 +286,7 @@ class Settler:
         found = outcome(map(_decode_fact, pending.facts), self.coverage.starts_ms)
         covered_ms, pending.latest_ms = due_of(found)
         is_sure = covered_ms == 0 or (found.ends_sent_by_ms is not None and self._covers(found, covered_ms))
-        if is_sure or self._is_past(pending.latest_ms):
+        if is_sure or self._is_past(pending.latest_ms) or self._is_lost(found, covered_ms):
             return verdict_of(found, is_sure=is_sure, is_waived=self._waives(pending, found))
         self._resize(page, _FACT_SIZE * (len(found.legs) - len(pending.facts)))
         pending.facts = [pack(leg) for leg in found.legs]  # A leg's last fact stands alone.
@@ -295,6 +295,12 @@ class Settler:
         else:  # It lacks an end, or its life has a gap in the marks. A node that comes back may settle either.
             pending.covered_ms = self.covered_ms + max((self.covered_ms - covered_ms) // 8, _MIN_RETRY_MS)
         return None
+
+    def _is_lost(self, found: Outcome, through_ms: int) -> bool:
+        """Whether all that the request still lacks was on disks that have been lost."""
+        if found.ends_sent_by_ms is None or through_ms > self.covered_ms:
+            return False
+        return self.coverage.has_lasting_gap(found.deciding.request.arrived_ms, through_ms)
 
     def _covers(self, found: Outcome, through_ms: int) -> bool:
         """Asks first from the start of the request's second, since one answer then serves thousands of requests."""

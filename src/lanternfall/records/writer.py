@@ -109,9 +109,11 @@ class Writer:
         return len(self._overdue) + (len(self._retry.message.facts) if self._retry else 0)
 
     def record(self, fact: Fact) -> None:
-        """Saves a fact that nothing waits for: the first leg's open, or an end whose client has gone."""
+        """Saves a fact that nothing waits for: the first leg's open, a hang-up, or an error that cannot wait."""
         self._add(fact)
-        if self._send_at_s == inf:
+        if fact.ending == "failed":  # It leaves with the error, so that no crash comes between the two.
+            self._send_at(self._io.now_s())
+        elif self._send_at_s == inf:
             self._send_at(self._io.now_s() + _LINGER_S)
 
     def end(self, fact: Fact, then: Callable[[], None], *, may_linger: bool = False) -> None:
