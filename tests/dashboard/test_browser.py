@@ -8,8 +8,11 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 
+from lanternfall.api.observe.stats import _tenant
+from lanternfall.api.tenants.accounts import Account
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall.config.loader import load_fleet
+from lanternfall.config.tenants import Tenant
 from lanternfall.controller.policy import Decision, Snapshot
 from lanternfall.dashboard.picture import picture_of
 from lanternfall.dashboard.rates import ModelFigures
@@ -129,6 +132,25 @@ def test_a_fleet_that_is_mostly_booting_or_was_last_seen_long_ago_is_not_called_
     expect(page.locator("#health")).to_have_text("● The cluster was last seen 40 s ago")
 
 
+def test_a_tenants_limits_on_tokens_are_shown(cluster, page):
+    answers = answers_of(load_fleet("laptop"))
+    limited = Tenant(name="acme", max_tokens_per_min=900, model_tokens_per_min={"coder": 50, "lifted": None})
+    tenants = {each.name: _tenant(Account(each, quota=None), 0) for each in (limited, Tenant(name="free"))}
+    answers.snapshots = {name: replace(each, tenants=tenants) for name, each in answers.snapshots.items()}
+    show(page, SnapshotBuilder(load_fleet("laptop")).build(answers))
+    page.goto(link_to(cluster))
+    expect(page.locator("#tenants .limits")).to_have_text(["900 tokens/min, 50 tokens/min of coder", "none"])
+
+
+def test_nothing_is_said_of_replies_while_no_scheduler_answers(cluster, page):
+    answers = answers_of(load_fleet("laptop"))
+    answers.snapshots = {}
+    show(page, SnapshotBuilder(load_fleet("laptop")).build(answers))
+    page.goto(link_to(cluster))
+    expect(page.locator("#figures")).to_contain_text("No scheduler answers")
+    expect(page.locator("#figures")).not_to_contain_text("No reply ended")
+
+
 def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page):
     fleet = load_fleet("lanternfall")
     launches = [f"launch us-east-pod-{serial} (decode, spot)" for serial in range(80, 120)]
@@ -143,6 +165,7 @@ def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page):
     expect(page.locator("#pools .pod")).to_have_count(480)
     expect(page.locator("#health")).to_contain_text("Cannot serve: us-east-pod-0")
     expect(page.locator("#engines tbody tr").first).to_contain_text("its engine is away")
+    expect(page.locator("#engines thead")).to_contain_text("Model")
     expect(page.locator("#matrix .link")).to_have_count(30)
     expect(page.locator("#models")).to_contain_text("<i>a</i>")
     expect(page.locator("#pools .pod").last).to_be_in_viewport()

@@ -56,7 +56,7 @@ DrainSeconds = Annotated[
     Option(
         callback=checked_drain_s,
         envvar="LANTERNFALL_DRAIN_SECONDS",
-        help="How long a node's streams have after its SIGTERM. Stopping `up` itself gives them 2 s.",
+        help="How long a node's streams have to finish after its SIGTERM.",
     ),
 ]
 
@@ -388,7 +388,10 @@ def store(
         ),
     ] = None,
 ) -> None:
-    """Run one node of the store. Store nodes talk to each other 2,000 ports above their clients' port."""
+    """Run one node of the store. Store nodes talk to each other 2,000 ports above their clients' port.
+
+    To copy a store or put it back, see `store backup --help` and `store restore --help`.
+    """
     from lanternfall.cluster.local.layout import make_state_directory, read_secret
     from lanternfall.cluster.store.archive.options import ArchiveOptions
     from lanternfall.cluster.store.start import run_alone

@@ -52,6 +52,8 @@ class TenantFigures(Struct, frozen=True):
     prompt_tokens_per_s: float
     output_tokens_per_s: float
     mean_ttft_ms: float | None
+    max_tokens_per_min: int | None  # This and the next are over the whole fleet.
+    model_tokens_per_min: dict[str, int]
 
 
 class ModelFigures(Struct, frozen=True):
@@ -159,6 +161,8 @@ def tenant_figures(windows: Sequence[RateWindow]) -> list[TenantFigures]:
             rate["streams"],
             **{f"{what}_per_s": rate[what] for what in counted},
             mean_ttft_ms=1000 * rate["ttft_s"] / rate["first_tokens"] if rate["first_tokens"] else None,
+            max_tokens_per_min=tenant.max_tokens_per_min,
+            model_tokens_per_min=tenant.model_tokens_per_min,
         )
 
     return sorted(

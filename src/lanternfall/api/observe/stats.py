@@ -71,6 +71,8 @@ class TenantStats(Struct, frozen=True, gc=False):
     max_requests_per_s: float | None  # At each scheduler.
     max_streams: int | None  # At each scheduler.
     opened_s: float = 0.0  # The scheduler's uptime when these totals began.
+    max_tokens_per_min: int | None = None  # This and the next are over the whole fleet.
+    model_tokens_per_min: dict[str, int] = {}
 
 
 class StatsSnapshot(Struct, frozen=True):
@@ -164,8 +166,16 @@ def _failed(metrics: ModelMetrics) -> int:
 
 def _tenant(account: Account, started_s: float) -> TenantStats:
     tenant = account.tenant
-    limits = tenant.weight, tenant.max_requests_per_s, tenant.max_streams
-    return TenantStats(account.totals, account.open_streams, *limits, account.opened_s - started_s)
+    return TenantStats(
+        account.totals,
+        account.open_streams,
+        tenant.weight,
+        tenant.max_requests_per_s,
+        tenant.max_streams,
+        account.opened_s - started_s,
+        tenant.max_tokens_per_min,
+        {model: limit for model, limit in (tenant.model_tokens_per_min or {}).items() if limit},
+    )
 
 
 def _pod(pod: PodState, default_model: str) -> PodStats:

@@ -24,7 +24,7 @@ export function drawFigures({ figures, history, ...snapshot }) {
     card("Time to first token", seconds(figures.ttft_p50_ms), "median", idle || `p99 about ${seconds(figures.ttft_p99_ms)}`,
       spark(history, "--blue", "ttft_p50_ms", "ttft_p99_ms")),
     card("Inter-token latency", seconds(figures.itl_p50_ms), "median",
-      figures.itl_p50_ms == null ? "No reply ended in the last ten seconds"
+      figures.itl_p50_ms == null ? idle || "No reply ended in the last ten seconds"
         : `p99 about ${seconds(figures.itl_p99_ms)} · SLO ${seconds(snapshot.tpot_objective_ms)}`,
       spark(history, "--blue", "itl_p50_ms", "itl_p99_ms")),
     card("Prefix cache hit ratio", percent(figures.hit_ratio), "of prompt tokens",
