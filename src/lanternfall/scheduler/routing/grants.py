@@ -21,7 +21,7 @@ def with_prefill_on(plan: Plan, pod: str) -> Plan:
     """What became of a plan whose decode pod chose the prefill pod itself."""
     decode = plan.route[0]
     if pod == decode.pod:
-        reason = "the decode pod had most of the prompt cached, and spare time in its steps for the rest"
+        reason = "the decode pod had little to prefill, and spare time in its steps for that"
         return replace(plan, route=(Hop(pod, computes=True),), kv_owner="", reason=reason)
     prefill = msgspec.structs.replace(plan.route[1], pod=pod, expected_blocks=0)
     return replace(
