@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.control import Load
 from lanternfall.protocol.request import Request
-from lanternfall.protocol.serving import Urgency
-from lanternfall.scheduler.routing.plan import RoutingRequest
+from lanternfall.protocol.serving import Hop, Urgency
+from lanternfall.scheduler.routing.grants import with_prefill_on
+from lanternfall.scheduler.routing.plan import Plan, RoutingRequest
 from lanternfall.scheduler.routing.planner import JointPlanner
 from lanternfall.scheduler.state.pods import ClusterState
 
@@ -62,3 +63,10 @@ def test_a_recovery_is_not_called_the_cheapest_since_price_does_not_rank_it():
         "idle",
         "best of 2 plans to recover: it should run again sooner",
     )
+
+
+def test_a_decode_pod_that_takes_a_prefill_over_is_not_said_to_have_a_hit():
+    plan = Plan((Hop("decode", computes=False), Hop("prefill", computes=True)), 0, "prefill", 0.1, 0, "")
+    taken = with_prefill_on(plan, "decode")
+    assert taken.route == (Hop("decode", computes=True),)
+    assert taken.reason == "the decode pod had little to prefill, and spare time in its steps for that"
