@@ -106,8 +106,8 @@ def up(
         Path | None, Option(metavar="FILE", help="The cluster's secret, the same on every machine.")
     ] = None,
     # Gain: the cluster cannot outlive the program that started it; not measured. Why off: it would stop at once
-    # where stdin is empty. Turn on: from a program that holds the pipe, as the lab does. No journal entry or doc
-    # covers it.
+    # where stdin is empty. Turn on: from a program that holds the pipe, as the lab does. See
+    # journal/switches-that-are-off.md.
     until_stdin_closes: Annotated[bool, Option(hidden=True)] = False,
 ) -> None:
     """Run a cluster, or this machine's share of one, until interrupted."""
@@ -264,13 +264,13 @@ def node(
         Path | None, Option(metavar="FILE", help="For a controller: the commands that start and stop a pod.")
     ] = None,
     # Gain: the pod has one of `max_pods`' link quotas, and needs no lease; not measured. Why off: more such pods
-    # than `max_pods` can exceed a link's share. Turn on: only in a controller's start command or pod template. No
-    # journal entry covers it; see docs/deployment.md and docs/links.md.
+    # than `max_pods` can exceed a link's share. Turn on: only in a controller's start command or pod template.
+    # See journal/switches-that-are-off.md.
     rented: Annotated[
         bool, Option("--rented", help="For a pod that a controller started, within its region's quota.")
     ] = False,
-    # Gain: whatever collects stdout gets the log; not measured. Why off: no reason is recorded. Turn on: in a
-    # container. No journal entry covers it; see docs/observability.md.
+    # Gain: whatever collects stdout gets the log; not measured. Why off: outside a container nothing may keep
+    # stdout. Turn on: in a container. See journal/switches-that-are-off.md.
     log_to_stdout: Annotated[
         bool, Option("--log-to-stdout", help="Log to stdout as well as to the file.")
     ] = False,
@@ -413,12 +413,12 @@ def publish(
     tls: TlsDirectory = None,
     scale: Annotated[float, Option(help="The --scale that `up` was given.")] = 1.0,
     models: Models = None,
-    # Gain: a dry run; not measured. Why off: it publishes nothing. Turn on: before changing a running fleet. No
-    # journal entry covers it; see docs/operations.md.
+    # Gain: a dry run; not measured. Why off: it publishes nothing. Turn on: before changing a running fleet. See
+    # journal/switches-that-are-off.md.
     check: Annotated[bool, Option("--check", help="Only say what would happen.")] = False,
     # Gain: a change that needs nodes stopped goes through while the store still lists dead ones; not measured.
     # Why off: it skips the check that running nodes can take the change. Turn on: only once they have all
-    # stopped. No journal entry covers it; see docs/operations.md.
+    # stopped. See journal/switches-that-are-off.md.
     force: Annotated[
         bool, Option("--force", help="Assume that the nodes the store lists have all stopped.")
     ] = False,
