@@ -7,6 +7,7 @@ import shutil
 import subprocess
 from itertools import islice
 from pathlib import Path
+from statistics import fmean
 
 import pytest
 
@@ -64,8 +65,14 @@ def test_aiperf_replays_the_mooncake_trace(tools, model, start_cluster, tmp_path
     run(command, tmp_path)
     report = json.loads((tmp_path / "out/profile_export_aiperf.json").read_text())
     assert report["request_count"]["avg"] == REQUESTS
-    names = "time_to_first_token", "request_latency", "inter_token_latency"
-    assert_agree(cluster, *(report[name]["avg"] for name in names))
+    # Its own means stop at the last token. Ours, like vLLM's benchmark, go on to the ending.
+    whole_ms, token_ms = [], []
+    for record in map(json.loads, (tmp_path / "out/profile_export.jsonl").read_text().splitlines()):
+        times, metrics = record["metadata"], record["metrics"]
+        whole_ms.append((times["request_end_ns"] - times["request_start_ns"]) / 1e6)
+        if gaps := metrics["usage_completion_tokens"]["value"] - 1:
+            token_ms.append((whole_ms[-1] - metrics["time_to_first_token"]["value"]) / gaps)
+    assert_agree(cluster, report["time_to_first_token"]["avg"], fmean(whole_ms), fmean(token_ms))
 
 
 def test_guidellm_runs_at_a_constant_rate(tools, model, start_cluster, tmp_path):
