@@ -44,7 +44,22 @@ No repeated token differed. The whole replies were not compared with an undistur
   It now releases that pod's frames first.
 - The campaign's checker accepted a continuation for any kind of request. It now accepts one only for plain sampling, or for a greedy reply with its own cache.
 
+## A moved reply's cache hit
+
+vLLM gives `cached_tokens` only in a stream's last chunk, even with `continuous_usage_stats`, and the first attempt of a moved reply never ends. A reply that moved with
+its KV cache was billed as an unknown hit. One that moved without it was worse off: it was billed the *second* engine's hit, usually none, as if that were known.
+
+| Option | Verdict |
+|---|---|
+| **Send the hit with the first token, where another engine did the prefill** | Chosen. That engine's request has ended, so the figure is exact. Stop strings and hang-ups now keep it too. |
+| **Otherwise report it as unknown, however the reply moved** | Chosen. It has `cached_tokens: null`, and counts in `requests_with_unknown_hit`. |
+| Bill the pod's own estimate | It is not the engine's figure, and is wrong after an eviction. |
+| A one-token request before every reply | Exact, but every request would pay an engine step and a second parse of its prompt, for the few that move. Not built. |
+| End the first attempt through `/inference/v1/abort_requests`, and read its usage | That route answers `403` without `--enable-scale-out`, so unknown hits would remain by default. Not built. |
+
+The test for this showed that a sequence took its opening time from the real clock even in virtual time. So whether a virtual hand-off was within its lease depended on the machine's uptime.
+
 ## Left
 
 Passthrough replies, which include every chat with tools or a reasoning parser, can only finish where they are. One that outlasts the
-notice is made again, and in bfloat16 will probably fail. A moved reply's cache hit is unknown, so it is billed as none.
+notice is made again, and in bfloat16 will probably fail.

@@ -3,10 +3,12 @@
 import asyncio
 import json
 import time
+from functools import partial
 from itertools import pairwise
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.protocol.serving import Attach
@@ -49,8 +51,10 @@ class Reader:
                 self.ending = choice["finish_reason"] or self.ending
 
 
-def run(story, *, hands_off: bool = True) -> None:
-    world = World(1, fleet_of_engines(Profile(decode_d_ms=1000 * TOKEN_S), hands_off=hands_off))
+def run(story, *, hands_off: bool = True, prefill_pods: int = 0) -> None:
+    fleet = fleet_of_engines(Profile(decode_d_ms=1000 * TOKEN_S), hands_off=hands_off)
+    region = replace(fleet.regions[0], prefill_pods=prefill_pods, decode_pods=3 - prefill_pods)
+    world = World(1, replace(fleet, regions=(region,)))
     for engine in world.engines:
         engine.reply_to, engine.token_s = reply_to, TOKEN_S
     world.run(story)
@@ -100,6 +104,46 @@ def test_plain_sampling_moves_at_once_and_goes_on_from_its_last_token(hands_off)
         assert reader.tokens == whole[:given] + rest and second["prompt"] == reader.prompt + whole[:given]
         assert second["seed"] != first["seed"] and ("kv_transfer_params" in second) == hands_off
         assert reader.longest_gap_s < 0.4 and took_s < 1
+
+    run(story, hands_off=hands_off)
+
+
+async def bill_a_warm_reply_that_moves(world: World, options: dict[str, Any]) -> tuple[int | None, dict]:
+    """Returns the hit that its client is told of, and the row of usage that has it and the cold one before it."""
+    options = options | {"prompt": [int(world.alphabet[0])] * (12 * BLOCK_TOKENS + 20)}
+    await Reader(world, options | {"max_tokens": 200}).task
+    await asyncio.sleep(1)
+    reader, took_s = await read_through_a_stop(world, options, 60)
+    assert took_s < 5
+    await asyncio.sleep(60)
+    (row,) = (await world.call(world.schedulers[0], "GET /v1/usage", {}).json())["data"]
+    assert row["requests"] == 2
+    return reader.usage["prompt_tokens_details"]["cached_tokens"], row
+
+
+def join_only_two_pods(join, routing, held, prefill, decode):
+    return None if prefill.pod is decode else join(routing, held, prefill, decode)
+
+
+@pytest.mark.parametrize("options", [GREEDY, {}])
+def test_a_reply_that_another_engine_prefilled_keeps_its_cache_hit_when_it_moves(options):
+    async def story(world: World) -> None:
+        for name in world.schedulers:
+            pricing = world.nodes[name].pool.planner.pricing
+            pricing.join = partial(join_only_two_pods, pricing.join)
+        hit_tokens, row = await bill_a_warm_reply_that_moves(world, options)
+        assert (
+            hit_tokens == row["cached_tokens"] == 12 * BLOCK_TOKENS and not row["requests_with_unknown_hit"]
+        )
+
+    run(story, prefill_pods=1)
+
+
+@pytest.mark.parametrize(("options", "hands_off"), [(GREEDY, True), ({}, True), ({}, False)])
+def test_a_hit_that_the_first_engine_never_gave_is_billed_as_unknown_and_not_as_none(options, hands_off):
+    async def story(world: World) -> None:
+        hit_tokens, row = await bill_a_warm_reply_that_moves(world, options)
+        assert hit_tokens is None and row["requests_with_unknown_hit"] == 1
 
     run(story, hands_off=hands_off)
 

@@ -178,7 +178,9 @@ class EngineRequests:
             async with aclosing(self._client.generate(generation)) as outputs:
                 async for output in outputs:
                     sequence.accept()
-                    if output.end != GOES_ON:
+                    # An engine gives its hit only as a reply ends, which one that moves or is cut short never does.
+                    if not sequence.knows_hit and (output.end != GOES_ON or (export and output.tokens)):
+                        sequence.knows_hit = True
                         # A decode engine counts what it fetched as cached, though another has just computed it.
                         sequence.note_request(
                             prompt_tokens, export.hit_tokens if export else output.cached_tokens

@@ -29,6 +29,7 @@ from lanternfall.protocol.serving import (
     PassthroughDeltas,
     Recomputed,
     Reply,
+    Urgency,
     Working,
     passthrough_messages,
 )
@@ -70,7 +71,7 @@ class RemoteSequence(Sequence):
     offer: Offer
     prefix: bytes  # The tokens before the offer's, as far as they are known.
     subscribers: int
-    opened_s: float = field(default_factory=time.monotonic)
+    opened_s: float = field(default_factory=lambda: time.monotonic())  # Virtual time replaces that function.
     offloads: bool = True
     reservation: Reservation = field(default_factory=Reservation)
     # Summed over its requests, by the engines' own figures. It is `None` once one of them has given none.
@@ -89,6 +90,7 @@ class RemoteSequence(Sequence):
     is_compiling: bool = False  # The engine is taking long over its grammar.
     is_catching_up: bool = False  # It has begun to make a reply again, and is short of what was delivered.
     went_without_hand_off: bool = False  # Another engine prefilled for it, but this one did so again.
+    knows_hit: bool = False  # `computed_tokens` has counted the request for its reply.
     outputs: int = 0  # How many times the engine has given it tokens.
     polled_outputs: int = 0  # How many of those outputs the agent has polled.
     on_output: Callable[[], None] | None = None  # Called once: at the next output, or when the request ends.
@@ -168,18 +170,22 @@ class RemoteSequence(Sequence):
         has_ended = self.end != GOES_ON
         if self.went_without_hand_off and (not self.polled_outputs or has_ended):
             news.append(Recomputed(self.attempt))
-        if has_ended or self.has_given_up:
-            # A reply that moved here hit its own KV cache, which says nothing of what its prompt had found.
-            hit_tokens = None if self.takes_over else self.hit_tokens(len(self.prompt) // TOKEN_BYTES)
-            news += [CacheHit(self.attempt, hit_tokens)] if has_ended and hit_tokens is not None else []
-        elif self.is_compiling:
-            news += [Working(self.attempt, has_started=False)] if is_engine_well else []
-        elif self.is_whole:  # All that can be known is that the engine has its request, and is well.
-            news += [Working(self.attempt)] if is_engine_well and self.outputs else []
-        elif self.outputs > self.polled_outputs and not self.unsent:
-            news.append(Working(self.attempt))
+        # What a reply found when it moved here says nothing of what its prompt had found.
+        has_moved = self.offer.urgency is Urgency.MIGRATE
+        if self.knows_hit and (not self.polled_outputs or has_ended) and not has_moved:
+            hit_tokens = self.hit_tokens(len(self.prompt) // TOKEN_BYTES)
+            news += [] if hit_tokens is None else [CacheHit(self.attempt, hit_tokens)]
+        if not (has_ended or self.has_given_up):
+            news += self._signs_of_work(is_engine_well=is_engine_well)
         self.polled_outputs = self.outputs
         return [*news, *self._take_passthrough()]
+
+    def _signs_of_work(self, *, is_engine_well: bool) -> list[Working]:
+        if self.is_compiling:
+            return [Working(self.attempt, has_started=False)] if is_engine_well else []
+        if self.is_whole:  # All that can be known is that the engine has its request, and is well.
+            return [Working(self.attempt)] if is_engine_well and self.outputs else []
+        return [Working(self.attempt)] if self.outputs > self.polled_outputs and not self.unsent else []
 
     def _take_passthrough(self) -> list[PassthroughDeltas]:
         """A reply that is being made again has no deltas until it has caught up."""
