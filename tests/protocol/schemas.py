@@ -21,7 +21,7 @@ config.settings:Settings config.settings:SettingsStatus config.tenant_records:Te
 controller.controller:State protocol.cells:RelayedLoad records.answers:Answer records.facts:Fact
 records.marking:_OnDisk records.marks:Mark records.settling:Checkpoint records.usage:_Totals
 records.usage:Counts records.verdicts:Verdict runtime.connection:_Hello runtime.members:MemberRecord
-api.observe.stats:StatsQuery api.observe.stats:StatsSnapshot
+api.observe.stats:StatsQuery api.observe.stats:StatsSnapshot engine.remote.shares:Claim
 """
 WIRE, SHARED = Path(__file__).with_name("schema.txt"), Path(__file__).with_name("shared.txt")
 ROOTS = {

@@ -1,8 +1,8 @@
 """Runs an agent for each vLLM pod that has some labels, for engines that were deployed without one.
 
 Several replicas share the engines by rendezvous hashing, each from its own listing of the pods. They need not
-agree: two agents on one engine are two pods, and each counts the memory that the other's requests use. So an
-engine that passes to another replica keeps its old agent until the new one has had time to start.
+agree: two agents on one engine are two pods, which divide its memory (see `MemoryShare`). So an engine
+that passes to another replica keeps its old agent until the new one has had time to start.
 """
 
 import asyncio
@@ -19,6 +19,7 @@ from pathlib import Path
 from time import monotonic
 from typing import NamedTuple
 
+from lanternfall.config.engines import with_setting
 from lanternfall.engine.remote.errors import EngineError
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.providers.kubernetes import Api, ApiFailure, Object, is_ready, is_terminating
@@ -66,6 +67,7 @@ class Launcher:
         """Runs the engine's agent, and again whenever it exits. Once cancelled, it waits for the agent to drain."""
         name = f"{engine.pod.replace('.', '-')[:80]}-{_hash(self.replica, engine)}"
         url = self.url.replace("{host}", f"[{engine.host}]" if ":" in engine.host else engine.host)
+        url = with_setting(url, "shared", engine.uid)
         try:
             while True:
                 try:

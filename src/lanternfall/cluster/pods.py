@@ -15,12 +15,14 @@ import msgspec
 from lanternfall.cluster.local.layout import Setup
 from lanternfall.cluster.settings.copies import newest_copy_in
 from lanternfall.config.catalog import founder_of
+from lanternfall.config.engines import shared_name_in
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.settings import Settings
 from lanternfall.engine.backends import backend_for, client_for
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.engine.remote.errors import EngineError, Refused
 from lanternfall.engine.remote.identity_records import IdentityRecords
+from lanternfall.engine.remote.shares import MemoryShare
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.process import read_if_present, write_if_room
@@ -59,6 +61,20 @@ class VllmPod(Pod):
         super().__init__(
             io, config, partial(RemoteEngine, backend_for(url), url, records, self._check_served_name)
         )
+        self._share: MemoryShare | None = None
+        if shared_name := shared_name_in(url):
+            self._share = MemoryShare(
+                io,
+                shared_name,
+                self.engine.memory,
+                takes_work=lambda: not self.why_unavailable(),
+                is_member=lambda name: name in self.members,
+            )
+
+    def start(self) -> None:
+        if self._share:
+            self._share.start()
+        super().start()
 
     def _check_served_name(self, served_name: str) -> None:
         self.engines_model = model_of_engine(self.config, served_name)

@@ -6,7 +6,7 @@ from urllib.parse import parse_qs, urlsplit
 
 from lanternfall.config.errors import InputError
 
-_OTHER_SETTINGS = ("backend", "rank", "device", "step_tokens", "model_dir", "weights")
+_OTHER_SETTINGS = ("backend", "rank", "device", "step_tokens", "model_dir", "weights", "shared")
 
 
 class EngineEndpoints(NamedTuple):
@@ -81,6 +81,14 @@ def weights_are_fixed(url: str) -> bool:
 def model_dir_in(url: str) -> str | None:
     """From `http://host:8000?model_dir=/mnt/model`: where its pod can read its model's files. Empty for nowhere."""
     return _settings_in(url).get("model_dir")
+
+
+def shared_name_in(url: str) -> str:
+    """From `http://host:8000?shared=NAME`: the name under which several agents divide that cache, if any."""
+    # Gain: two agents never promise the same memory. Why off: the pod reads the store every second, and an engine
+    # usually has one agent. Turn on: `discover` does. See journal/two-agents-on-one-engine.md.
+    name = _settings_in(url).get("shared", "")
+    return name and f"{name} {rank_in(url) or 0}"
 
 
 def is_local(url: str) -> bool:

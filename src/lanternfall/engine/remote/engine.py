@@ -107,8 +107,8 @@ class RemoteEngine(Engine[RemoteSequence]):
         self._decoding: dict[RemoteSequence, None] = {}
         self._batches_s: dict[object, float] = {}  # The modelled time of each batch that is in the engine.
         self._steps = StepCounter(io.now_s(), profile.step_s(1, 0))
-        self._memory = MemoryAccount(profile)
-        self._cache_index = CacheIndex(kv_publisher, self._memory.engine_blocks)
+        self.memory = MemoryAccount(profile)
+        self._cache_index = CacheIndex(kv_publisher, self.memory.engine_blocks)
         leases = Leases(self._on_new_era)
         self._backend = build_backend(
             BackendParts(
@@ -135,7 +135,7 @@ class RemoteEngine(Engine[RemoteSequence]):
             io,
             self._client,
             self._health,
-            self._memory,
+            self.memory,
             self._steps,
             self._remember,
             lambda: self.window_tokens,
@@ -150,7 +150,7 @@ class RemoteEngine(Engine[RemoteSequence]):
         """Runs for as long as the pod does, and says when the engine stops or starts being able to serve."""
 
         def take_note() -> None:
-            fitting_tokens = int(_MAX_CONTEXT_SHARE * self._memory.capacity_blocks) * BLOCK_TOKENS
+            fitting_tokens = int(_MAX_CONTEXT_SHARE * self.memory.capacity_blocks) * BLOCK_TOKENS
             self.fault = self._health.fault
             if not self.fault:  # Another model's window must not become the fleet's.
                 self.window_tokens = min(self._client.window_tokens, fitting_tokens)
@@ -208,10 +208,10 @@ class RemoteEngine(Engine[RemoteSequence]):
         self._silence.on_calls_missing(list(self._sequences))
 
     def on_stats(self, stats: Stats) -> None:
-        self._memory.note_stats(stats)
+        self.memory.note_stats(stats)
         self._client.caches_prefixes = stats.caches_prefixes
         self._client.block_tokens = stats.block_tokens
-        self._cache_index.capacity_blocks = self._memory.engine_blocks if stats.caches_prefixes else 0
+        self._cache_index.capacity_blocks = self.memory.engine_blocks if stats.caches_prefixes else 0
 
     # Memory.
 
@@ -246,7 +246,9 @@ class RemoteEngine(Engine[RemoteSequence]):
             end_block = max(end_block, blocks_for(offer.context_tokens + self._reserved_tokens(offer.reply)))
         shared = offer.hashes[: shared_blocks * HASH_BYTES] if self._client.caches_prefixes else b""
         end_block = min(end_block, blocks_for(self.window_tokens))
-        if (reservation := self._memory.reserve(shared, end_block, max_fraction)) is None:
+        is_leaving = sequence.takes_over and not offer.reply
+        reservation = self.memory.reserve(shared, end_block, max_fraction, is_leaving=is_leaving)
+        if reservation is None:
             return False
         sequence.reservation = reservation
         return True
@@ -283,14 +285,14 @@ class RemoteEngine(Engine[RemoteSequence]):
         sequence.abort()
         del self._sequences[sequence]
         if sequence.outbound:
-            self._io.call_at(self._io.now_s() + _FETCH_S, self._memory.release, sequence.reservation)
+            self._io.call_at(self._io.now_s() + _FETCH_S, self.memory.release, sequence.reservation)
         else:
-            self._memory.release(sequence.reservation)
+            self.memory.release(sequence.reservation)
 
     @property
     def _engine_may_preempt(self) -> bool:
         """Whether the engine can be left to enforce the memory limit."""
-        return self._memory.engine_keeps_limit and self._client.survives_preemption
+        return self.memory.engine_keeps_limit and self._client.survives_preemption
 
     def _remember(self, sequence: RemoteSequence, tokens: bytes) -> None:
         hashes = sequence.offer.hashes[: len(tokens) // BLOCK_BYTES * HASH_BYTES]
@@ -465,7 +467,7 @@ class RemoteEngine(Engine[RemoteSequence]):
         return self._steps.steps(self._io.now_s())
 
     def occupancy(self) -> Occupancy:
-        held, cached = self._memory.held_fraction, len(self._cache_index) / self._memory.capacity_blocks
+        held, cached = self.memory.held_fraction, len(self._cache_index) / self.memory.capacity_blocks
         return Occupancy(held, max(min(cached, 1.0) - held, 0.0), 0.0)
 
     def published_keys(self) -> tuple[bytes, bytes]:

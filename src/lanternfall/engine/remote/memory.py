@@ -36,6 +36,7 @@ class MemoryAccount:
         self._declared_blocks = max(profile.memory_bytes // profile.kv_bytes_per_token // BLOCK_TOKENS, 1)
         self.capacity_blocks = self.engine_blocks = self._declared_blocks
         self.engine_keeps_limit = False  # It is known to have no more memory than was declared.
+        self.share_percent = 100  # The rest is another agent's to promise. See `MemoryShare`.
         self._holders = Counter[int]()
         self._private_blocks = self._unexplained_blocks = self._last_excess_blocks = self._peak_blocks = 0
 
@@ -45,12 +46,22 @@ class MemoryAccount:
 
     @property
     def held_fraction(self) -> float:
-        return (self.reserved_blocks + self._unexplained_blocks) / self.capacity_blocks
+        return (self.reserved_blocks + self._others_blocks) / self.capacity_blocks
 
-    def reserve(self, shared_hashes: bytes, end_block: int, max_fraction: float) -> Reservation | None:
+    @property
+    def _others_blocks(self) -> float:
+        """What another agent uses of its share is also in the engine's gauge."""
+        return max(self._unexplained_blocks, self.capacity_blocks * (100 - self.share_percent) / 100)
+
+    def reserve(
+        self, shared_hashes: bytes, end_block: int, max_fraction: float, *, is_leaving: bool = False
+    ) -> Reservation | None:
+        """The export of a reply that `is_leaving` needs no share, since it is of blocks that the reply holds."""
         shared = memoryview(shared_hashes).cast("Q").tolist()[:end_block]
         private_blocks = end_block - len(shared)
-        if not self._fits(sum([key not in self._holders for key in shared]) + private_blocks, max_fraction):
+        more_blocks = sum([key not in self._holders for key in shared]) + private_blocks
+        others_blocks = self._unexplained_blocks if is_leaving else self._others_blocks
+        if not self._fits(more_blocks + others_blocks, max_fraction):
             return None
         self._holders.update(shared)
         self._private_blocks += private_blocks
@@ -59,7 +70,7 @@ class MemoryAccount:
     def grow(self, reservation: Reservation, end_block: int) -> bool:
         if (more_blocks := end_block - reservation.blocks) <= 0:
             return True
-        if not self._fits(more_blocks, 1.0):
+        if not self._fits(more_blocks + self._unexplained_blocks, 1.0):
             return False
         reservation.private_blocks += more_blocks
         self._private_blocks += more_blocks
@@ -85,6 +96,5 @@ class MemoryAccount:
         self._unexplained_blocks = min(excess_blocks, self._last_excess_blocks)
         self._last_excess_blocks, self._peak_blocks = excess_blocks, 0
 
-    def _fits(self, more_blocks: int, max_fraction: float) -> bool:
-        held_blocks = self.reserved_blocks + self._unexplained_blocks
-        return held_blocks + more_blocks <= max_fraction * self.capacity_blocks
+    def _fits(self, more_blocks: float, max_fraction: float) -> bool:
+        return self.reserved_blocks + more_blocks <= max_fraction * self.capacity_blocks

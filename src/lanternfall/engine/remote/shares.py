@@ -1,0 +1,109 @@
+"""Divides one engine's memory among the agents that drive it, so that together they promise no more than it has.
+
+An engine that was discovered has two agents while it passes from one replica to another. Each claims a share in one
+record of the store, by compare-and-set. It takes only what no other claims, and stops using a share before it gives
+that up. So the new agent serves before the old one stops, and while the store is away each keeps what it has.
+"""
+
+import logging
+from collections import Counter
+from collections.abc import Callable
+from hashlib import sha256
+from math import ceil
+
+import msgspec
+from msgspec import Struct
+
+from lanternfall.engine.remote.memory import MemoryAccount
+from lanternfall.protocol.node import NodeIO, StoreEntry
+
+log = logging.getLogger(__name__)
+
+_POLL_S, _TICK_S = 1.0, 0.1
+_UNLISTED_POLLS = 10  # In a row. Member lists lag, so an agent that has just started may be missing from one.
+
+
+class Claim(Struct, frozen=True):
+    percent: int
+    takes_work: bool
+
+
+class MemoryShare:
+    """Keeps `memory.share_percent` at what this agent may promise."""
+
+    def __init__(
+        self,
+        io: NodeIO,
+        engine_name: str,
+        memory: MemoryAccount,
+        takes_work: Callable[[], bool],
+        is_member: Callable[[str], bool],
+    ) -> None:
+        self._io = io
+        self._key = f"shares.{sha256(engine_name.encode()).hexdigest()[:32]}"
+        self._memory = memory
+        self._takes_work = takes_work
+        self._is_member = is_member
+        self._others: dict[str, Claim] = {}  # By agent. They outlast a store that loses the record.
+        self._unlisted_polls = Counter[str]()
+        self._was_drained = False  # At the last read.
+        memory.share_percent = 0
+
+    def start(self) -> None:
+        self._poll_by(self._io.now_s())
+
+    def _poll_later(self) -> None:
+        self._poll_by(self._io.now_s() + _POLL_S * self._io.rng.uniform(0.8, 1.2))
+
+    def _poll_by(self, due_s: float) -> None:
+        """An agent that has drained exits before its next poll is due, and should not leave a claim behind."""
+        is_drained = not (self._takes_work() or self._memory.reserved_blocks)
+        if self._io.now_s() < due_s and is_drained == self._was_drained:
+            self._io.call_at(self._io.now_s() + _TICK_S, self._poll_by, due_s)
+        else:
+            self._was_drained = is_drained
+            self._io.store.read(self._key, self._on_read)
+
+    def _on_read(self, entry: StoreEntry | None) -> None:
+        if entry is None:
+            self._poll_later()
+            return
+        memory, stored = self._memory, self._claims_in(entry)
+        self._note_others(stored)
+        share_percent = self._due_percent()
+        memory.share_percent = min(memory.share_percent, share_percent)
+        held_percent = ceil(100 * memory.reserved_blocks / memory.capacity_blocks)
+        own = Claim(max(share_percent, held_percent), self._takes_work())
+        claims = self._others | {self._io.me.name: own}
+        if claims == stored and memory.share_percent == share_percent:
+            self._poll_later()
+            return
+
+        def on_written(revision: int | None) -> None:
+            if revision:
+                memory.share_percent = share_percent
+            self._poll_later()
+
+        self._io.store.swap(self._key, msgspec.json.encode(claims), entry.revision, on_written)
+
+    def _claims_in(self, entry: StoreEntry) -> dict[str, Claim]:
+        try:
+            return msgspec.json.decode(entry.value or b"{}", type=dict[str, Claim])
+        except ValueError as error:
+            log.warning("the store's record %s cannot be read, so it is made again: %s", self._key, error)
+            return {}
+
+    def _note_others(self, stored: dict[str, Claim]) -> None:
+        """An agent's claim lapses once it has left the cluster, since no scheduler then gives it work."""
+        known = {name: claim for name, claim in (self._others | stored).items() if name != self._io.me.name}
+        unlisted = [name for name in known if not self._is_member(name)]
+        self._unlisted_polls = Counter({name: self._unlisted_polls[name] + 1 for name in unlisted})
+        self._others = {n: claim for n, claim in known.items() if self._unlisted_polls[n] < _UNLISTED_POLLS}
+
+    def _due_percent(self) -> int:
+        """Those that take work get equal shares. If none does, none gives way, since the store may then go."""
+        free_percent = max(100 - sum(claim.percent for claim in self._others.values()), 0)
+        rivals = sum(claim.takes_work for claim in self._others.values())
+        if self._takes_work():
+            return min(100 // (rivals + 1), free_percent)
+        return 0 if rivals else min(self._memory.share_percent, free_percent)

@@ -1,0 +1,131 @@
+"""Agents that drive one engine, as discovery's do at a hand-over, divide its memory. This runs in virtual time."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.config.cost_model import Profile
+from lanternfall.protocol.tokens import BLOCK_TOKENS
+from lanternfall_lab.emulation.fake_vllm import reply_to
+from lanternfall_lab.fuzz.api.world import World, engine_url, fleet_of_engines
+from tests.engine.vllm.test_moves import GREEDY, TOKEN_S, TOKENS, Reader, busiest, replies_asked
+
+BLOCKS = 80  # A reader needs seven or eight.
+STAYS = {"seed": 7}
+
+
+class Site:
+    """All the agents drive the first engine. What they have promised together is added up every 20 ms."""
+
+    def __init__(
+        self, agents: int, query: str = "?shared=uid", seed: int = 1, hands_off: bool = False
+    ) -> None:
+        profile = Profile(decode_d_ms=1000 * TOKEN_S)
+        profile = replace(profile, memory_bytes=BLOCKS * BLOCK_TOKENS * profile.kv_bytes_per_token)
+        fleet = fleet_of_engines(profile, hands_off=hands_off)
+        region = replace(fleet.regions[0], decode_pods=agents, engines=(engine_url(0) + query,) * agents)
+        self.world = World(seed, replace(fleet, regions=(region,)))
+        self.world.engines[0].reply_to, self.world.engines[0].token_s = reply_to, TOKEN_S
+        self.most_blocks = 0
+        self._readers = 0
+
+    def run(self, story) -> None:
+        async def watched(world: World) -> None:
+            task = asyncio.create_task(story(world))
+            while not task.done():
+                self.most_blocks = max(
+                    self.most_blocks, sum(each.reserved_blocks for each in self._accounts())
+                )
+                await asyncio.sleep(0.02)
+            await task
+
+        self.world.run(watched)
+
+    def _accounts(self) -> list:
+        return [node.engine.memory for name, node in self.world.nodes.items() if name in self.world.pods]
+
+    def shares(self) -> list[int]:
+        return [each.share_percent for each in self._accounts()]
+
+    def read(self, count: int, options: dict = STAYS) -> list[Reader]:
+        self._readers += count
+        return [Reader(self.world, options, n % 14) for n in range(self._readers - count, self._readers)]
+
+
+@pytest.mark.parametrize(("query", "overbooks"), [("?shared=uid", False), ("", True)])
+def test_a_new_agent_serves_from_what_a_draining_one_frees(query, overbooks):
+    site = Site(2, query)
+
+    async def story(world: World) -> None:
+        old, new = world.pods
+        world.kill(new)
+        await asyncio.sleep(40)
+        assert site.shares() == [100]
+        first = site.read(10)
+        await asyncio.sleep(2)
+        assert all(reader.tokens for reader in first)
+        await world.restart(new)
+        await asyncio.sleep(6)
+        site.read(10)
+        await world.stop_pod(old, 60)
+        assert {(reader.ending, len(reader.tokens)) for reader in first} == {("length", TOKENS)}
+        await asyncio.sleep(3)
+        assert site.shares()[0] >= 50
+        await asyncio.sleep(40)
+        assert site.shares() == [100]
+
+    site.run(story)
+    assert (site.most_blocks > BLOCKS) == overbooks
+
+
+def test_no_request_waits_while_an_engine_with_room_changes_hands():
+    site = Site(2, hands_off=True)
+
+    async def story(world: World) -> None:
+        (moving,) = site.read(1, GREEDY)
+        await asyncio.sleep(0.5)
+        stopping = asyncio.create_task(world.stop_pod(busiest(world), 60))
+        for _ in range(20):
+            (reader,) = site.read(1, {"max_tokens": 5})
+            await asyncio.sleep(0.5)
+            assert reader.ending == "length"
+        assert stopping.done() and not moving.ending
+        assert len(replies_asked(world)[-1]["prompt"]) == 2 * BLOCK_TOKENS + 1
+
+    site.run(story)
+
+
+def test_without_the_store_each_agent_keeps_its_share():
+    site = Site(2)
+
+    async def story(world: World) -> None:
+        world.cluster.store.down = set(world.cluster.store.regions)
+        await asyncio.sleep(60)
+        readers = site.read(8)
+        await asyncio.sleep(3)
+        assert site.shares() == [50, 50] and all(reader.tokens for reader in readers)
+
+    site.run(story)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_agents_that_come_and_go_under_a_flood_never_promise_more_than_the_engine_has(seed):
+    site = Site(3, seed=seed)
+
+    async def story(world: World) -> None:
+        store, rng = world.cluster.store, world.rng
+        for _ in range(12):
+            site.read(6)
+            pod = rng.choice(world.pods)
+            store.down = set(store.regions) if rng.random() < 0.2 else set()
+            if pod not in world.nodes:
+                await world.restart(pod)
+            elif rng.random() < 0.2:
+                world.kill(pod)
+            elif rng.random() < 0.2:
+                await world.stop_pod(pod, 5)
+            await asyncio.sleep(rng.uniform(0, 10))
+
+    site.run(story)
+    assert BLOCKS / 2 < site.most_blocks <= BLOCKS
