@@ -1,5 +1,5 @@
 # One image for every role, the store included. From the repository's root:
-#     docker build -f deploy/Dockerfile -t lanternfall:0.2.0 .
+#     docker build -f deploy/Dockerfile -t lanternfall:0.3.0 .
 # The full image has the C compiler that the native modules need; the final one does without.
 FROM python:3.11-bookworm AS build
 RUN pip install --no-cache-dir uv==0.14.0

@@ -1,6 +1,6 @@
 apiVersion: v2
 name: lanternfall
 description: A router and autoscaler for vLLM, in one Kubernetes cluster.
-version: 0.2.0
-appVersion: 0.2.0
+version: 0.3.0
+appVersion: 0.3.0
 kubeVersion: ">=1.31.0-0"
