@@ -452,6 +452,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A late try completed a reply whose client had been told of an error](bugs/bug-new-a-late-try-completed-after-an-error.md) (**partly fixed**)
 - [A resume was sent an older attempt than the one on its record](bugs/bug-new-a-claim-names-no-attempt.md)
 - [After a failover, the rest of a tool call's arguments came as text](bugs/bug-new-arguments-became-text.md)
+- [A request whose verdict a restore lacked was billed again](bugs/bug-new-a-lost-verdict-is-billed-again.md) (**open**)
 - [A resume whose claim was lost began another reply](bugs/bug-new-a-lost-claim-began-another-reply.md)
 - [A scheduler with an unconfirmed clock timed resumes out](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md)
 - [A resume failed while a connection that its client had left went on to complete](bugs/bug-new-a-resume-gave-up-on-open-legs.md) (**open**)

@@ -96,16 +96,18 @@ def partitions_of(
     return {n for n in range(PARTITIONS) if able and able[(n % cheapest + rank) % len(able)][1] == name}
 
 
-def _checkpoint_key(partition: int) -> str:
+def checkpoint_key(partition: int) -> str:
     return f"checkpoint.{partition}"
+
+
+def checkpoint_in(value: bytes) -> Checkpoint:
+    return _decode_checkpoint(zlib.decompress(value))
 
 
 async def read_checkpoint(table: Table, partition: int) -> tuple[Checkpoint, int]:
     """Returns it with its revision."""
-    entry = await table.get(_checkpoint_key(partition))
-    return (
-        _decode_checkpoint(zlib.decompress(entry.value)) if entry.revision else Checkpoint()
-    ), entry.revision
+    entry = await table.get(checkpoint_key(partition))
+    return checkpoint_in(entry.value) if entry.revision else Checkpoint(), entry.revision
 
 
 async def settle_own_share(
@@ -128,7 +130,7 @@ async def settle_own_share(
                 unchanged_s = 0.0
                 continue
             with suppress(StoreAway):
-                before, revision = revision, (await table.get(_checkpoint_key(partition))).revision
+                before, revision = revision, (await table.get(checkpoint_key(partition))).revision
                 unchanged_s = unchanged_s + pace.idle_s / 2 if revision == before else 0.0
             if unchanged_s > pace.idle_s:
                 log.warning("standing in for a settler that saves nothing", extra={"partition": partition})
@@ -242,7 +244,7 @@ class PartitionRunner:
             self._saved_chunks = number + 1
         if stored.through < settler.through:
             value = zlib.compress(pack(settler.checkpoint()), 1)
-            if await self._table.put(_checkpoint_key(self._partition), value, revision=revision):
+            if await self._table.put(checkpoint_key(self._partition), value, revision=revision):
                 self._saved_through = settler.through
                 await self._log.release(self._partition, settler.needed_from)
         self._progress.saved_s[self._partition] = asyncio.get_running_loop().time()

@@ -26,6 +26,9 @@ from lanternfall.cluster.store.archive.shelf import Kind, Shelf, Span, missing_f
 from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.cluster.store.sources import Config, Source
 from lanternfall.config.errors import InputError
+from lanternfall.records.jetstream import USAGE_TABLE, stream_name
+from lanternfall.records.log import PARTITIONS
+from lanternfall.records.settling import checkpoint_in, checkpoint_key
 from lanternfall.runtime.archive import ORIGIN, Message, is_table, origin_of, release_subject
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 
@@ -193,6 +196,7 @@ class _Merge:
             files.append(message := replace(write, seq=max(result.last + 1, origin_of(config))))
             result.note(message)
         files.close()
+        result.last = max(result.last, self._settled_through(stream))
         release = self._keys.get(release_subject(stream))
         released_before = int(release.body) if release else 0
         for first, last in list(missing_from(files.shelf.spans, origin_of(config), result.last)):
@@ -202,6 +206,12 @@ class _Merge:
                 files.shelf.add(Span(first, last, Kind.LOST))
                 result.gaps.append((first, last))
         return result
+
+    def _settled_through(self, stream: str) -> int:
+        """One disk's usage table may be ahead of its log, and then shows that the log's end is missing."""
+        subjects = {stream_name(n): f"{USAGE_TABLE}.{checkpoint_key(n)}" for n in range(PARTITIONS)}
+        key = self._keys.get(subjects.get(stream, ""))
+        return checkpoint_in(key.body).through if key else 0
 
 
 class _FileWriter:
