@@ -1,6 +1,8 @@
 """Opens the state directories that earlier releases left (see `freeze.py`), and checks what they hold."""
 
+import fcntl
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -9,7 +11,9 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from hashlib import sha256
 from pathlib import Path
+from tempfile import gettempdir
 
 import httpx2
 
@@ -70,13 +74,17 @@ class FrozenState:
     @contextmanager
     def running(self) -> Iterator[None]:
         """Starts the cluster as it was started before, with this release."""
-        try:
-            self._start_up() if self.is_under_up else self._start_bare()
-            yield
-        finally:
-            while self._processes:
-                (process := self._processes.pop()).terminate()
-                process.wait(60)
+        # Copies of one state would join each other, even from another run of the tests on this machine.
+        digest = sha256((self.state / "secret").read_bytes()).hexdigest()[:16]
+        with Path(gettempdir(), f"lanternfall-frozen-{os.getuid()}-{digest}.lock").open("a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            try:
+                self._start_up() if self.is_under_up else self._start_bare()
+                yield
+            finally:
+                while self._processes:
+                    (process := self._processes.pop()).terminate()
+                    process.wait(60)
         lines = (line for log in self.state.glob("logs/*.log") for line in log.read_text().splitlines())
         assert not [line for line in lines if '"exception":' in line]
 
