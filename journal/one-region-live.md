@@ -60,3 +60,9 @@ We did not prove that resumes cause the decline. They rise with it, and records 
 as earlier, and the hosts may have slowed. A run whose clients ignore hints would tell the two apart.
 
 On two cores, a drill of 36 servers at half of their load, with the cores full, served no good request and was still resuming streams two minutes after its last. We did not trace that.
+
+## The second attempt
+
+**The first question.** On one machine, a scheduler, its 36 pods and their clients take about 1.3 cores at 92 requests a second. On separate machines they took 3.
+Where does the rest go, and does a fleet whose machines are nearly full recover from twice the load? Only separate machines have that cost. A quarter of a region, on ten
+machines of 6 cores and five of 2, is the smallest fleet that has several cells.

@@ -79,3 +79,10 @@ def test_a_large_fleet_needs_few_ports_and_none_is_used_twice_on_a_host(host, mo
     ports += enumerate(plan.supervisor_ports)
     assert len({(plan.hosts[machine], port) for machine, port in ports}) == len(ports)
     assert max(port for _, port in ports) < 10_000 + most_ports
+
+
+def test_store_nodes_that_are_equally_near_share_the_readers():
+    fleet = replace(FLEET, store_regions=("us-east", "us-east", "us-east", "us-west", "eu-west"), stores=5)
+    plan = lay_out(fleet, ["host"], count(10_000).__next__)
+    first = {plan.stores_from("us-east", f"us-east-scheduler-{n}")[0] for n in range(40)}
+    assert first == {plan.address(store) for store in plan.stores[:3]}

@@ -192,12 +192,16 @@ class Cluster:
 
     def _usage(self) -> list[MachineUsage]:
         """A machine that has been lost counts for what it last said."""
-        for url in self._manifest.supervisors:
+
+        def ask(url: str) -> None:
             try:
                 self._last_usage[url] = self._call(url, "usage", None, MachineUsage, timeout_s=5.0)
             except ClusterError:
                 if url not in self._last_usage or len(self._manifest.supervisors) == 1:
                     raise
+
+        with ThreadPoolExecutor(16) as threads:
+            list(threads.map(ask, self._manifest.supervisors))
         return list(self._last_usage.values())
 
     def _call(

@@ -24,7 +24,7 @@ class Entry(NamedTuple):
     at_s: int
     region: str
     is_flood: bool
-    verdict: str
+    verdict: str  # With a refusal's code.
     model: str
     requests: int
 
@@ -32,17 +32,22 @@ class Entry(NamedTuple):
 def note(counters: ScoreCounters, client: Client, verdict: Verdict, model: str) -> None:
     call, arrival = client.call, client.call.arrival
     step_s = int(arrival.at_s // STEP_S * STEP_S)
-    key = f"{step_s}/{arrival.region}/{arrival.tenant == FLOODER:d}/{verdict}/{model}"
+    attempts = client.transcript.attempts
+    fate = f"refused ({attempts[-1].error or 'no answer'})" if verdict == "refused" and attempts else verdict
+    key = f"{step_s}/{arrival.region}/{arrival.tenant == FLOODER:d}/{fate}/{model}"
     add_counts(counters.timeline, [(key, 1)])
     if verdict in COMPLETED:
         kind, cached_tokens = _RECEIVED, client.transcript.cached_tokens or 0
-    elif any(attempt.status in (200, None) for attempt in client.transcript.attempts):
+    elif any(attempt.status in (200, None) for attempt in attempts):
         kind, cached_tokens = _UNFINISHED, call.prompt_tokens
     else:
         return
     keys = (f"{kind}/{column}/{PREFIX}{arrival.tenant}/{model}" for column in _COLUMNS)
     amounts = 1, call.prompt_tokens, cached_tokens, len(call.reply)
     add_counts(counters.receipts, zip(keys, amounts, strict=True))
+    if kind == _RECEIVED and client.transcript.cached_tokens is None:  # A resume may be told "not known".
+        key = f"{_UNFINISHED}/cached_tokens/{PREFIX}{arrival.tenant}/{model}"
+        add_counts(counters.receipts, [(key, call.prompt_tokens)])
 
 
 def entries(timeline: Mapping[str, int]) -> Iterator[Entry]:

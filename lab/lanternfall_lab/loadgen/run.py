@@ -7,7 +7,7 @@ import shutil
 import sys
 import time
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
 from itertools import takewhile
@@ -52,7 +52,10 @@ class LiveRun:
     beside_schedulers: bool = False  # Whether shard N is on the cluster's machine N, and loads only that.
     ramp: bool = False  # Whether to spare cold caches the full rate, early in the warm-up.
 
-    async def run(self, show: ShowProgress) -> Part:
+    async def run(
+        self, show: ShowProgress, agree_on_start: Callable[[], Awaitable[float]] | None = None
+    ) -> Part:
+        """`agree_on_start` is called once the load is ready, and returns the Unix time at which it starts."""
         scenario, measure_from_s = self.target.scenario, self.options.measure_from_s
         keeper = Bookkeeper(self.target.cluster, scenario, measure_from_s, self.options.seed)
         async with AsyncExitStack() as stack:
@@ -60,14 +63,16 @@ class LiveRun:
             generators = [await stack.enter_async_context(_Generator.start(b)) for b in self._briefs(scratch)]
             for generator in generators:
                 await generator.read()
-            start_unix_s = self.start_unix_s or time.time() + 0.5
+            start_unix_s = (
+                await agree_on_start() if agree_on_start else self.start_unix_s or time.time() + 0.5
+            )
             if start_unix_s < time.time():
                 raise InputError(
                     f"--start-at passed {time.time() - start_unix_s:.0f} s before the load was ready"
                 )
             async with asyncio.TaskGroup() as tasks:
                 loads = [
-                    tasks.create_task(generator.run(start_unix_s, scenario.scored_until_s))
+                    tasks.create_task(generator.run(start_unix_s, may_lag=bool(self.options.phases)))
                     for generator in generators
                 ]
                 if self.shard.number == 0:
@@ -195,18 +200,15 @@ class _Generator:
             raise RuntimeError("a load generator died, so the run cannot be scored")
         return msgspec.json.decode(line, type=Report)
 
-    async def run(
-        self, start_unix_s: float, scored_until_s: float | None = None
-    ) -> tuple[ScoreCounters, Effort]:
-        """Lag after the scored time still counts against its requests, but does not void the score."""
-        may_lag_unix_s = start_unix_s + (scored_until_s or math.inf)
+    async def run(self, start_unix_s: float, *, may_lag: bool = False) -> tuple[ScoreCounters, Effort]:
+        """Lag always counts against its requests. A drill overloads machines on purpose, so it may last."""
         self._orders.write(b"%f\n" % start_unix_s)
         loop = asyncio.get_running_loop()
         try:
             async with asyncio.timeout(max(start_unix_s - time.time(), 0.0) + _VOID_AFTER_S) as timeout:
                 while not (report := await self.read()).final:
                     self.verdicts = report.verdicts
-                    if report.lag_s < _MAX_GENERATOR_LAG_S or time.time() > may_lag_unix_s:
+                    if report.lag_s < _MAX_GENERATOR_LAG_S or may_lag:
                         timeout.reschedule(loop.time() + max(start_unix_s - time.time(), 0.0) + _VOID_AFTER_S)
         except TimeoutError:
             raise VoidRun(

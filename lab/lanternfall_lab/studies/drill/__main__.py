@@ -84,6 +84,8 @@ def main(
 
 if __name__ == "__main__":
     try:
-        typer.run(main)
+        app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
+        app.command()(main)
+        app()
     except (InputError, ClusterError) as error:
         sys.exit(f"lanternfall: {error}")

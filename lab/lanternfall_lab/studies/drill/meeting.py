@@ -1,7 +1,7 @@
 """Keeps a drill's machines in step, and brings their results to the first.
 
-Each of the others holds one connection to the first. When a machine fails, its connection closes, and the drill
-ends for all at their next meeting.
+Each of the others holds one connection to the first. A machine that fails before the load starts ends the drill for
+all. One that fails later is left out of the result.
 """
 
 import hmac
@@ -9,6 +9,7 @@ import socket
 import struct
 import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
 from lanternfall.cluster.local.layout import bind_host_for
@@ -30,12 +31,27 @@ class Meeting:
         _send(self._peers[0], own)
         return []
 
+    def gather_from_survivors(self, own: bytes, within_s: float) -> list[bytes]:
+        """Like `gather`, but goes on without any machine that has left, or stays silent for that long."""
+
+        def receive(peer: socket.socket) -> bytes | None:
+            with suppress(OSError, ClusterError):
+                peer.settimeout(within_s)
+                return _receive(peer)
+            return None
+
+        if not self.is_first:
+            return self.gather(own)
+        with ThreadPoolExecutor(len(self._peers) or 1) as threads:
+            return [own, *filter(None, threads.map(receive, self._peers))]
+
     def announce(self, content: bytes = b"") -> bytes:
         """Returns what the first machine gives, once it has."""
         if not self.is_first:
             return _receive(self._peers[0])
         for peer in self._peers:
-            _send(peer, content)
+            with suppress(OSError):  # The next gathering finds it gone.
+                _send(peer, content)
         return content
 
 

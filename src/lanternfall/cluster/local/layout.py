@@ -214,9 +214,11 @@ class Layout(Struct, frozen=True, dict=True):
         ports = {(forward.source, forward.target): forward.port for forward in self.forwards[emulator.name]}
         return self.address(emulator, ports[region, address])
 
-    def stores_from(self, region: str) -> list[str]:
-        """Nearest first."""
-        stores = sorted(self.stores, key=lambda store: self.fleet.rtt_s(region, store.region))
+    def stores_from(self, region: str, node: str = "") -> list[str]:
+        """Nearest first. A node's name picks among those that are equally near, so that they share the readers."""
+        turn = zlib.crc32(node.encode()) % max(len(self.stores), 1)
+        stores = self.stores[turn:] + self.stores[:turn]
+        stores.sort(key=lambda store: self.fleet.rtt_s(region, store.region))
         return [self.route_to_store(region, store, store.port) for store in stores]
 
     def store_relays_from(self, region: str) -> dict[str, str]:
@@ -429,7 +431,7 @@ class Setup:
             self.bind_host,
             spec.http_port,
             self.directory("disks", spec.name),
-            layout.stores_from(region) or self.outside_stores,
+            layout.stores_from(region, spec.name) or self.outside_stores,
             layout.via(region),
             self.tls,
             self.is_dynamic,

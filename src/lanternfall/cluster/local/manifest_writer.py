@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+import zlib
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 from time import monotonic
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -25,18 +27,21 @@ log = logging.getLogger(__name__)
 
 AWAIT_OTHERS_S = 30.0  # Then the cluster manifest is written without the machines that are missing.
 REPORT_S, LOST_S = 1.0, 5.0
+_REST_S_PER_NODE = 1e-4  # Between writes. In a large cluster, some machine always has a change to report.
 
 
 class MachineReport(Struct):
     machine: int
     nodes: list[NodeEntry]
+    # By machine: a checksum of the nodes that the sender lists there. The answer leaves out what it has already.
+    known: dict[int, int] = {}
 
 
 class ManifestWriter:
     """Keeps this machine's `cluster.json` current.
 
-    Each machine reports its nodes to the first, which answers with everyone's. So every machine's file lists the
-    whole cluster, and nothing but the emulation's events depends on the first being up.
+    Each machine reports its nodes to the first, which answers with the others' changes. So every machine's file
+    lists the whole cluster, and nothing but the emulation's events depends on the first being up.
     """
 
     def __init__(
@@ -51,9 +56,11 @@ class ManifestWriter:
         self._setup, self._own_nodes = setup, own_nodes
         self._on_serving: Callable[[ClusterManifest], None] | None = on_serving
         self._elsewhere: dict[int, list[NodeEntry]] = {}  # By machine.
+        self._checksums: dict[int, int] = {}  # Of each of those lists.
         self._reported_at_s: dict[int, float] = {}  # By machine.
         self._await_others_until_s = 0.0
         self._is_due = False
+        self._rests_until_s = 0.0
 
     async def run(self) -> None:
         """Call once this machine's nodes all serve. It runs until it is cancelled."""
@@ -66,35 +73,46 @@ class ManifestWriter:
         """Changes that come together make one write."""
         if not self._is_due:
             self._is_due = True
-            asyncio.get_running_loop().call_soon(self._write_until_written)
+            wait_s = max(self._rests_until_s - monotonic(), 0)
+            asyncio.get_running_loop().call_later(wait_s, self._write_until_written)
 
     def on_report(self, report: MachineReport) -> dict[int, list[NodeEntry]]:
-        """Called on the first machine, which answers with every machine's nodes."""
+        """Called on the first machine, which answers with each machine's nodes that the sender lacks."""
         self._reported_at_s[report.machine] = monotonic()
-        if self._elsewhere.get(report.machine) != report.nodes:
-            self._elsewhere[report.machine] = report.nodes
+        self._note(report.machine, report.nodes)
+        news = {
+            machine: nodes
+            for machine, nodes in self._elsewhere.items()
+            if report.known.get(machine) != self._checksums[machine]
+        }
+        if self.serving and report.known.get(0) != _checksum(own := self._own_nodes()):
+            news[0] = own
+        return news
+
+    def _note(self, machine: int, nodes: list[NodeEntry]) -> None:
+        if self._elsewhere.get(machine) != nodes:
+            self._elsewhere[machine], self._checksums[machine] = nodes, _checksum(nodes)
             self.write_soon()
-        return self._elsewhere | ({0: self._own_nodes()} if self.serving else {})
 
     async def _notice_lost_machines(self) -> None:
         while True:
             await asyncio.sleep(REPORT_S)
             for machine, nodes in self._elsewhere.items():
                 if monotonic() > self._reported_at_s[machine] + LOST_S and any(n.running for n in nodes):
-                    self._elsewhere[machine] = [replace(node, running=False) for node in nodes]
-                    self.write_soon()
+                    self._note(machine, [replace(node, running=False) for node in nodes])
 
     async def _keep_reporting(self) -> None:
         setup, reply_type = self._setup, dict[int, list[NodeEntry]]
         async with aclosing(AdminClient(setup, may_use_threads=False)) as client:
             while True:
                 with suppress(Unreachable):
-                    report = MachineReport(setup.machine, self._own_nodes())
-                    everyone = await client.call(setup.supervisor_urls[0], "nodes", report, reply_type)
-                    del everyone[setup.machine]
-                    if (known := self._elsewhere | everyone) != self._elsewhere:
-                        self._elsewhere = known
-                        self.write_soon()
+                    own = self._own_nodes()
+                    report = MachineReport(
+                        setup.machine, own, self._checksums | {setup.machine: _checksum(own)}
+                    )
+                    news = await client.call(setup.supervisor_urls[0], "nodes", report, reply_type)
+                    for machine in news.keys() - {setup.machine}:
+                        self._note(machine, news[machine])
                 await asyncio.sleep(REPORT_S)
 
     def _write_until_written(self) -> None:
@@ -129,6 +147,11 @@ class ManifestWriter:
             fleet=self._fleet,
         )
         manifest.write(setup.state)
+        self._rests_until_s = monotonic() + _REST_S_PER_NODE * sum(map(len, self._elsewhere.values()))
         on_serving, self._on_serving = self._on_serving, None
         if on_serving:
             on_serving(manifest)
+
+
+def _checksum(nodes: list[NodeEntry]) -> int:
+    return zlib.crc32(msgspec.msgpack.encode(nodes))
