@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.tenants import EVERYONE, Work
 from lanternfall.scheduler.admission.floods import Floods
+from lanternfall.scheduler.demand import _demand_for
 from tests.scheduler.rig import Rig
 
 ASKED = {  # Of 100 lanes: what the named tenants ask, what the unnamed do, and who floods.
@@ -53,7 +54,10 @@ FLOODS = {  # Requests a second, and the tokens of each one's prompt and reply.
 
 
 def run_flood(kind, seed=0, others_per_s=18):
-    """Returns the other tenants' share of first tokens on time, and the flooder's share of requests accepted."""
+    """Returns the other tenants' share of first tokens on time, and the flooder's share of requests accepted.
+
+    Also returns what the first scheduler would tell the controller of the model at the end.
+    """
     profile = asdict(load_fleet("servers", 0.0125).default_profile)
     rig, rng, others, flood = Rig(decode=8, schedulers=2, seed=seed, **profile), Random(seed), [], []
     per_s, prompt_tokens, reply_tokens = FLOODS[kind]
@@ -67,16 +71,18 @@ def run_flood(kind, seed=0, others_per_s=18):
                 rig.ask(prompt_tokens, 2 * reply_tokens, ignore_eos=False, sim_output_tokens=reply_tokens)
             )
         rig.run_for(1 / 500)
+    demand = _demand_for(rig.schedulers()[0].pool)
     rig.run_for(3)
     assert rig.clients.breaches == []
     limit_s = rig.cluster.config.fleet.ttft_s
     on_time = [
         c for c in others if c.deliveries_s and c.deliveries_s[0] - c.sent_s < limit_s("", len(c.ask.prompt))
     ]
-    return len(on_time) / len(others), sum(client.accepted for client in flood) / len(flood)
+    return len(on_time) / len(others), sum(client.accepted for client in flood) / len(flood), demand
 
 
 @pytest.mark.parametrize("kind", FLOODS)
 def test_the_others_stay_on_time_and_the_flooder_gets_what_is_spare(kind):
-    on_time, accepted = run_flood(kind)
+    on_time, accepted, demand = run_flood(kind)
     assert on_time > 0.97 and accepted > 0.1
+    assert 0.1 < demand.flood_share < 0.9

@@ -76,12 +76,13 @@ class DemandReporter:
 
 
 def _demand_for(pool: Pool) -> ModelDemand:
-    """What a flood is refused is left out, or it would decide which models the other tenants' pods run."""
+    """Floods are left out. They fill whatever their model is given, so it would gain the other models' pods."""
     deferred = pool.flex.counters
-    pool.reported_demand = max(pool.offered - deferred.offered - pool.refused_floods, pool.reported_demand)
+    pool.reported_demand = max(pool.offered - deferred.offered - pool.offered_floods, pool.reported_demand)
     return ModelDemand(
         pool.reported_demand,
-        max(pool.refused - deferred.refused - pool.refused_floods, 0),
-        pool.late,
+        min(max(pool.refused - deferred.refused - pool.refused_floods, 0), pool.reported_demand),
+        min(pool.late, pool.reported_demand),
         len(pool.unserved),
+        pool.fair_share.flood_share,
     )

@@ -61,7 +61,7 @@ class Pool:
         self.profile = model.profile
         self.offered = 0  # New requests, even those that came while the model had no pod.
         self.refused = 0
-        self.refused_floods = 0  # The part of those whose tenants were flooding.
+        self.offered_floods = self.refused_floods = 0  # The parts of those whose tenants were flooding.
         self.reported_demand = (
             0  # The count of requests that the controller was last given, which must not fall.
         )

@@ -251,6 +251,7 @@ class Scheduler(Node):
         self.resumes.on_new_request(stream)
         if request.flex and pool.availability.has_pods() and pool.flex.defers(stream):
             return
+        pool.offered_floods += request.tenant in pool.fair_share.flooders
         self.partitions.watch_admission(stream)
         pool.waiting_room.admit(stream)
 

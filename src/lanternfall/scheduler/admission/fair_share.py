@@ -64,6 +64,7 @@ class FairShareLimiter:
         self._cluster_state = cluster_state
         self._tenants = tenants
         self._floods = Floods(tenants.weight_of)
+        self.flooders: frozenset[str] = frozenset()
         self._lives = StreamLives()
         self._asked: dict[str, tuple[float, float]] = {}  # The two weightiest tenants here: weight, and when.
         self._rivals: dict[str, float] = {}  # The same two of the whole fleet, by weight.
@@ -122,6 +123,10 @@ class FairShareLimiter:
 
     def floods(self, tenant: str) -> bool:
         return tenant in self._floods.spare and self._share_of(tenant) is not None
+
+    @property
+    def flood_share(self) -> float:
+        return self._floods.share if self.flooders else 0.0
 
     def is_blameless(self, tenant: str) -> bool:
         """Whether there is a shortage only because other tenants flood."""
@@ -235,6 +240,7 @@ class FairShareLimiter:
             self._granted[tenant].decode += work.decode
         self._lives.review()
         self._floods.review(sum_of([own, others]).work, self._lanes)
+        self.flooders = frozenset(filter(self.floods, self._floods.spare))
 
     def _drained(self, tenant: str, granted: Work) -> Work:
         """Returns the tenant's backlog of prefill after another second of its share."""

@@ -133,7 +133,7 @@ class WaitingRoom:
         self._lifecycle.close(stream)
         self._counters.refused += 1
         pool.refused += 1
-        pool.refused_floods += pool.fair_share.floods(stream.request.tenant) and not stream.is_deferred
+        pool.refused_floods += stream.request.tenant in pool.fair_share.flooders and not stream.is_deferred
         self._counters.refusals[verdict.name] += 1
         self._counters.shed += verdict is Verdict.SHED
         pool.flex.counters.refused += stream.is_deferred

@@ -206,7 +206,7 @@ class TokenSequencer:
             self.first_token_s += now_s - stream.request.arrived_s
             is_late = now_s > stream.limit_s and not stream.request.flex
             self.late += is_late
-            stream.pool.late += is_late
+            stream.pool.late += is_late and stream.request.tenant not in stream.pool.fair_share.flooders
 
     def _streams_where(self, mask: np.ndarray) -> list[Stream]:
         return [stream for slot in mask.nonzero()[0].tolist() if (stream := self.streams[slot])]
