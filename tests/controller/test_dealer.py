@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet, with_models
 from lanternfall.config.models import Model
+from lanternfall.controller.policy import Traffic
+from lanternfall.controller.popularity import Popularity
 from lanternfall.controller.provider import EmulatedProvider
 from lanternfall.controller.sharing import Objective, Table, Weights, share_out
 from lanternfall.protocol.sizing import ListingPage
@@ -92,6 +94,44 @@ def test_a_flood_on_one_model_leaves_the_others_their_pods():
     assert serving(rig)["flooded"] > before
 
 
+def one_region(demand_pods):
+    """432 servers and eight models, of which the last has 2% of the requests."""
+    fleet = load_fleet("servers", 0.3)
+    shares = {f"model-{n}": share / 100 for n, share in enumerate([48, 19, 12, 8, 5, 3, 3, 2])}
+    fleet = replace(fleet, regions=fleet.regions[:1], links=())
+    return dealt(shares, demand_pods=demand_pods, fleet=fleet, seconds=180)
+
+
+def test_an_overload_of_every_model_does_not_strip_the_largest():
+    rig = one_region(370)
+    before = serving(rig)["model-0"]
+    rig.demand_pods = dict.fromkeys(rig.demand_pods, 740)
+    rig.run(90)
+    assert serving(rig)["model-0"] > 0.95 * before
+
+
+@pytest.mark.parametrize(("bursting", "is_projected"), [("abc", False), ("c", True)])
+def test_only_a_rise_that_is_a_models_own_is_projected(bursting, is_projected):
+    popularity = Popularity(regions=1)
+    for second in range(126):
+        rates = {model: 1300 if second >= 120 and model in bursting else 1000 for model in "abc"}
+        samples = {model: [Traffic(offered_per_s=n, load_pods=n / 3)] for model, n in rates.items()}
+        popularity.observe(second, 1.0, samples)
+    rise = popularity.demand_pods("abc", 60) - popularity.demand_pods("abc", 0)
+    assert (rise[:, 0] > 1).tolist() == [False, False, is_projected]
+
+
+def test_a_surge_in_a_full_region_is_served_from_its_first_minute():
+    rig = one_region(385)
+    usual = rig.mix
+    for step in range(1, 21):
+        gained = 0.0045 * step
+        rig.mix = {model: share * (1 - gained / 0.98) for model, share in usual.items()}
+        rig.mix["model-7"] = 0.02 + gained
+        rig.run(3)
+    assert good_share(rig, "model-7", 60) > 0.96
+
+
 def test_a_full_fleet_of_many_small_pools_is_not_taken_for_a_flood_on_its_largest_model():
     demand = np.array([103, 36, 20, 12, 9, 7, 4, 4, 4, 2.5, 2.5, 2.5])
     pods = np.full((12, 6), 3.0)
@@ -112,11 +152,29 @@ def test_a_full_fleet_of_many_small_pools_is_not_taken_for_a_flood_on_its_larges
 
 
 def test_a_model_that_nobody_wants_gives_up_its_last_pod_and_gets_one_when_it_is_asked_for():
-    rig = dealt({"busy": 1.0, "idle": 0.0}, demand_pods=18)
+    rig = dealt({"busy": 1.0, "idle": 0.0}, demand_pods=18, seconds=350)
     assert not serving(rig)["idle"]
     rig.mix = {"busy": 0.9999, "idle": 0.0001}
     rig.run(160)
     assert serving(rig)["idle"] == 1
+
+
+def test_restarted_controllers_leave_a_model_that_was_lately_asked_for_its_last_pod():
+    rig = dealt({"busy": 0.999, "rare": 0.001}, demand_pods=18, seconds=400)
+    rig.mix = {"busy": 1.0, "rare": 0.0}
+    rig.run(10)
+    rig.restart("controller-0"), rig.restart("controller-1")
+    rig.run(200)
+    assert serving(rig)["rare"] == 1
+
+
+def test_a_model_that_may_be_wanted_yields_its_last_pod_to_one_that_is():
+    shares = {f"model-{n}": 0.0 for n in range(9)}
+    rig = dealt(shares, demand_pods=0.05, fleet=load_fleet("laptop"), seconds=0)
+    unloaded = min(shares.keys() - serving(rig).keys())
+    rig.mix = {unloaded: 1.0}
+    rig.run(180)
+    assert serving(rig, "decode")[unloaded]
 
 
 def test_a_model_that_is_added_gets_pods_before_it_is_asked_for_and_one_that_is_removed_frees_them():
@@ -130,17 +188,20 @@ def test_a_model_that_is_added_gets_pods_before_it_is_asked_for_and_one_that_is_
     assert serving(rig) == {"new": 108}
 
 
-def test_a_model_whose_only_region_is_cut_off_is_loaded_elsewhere():
+def test_a_model_whose_only_regions_are_cut_off_is_loaded_elsewhere():
     rig = dealt({"usual": 0.995, "rare": 0.005}, seconds=300)
-    [home] = homes(rig, "rare")
-    rig.cluster.network.cut = {pair for pair in rig.fleet.link_between if home in pair}
+    cut_off = homes(rig, "rare")
+    assert len(cut_off) <= 2
+    rig.cluster.network.cut = {pair for pair in rig.fleet.link_between if cut_off & set(pair)}
     rig.run(170)
-    assert homes(rig, "rare") - {home}
+    assert homes(rig, "rare") - cut_off
 
 
 def test_prefill_pods_follow_their_models_decode_pods():
     rig = dealt({"large": 0.85, "small": 0.15}, demand_pods=6, fleet=Rig().fleet, seconds=600)
-    assert serving(rig, "prefill")["large"] > 2 * serving(rig, "prefill")["small"]
+    decode, prefill = serving(rig, "decode"), serving(rig, "prefill")
+    assert decode["large"] > 2.5 * decode["small"]
+    assert abs(prefill["large"] - prefill.total() * decode["large"] / decode.total()) < 1
     assert min(good_share(rig, model, 300) for model in rig.mix) > 0.99
 
 

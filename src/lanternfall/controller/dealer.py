@@ -21,6 +21,7 @@ from lanternfall.protocol.sizing import PodRole
 
 _SOON_S, _LATER_S = 55.0, 90.0  # How far a rise in demand is projected, for the present and for later.
 _WANTED_S = 300.0  # A model keeps a pod for this long after it was last asked for, whoever else needs it.
+_PERHAPS_WANTED = 0.5  # In pods. A model that must have this many yields its last only to one that has none.
 _BRIEF_S = 20.0  # A pod that has been out of service for less than this is expected back.
 _CHANGING_SHARE, _MIN_CHANGING = 0.1, 2  # Of all pods, how many may be out of service for a quick change.
 _FOLLOWING_SLACK = 1.2  # In pods. A prefill pod changes model only to mend a larger imbalance than this.
@@ -59,8 +60,11 @@ class Dealer:
         coming = self._count([pod for pod in others if _is_coming(pod, now_s - since_s[pod.order.name])])
         forecasts = [telemetry.popularity.of(model) for model in self._models]
         fewest = np.full(len(self._models), -1.0)
+        # A controller that has just started cannot know which models were asked for before that.
+        is_unsure = (now_s - telemetry.listening_from_s < _WANTED_S) & ((movable + coming).sum(axis=1) > 0)
         for row, spec in enumerate(fleet.model_named.values()):
-            fewest[row] = max(spec.min_pods, now_s - forecasts[row].asked_s < _WANTED_S)
+            is_wanted = now_s - forecasts[row].asked_s < _WANTED_S
+            fewest[row] = max(spec.min_pods, is_wanted, _PERHAPS_WANTED * is_unsure[row])
         followers = self._settled("prefill").sum(axis=0) / movable.sum(axis=0).clip(min=1)
         demand = self._demand(0.0)
         self._later = Table(
@@ -111,7 +115,7 @@ class Dealer:
         later = self._later
         demand = later.demand_pods.sum(axis=1) / later.pod_capacity.mean()
         pods = np.maximum(np.ceil(demand + np.sqrt(demand / later.lanes)), later.fewest)
-        return int(pods[later.fewest > 0].sum()) if self._listed > 1 else 0
+        return int(pods[later.fewest >= 1].sum()) if self._listed > 1 else 0
 
     def shares(self, growth: Mapping[str, int]) -> dict[str, dict[str, int]]:
         """Returns the decode pods that each model should have in each region, once those have grown by so many."""

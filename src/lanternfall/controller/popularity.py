@@ -6,6 +6,7 @@ stored: every replica keeps its own, and a new one has them within seconds.
 
 import math
 from collections.abc import Mapping, Sequence
+from statistics import median_low
 
 import numpy as np
 
@@ -14,9 +15,10 @@ from lanternfall.controller.policy import Traffic
 
 ModelSample = Sequence[Traffic]  # One model's traffic over one tick, by region.
 
-_QUICK_S, _STEADY_S, _SLOW_S = 8.0, 40.0, 120.0  # The memories of three running means.
+_LATEST_S, _QUICK_S, _STEADY_S, _SLOW_S = 3.0, 8.0, 40.0, 120.0  # The memories of four running means.
 _CHANCE_SIGMAS = 2.0
-_USUAL_SWING = 0.07  # Bursts move a rate by this share, however large the rate is.
+_USUAL_SWING = 0.03  # One model's rate moves by this share against the others', however large it is.
+_USUAL_BURST = 1.2  # All rates together often rise by this factor for some seconds.
 _QUEUE_CLEARS_S = 15.0
 _ALLOWED_MISSES = 0.015  # The share by which one model may do worse than the fleet.
 _MAX_MISSES = 0.1  # No more counts towards the debt, so that one outage is not paid for at length.
@@ -42,6 +44,7 @@ class ModelForecast:
     def __init__(self, regions: int) -> None:
         self.asked_s = -math.inf
         self.debt = 0.0  # In seconds of its traffic, missed beyond the allowance.
+        self._latest = _Mean(_LATEST_S, 1)  # Requests offered.
         self._quick = _Mean(_QUICK_S, 3)  # Requests offered, accepted and missed.
         self._steady = _Mean(_STEADY_S, 3)  # Requests offered and accepted, and work.
         self._arrivals = _Mean(_SLOW_S, regions)
@@ -51,6 +54,7 @@ class ModelForecast:
         offered = sum(each.offered_per_s for each in sample)
         accepted = offered - sum(each.refused_per_s for each in sample)
         work_pods = sum(each.load_pods + each.waiting_pod_s / _QUEUE_CLEARS_S for each in sample)
+        self._latest.add([offered], length_s)
         self._quick.add([offered, accepted, sum(each.missed_per_s for each in sample)], length_s)
         # While its pods are unheard, the requests that they take say nothing of what a request costs.
         self._steady.add([offered, accepted if work_pods else 0.0, work_pods], length_s)
@@ -84,12 +88,29 @@ class ModelForecast:
         shares: Vector = arrivals / arrivals.sum()
         return shares
 
-    def rate_per_s(self, ahead_s: float) -> float:
-        """Believes at once only the part of a change that is beyond chance. A rise is also projected."""
-        quick, steady = self._quick.value[0], self._steady.value[0]
-        chance = math.hypot(_CHANCE_SIGMAS * math.sqrt(steady / (2 * _QUICK_S)), _USUAL_SWING * steady)
-        slope = max(quick - steady - chance, 0.0) / (_STEADY_S - _QUICK_S)
-        return float(min(steady, quick + chance) + slope * (_STEADY_S + ahead_s))
+    @property
+    def rates_per_s(self) -> tuple[float, float, float]:
+        """The latest, the quick and the steady mean of its requests."""
+        return self._latest.value[0], self._quick.value[0], self._steady.value[0]
+
+
+def _chance(rates_per_s: Vector, memory_s: float) -> Vector:
+    """Returns how far running means of steady rates may stray."""
+    return np.hypot(_CHANCE_SIGMAS * np.sqrt(rates_per_s / (2 * memory_s)), _USUAL_SWING * rates_per_s)
+
+
+def _rates_per_s(forecasts: Sequence[ModelForecast], ahead_s: float) -> Vector:
+    """Believes at once only the part of a change that is beyond chance. A model's own rise is also projected.
+
+    One that most models share is not. It is usually a short burst, or reports that came unevenly.
+    """
+    latest, quick, steady = np.array([each.rates_per_s for each in forecasts]).T
+    shared = max(median_low(quick / steady.clip(min=1e-9)), 1.0)
+    own = latest * quick.sum() / max(latest.sum(), 1e-9) / shared
+    slope = (own - steady - _chance(steady, _LATEST_S)).clip(min=0) / (_STEADY_S - _LATEST_S)
+    level = np.minimum(steady, quick + _chance(steady, _QUICK_S))
+    rates: Vector = max(shared / _USUAL_BURST, 1.0) * (level + slope * (_STEADY_S + ahead_s))
+    return rates
 
 
 class Popularity:
@@ -127,6 +148,6 @@ class Popularity:
         pod_s = (work_pods + few_per_s * usual_pod_s) / (accepted + few_per_s)
         # Long replies go on being work after requests have stopped coming.
         running_pods = np.minimum(work_pods, [each.recent_demand_pods.sum() for each in forecasts])
-        pods = np.maximum(pod_s * [each.rate_per_s(ahead_s) for each in forecasts], running_pods)
+        pods = np.maximum(pod_s * _rates_per_s(forecasts, ahead_s), running_pods)
         demand: Vector = pods[:, None] * [each.origins() for each in forecasts]
         return demand

@@ -66,7 +66,7 @@ class Table:
 # Headroom is counted in swings. The fleet's is held within these bounds, and its swings are stretched to fill more.
 _MIN_HEADROOM, _MAX_HEADROOM, _MAX_STRETCH = 1.0, 3.0, 4.0
 _SPARED_HEADROOM = 3.0  # What the smaller models keep in a deep shortage.
-_SURE_RISE = 0.15  # The part of a projected rise that comes while a pod changes model.
+_SURE_RISE = 0.35  # The part of a projected rise that comes while a pod changes model.
 _DEEP_SHORTAGE = 1.05, 1.25  # Demand over capacity, at which a shortage begins and at which it is deep.
 
 
@@ -85,12 +85,16 @@ class Objective:
         spare = capacity - demand.sum() - _MIN_HEADROOM * swing.sum()
         rise = table.rise_pods * np.clip(spare / max(table.rise_pods.sum(), 1e-9), _SURE_RISE, 1)
         headroom = (capacity - rise.sum() - demand.sum()) / swing.sum()
-        # A small shortage is shared. The largest models bear a deep one, so that a flood on one spares the others.
+        # A small shortage is shared. In a deep one each model keeps the pods that it has a use for, so that a flood
+        # on one spares the others, and an overload of all moves nothing.
         # Pools' waste is left out, or a fleet of many small pools that is merely full would seem to be flooded.
         whole = (pods * table.pod_capacity).sum() + table.growth_pods
         depth = np.interp(demand.sum() / max(whole, 1e-9), _DEEP_SHORTAGE, (0, 1))
         ample = demand + _SPARED_HEADROOM * swing
-        served = demand + (1 - depth) * rise + depth * (_capped(ample, capacity) - ample)
+        # One that has few may still claim its share by demand, up to an equal share.
+        least = capacity * (demand / max(demand.sum(), 1e-9)).clip(max=1 / len(demand))
+        claims = np.maximum(self._capacity(pods).sum(axis=1) - set_aside, least).clip(min=1e-9)
+        served = demand + (1 - depth) * rise + depth * (_capped(ample, claims, capacity) - ample)
         self._local = table.demand_pods * (served / demand.clip(min=1e-9)).clip(min=0)[:, None]
         # Only differences between models may move pods. So what all of them lack or owe is taken off.
         lacking = max(_MIN_HEADROOM - (capacity - served.sum()) / swing.sum(), 0.0)
@@ -100,7 +104,7 @@ class Objective:
         self._swing = swing * stretch
         # At the fleet's headroom one more pod is then worth 1, or less if the fleet has more than it needs.
         miss_weight = (1 + math.exp(min(max(headroom, _MIN_HEADROOM), _MAX_HEADROOM))) / math.sqrt(stretch)
-        self._miss_weights = miss_weight * (table.fewest > 0)
+        self._miss_weights = miss_weight * (table.fewest >= 1)
         self._standby = weights.standby * min(max((headroom - _MIN_HEADROOM) / _MAX_HEADROOM, 0.0), 1.0)
 
     def __call__(self, model: int, movable: Vector) -> Vector:
@@ -151,11 +155,12 @@ class Objective:
         return cost
 
 
-def _capped(wishes: Vector, total: float) -> Vector:
-    """Lowers the largest wishes to one level, at which all add up to no more than `total`."""
-    ordered = np.sort(wishes)
-    levels = (total - ordered.cumsum() + ordered) / np.arange(len(wishes), 0, -1)
-    return wishes.clip(max=levels.max())
+def _capped(wishes: Vector, claims: Vector, total: float) -> Vector:
+    """Caps each wish at one multiple of its claim, at which all add up to no more than `total`."""
+    order = np.argsort(wishes / claims)
+    granted = wishes[order].cumsum() - wishes[order]
+    multiples = (total - granted) / claims[order][::-1].cumsum()[::-1]
+    return wishes.clip(max=multiples.max() * claims)
 
 
 def share_out(objective: Objective, budget: float = math.inf) -> Vector:

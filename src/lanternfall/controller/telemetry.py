@@ -58,6 +58,7 @@ class _ReportedTotals:
     prefill_pod_s: float = 0.0
     decode_pod_s: float = 0.0
     flex_pod_s: float = 0.0  # The part of those two that was deferred flex work.
+    flood_share: float = 0.0  # Of a model's work.
 
 
 @dataclass(slots=True)
@@ -96,7 +97,7 @@ class Telemetry:
         # Each tick's length and totals.
         self._window: deque[tuple[float, dict[str, _ReportedTotals]]] = deque()
         self._ticked_s = -inf
-        self._listening_from_s = inf
+        self.listening_from_s = inf
 
     def on_demand(self, now_s: float, scheduler: Member, demand: Demand) -> list[AskRoster]:
         """Returns the questions to send back."""
@@ -116,13 +117,15 @@ class Telemetry:
                 continue
             key = usage.region, usage.cell
             cell = self.cells.setdefault(key, Cell(scheduler.name, usage, now_s))
-            if usage.pods > cell.usage.pods or now_s - cell.heard_s > _OVERDUE_S:
+            is_reporter, unheard_s = cell.reporter == scheduler.name, now_s - cell.heard_s
+            if is_reporter or usage.pods > cell.usage.pods or unheard_s > _OVERDUE_S:
                 cell.reporter = scheduler.name
-            if cell.reporter == scheduler.name:
                 cell.usage = usage
                 cell.heard_s = now_s
                 if key in before:
-                    self._add_work(before[key], usage)
+                    # The last reporter has already told of the start of a new one's interval.
+                    is_all_new = is_reporter or unheard_s >= gap_s
+                    self._add_work(before[key], usage, 1.0 if is_all_new else unheard_s / gap_s)
             if usage.roster == cell.usage.roster == cell.checksum:
                 cell.confirmed_s = cell.agreed_s[scheduler.name] = now_s
             elif usage.roster == cell.usage.roster:
@@ -140,21 +143,23 @@ class Telemetry:
             earlier = last.models.get(model, _NO_DEMAND)
             if counts != earlier and _is_possible(earlier, counts, demand.uptime_s - last.uptime_s):
                 _add_counts(self._open_by_model[model][scheduler.region], earlier, counts)
+            for each in self._open_by_model[model].values() if 0 < counts.flood_share <= 1 else ():
+                each.flood_share = counts.flood_share
             if counts.unserved or counts.offered > earlier.offered:
                 self.popularity.note_asked(model, now_s)
         self._schedulers_heard_s[scheduler.region][scheduler.name] = now_s
         for name in demand.ejected:
             self._ejections.setdefault(name, {})[scheduler.name] = now_s
 
-    def _add_work(self, last: CellUsage, usage: CellUsage) -> None:
+    def _add_work(self, last: CellUsage, usage: CellUsage, share: float) -> None:
         for model, used in usage.models.items():
             earlier = last.models.get(model, _NO_USAGE)
             prefill_s = used.prefill_pod_s - earlier.prefill_pod_s
             decode_s = used.decode_pod_s - earlier.decode_pod_s
             if min(prefill_s, decode_s) >= 0 and prefill_s + decode_s < usage.pods * _MAX_BUSY_S:
                 for totals in (self._open[usage.region], self._open_by_model[model][usage.region]):
-                    totals.prefill_pod_s += prefill_s
-                    totals.decode_pod_s += decode_s
+                    totals.prefill_pod_s += share * prefill_s
+                    totals.decode_pod_s += share * decode_s
 
     def on_roster(self, now_s: float, roster: Roster) -> None:
         cell = self.cells.get((roster.region, roster.cell))
@@ -176,8 +181,8 @@ class Telemetry:
         self.cells = {key: cell for key, cell in self.cells.items() if now_s - cell.heard_s < FRESH_S}
         if length_s > FRESH_S:  # We have just started or woken, and what piled up meanwhile is not a rate.
             self._window.clear()
-            self._listening_from_s = now_s + 1.5
-        elif now_s - length_s >= self._listening_from_s:
+            self.listening_from_s = now_s + 1.5
+        elif now_s - length_s >= self.listening_from_s:
             self._add_flex_load(now_s, length_s)
             self._window.append((length_s, self._open))
             while self._span_s() - self._window[0][0] >= self._fleet.sizing.slot_s - 0.01:
@@ -284,13 +289,15 @@ class Telemetry:
         load_pods = max(prefill_pods + decode_pods, held_pods)
         flex_pods = sum(t.flex_pod_s for t in ticks) / span_s
         counted = max(1 - flex_pods / load_pods, 0.0) if flex_pods < _MAX_FLEX_SHARE * load_pods else 1.0
+        unflooded = 1 - ticks[-1].flood_share
+        counted *= unflooded
         return Traffic(
             offered_per_s=sum(t.offered for t in ticks) / span_s,
             refused_per_s=sum(t.refused for t in ticks) / span_s,
             late_per_s=sum(t.late for t in ticks) / span_s,
             load_pods=counted * load_pods,
             decode_load_pods=counted * max(decode_pods, held_pods),
-            waiting_pod_s=sum(usage.queued_pod_s for usage in used),
+            waiting_pod_s=unflooded * sum(usage.queued_pod_s for usage in used),
             forwarded_per_s=sum(t.forwarded for t in ticks) / span_s,
             prompt_tokens_per_s=sum(t.prompt_tokens for t in ticks) / span_s,
             cached_tokens_per_s=sum(t.cached_tokens for t in ticks) / span_s,
