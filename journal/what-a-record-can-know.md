@@ -125,3 +125,8 @@ The timeline still shows each ending that is known.
 
 The earlier verdict has one cost. A completion is no longer billed if its open was only on the two lost disks, and its scheduler stays cut off from every recorder and the store until after the verdict. Before, it had six hours to return.
 A gap from a restore, or from a retired trio, still waits six hours, since the missing facts may yet exist.
+
+## A dropped try that could not be resumed
+
+Such a try was final at once, so it was billed before its repeat had completed: 2 of 27 calls in a live run, and probably more had the store been up throughout. With a call key it now waits for its deadline, as a resumable try does.
+Waiving it at once would give tokens to any client that sends a key and hangs up. Taking its tokens off the repeat's bill would need an amount for each remembered call, and the totals would no longer be sums of final answers.

@@ -317,3 +317,18 @@ async def test_a_neighbour_stands_in_for_a_listed_node_that_settles_nothing(rig)
     settling.cancel()
     await asyncio.wait([settling])
     assert rig.verdicts()[REF.id].status == "completed"
+
+
+@pytest.mark.parametrize("is_repeated", [True, False])
+async def test_a_dropped_try_that_cannot_be_resumed_waits_until_its_deadline_for_the_next(rig, is_repeated):
+    await rig.mark(
+        NOON_MS, OTHER_TRIO, OTHER_TRIO
+    )  # Its status depends on no trio, so this one may stay silent.
+    await rig.ship(ended(REF, Resumes.NEVER, "cancelled", call=bytes(KEY_BYTES)))
+    await pass_time(rig, None, NOON_MS, DEADLINE_MS - 1)
+    if is_repeated:
+        await rig.ship(ended(request(1), Resumes.NEVER, call=bytes(KEY_BYTES)))
+    await pass_time(rig, None, DEADLINE_MS, DEADLINE_MS)
+    verdict = rig.verdicts()[REF.id]
+    assert (verdict.status, verdict.is_in_doubt, verdict.is_waived) == ("cancelled", False, is_repeated)
+    assert [row.requests for row in await rig.usage()] == [1]

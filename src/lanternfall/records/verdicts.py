@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Raw, Struct
 
-from lanternfall.records.facts import LATEST_WITHIN_MS, RESUMABLE_FOR_MS, Resumes, pack
+from lanternfall.records.facts import LATEST_WITHIN_MS, RESUMABLE_FOR_MS, Fact, Resumes, pack
 from lanternfall.records.log import Kind, Log
 from lanternfall.records.outcome import Outcome, Status, standing
 
@@ -57,8 +57,11 @@ class Due(NamedTuple):
 def due_of(found: Outcome) -> Due:
     leg = found.deciding
     is_complete = found.status == "completed"
-    if (is_complete and leg.resumes is Resumes.SAME_REPLY) or (leg.resumes is Resumes.NEVER and leg.ending):
+    if is_complete and leg.resumes is not Resumes.ANY_REPLY:
         return Due(0, 0)
+    if _is_whole_story(leg):  # But a try of a call is waived if the next completes, so it waits for that.
+        due_ms = min(leg.request.deadline_ms, leg.at_ms + RESUMABLE_FOR_MS) if leg.call else 0
+        return Due(due_ms, due_ms)
     if is_complete and not found.is_in_doubt:
         wait_ms = LATEST_WITHIN_MS
     else:
@@ -70,6 +73,7 @@ def due_of(found: Outcome) -> Due:
 def verdict_of(found: Outcome, *, is_sure: bool, is_waived: bool = False) -> Verdict:
     """Unless the caller `is_sure` that no fact is missing, a resume may have completed any unfinished reply."""
     leg, legs = found.deciding, found.legs
+    is_sure = is_sure or _is_whole_story(leg)
     status = found.status if is_sure or found.status == "completed" else "unknown"
     knowing = [leg]
     if leg.cached_tokens is None:  # The hit of a leg that made no token was only planned.
@@ -92,6 +96,10 @@ def verdict_of(found: Outcome, *, is_sure: bool, is_waived: bool = False) -> Ver
         deciding_leg=leg.leg,
         legs=Raw(pack(legs)),
     )
+
+
+def _is_whole_story(leg: Fact) -> bool:
+    return leg.resumes is Resumes.NEVER and leg.ending is not None
 
 
 async def append_verdicts(log: Log, page: int, verdicts: Iterable[Verdict]) -> int:
