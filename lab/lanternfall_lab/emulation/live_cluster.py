@@ -194,10 +194,12 @@ class Cluster:
         """A machine that has been lost counts for what it last said."""
 
         def ask(url: str) -> None:
+            is_needed = url not in self._last_usage or len(self._manifest.supervisors) == 1
             try:
-                self._last_usage[url] = self._call(url, "usage", None, MachineUsage, timeout_s=5.0)
+                timeout_s = _CALL_S if is_needed else 5.0
+                self._last_usage[url] = self._call(url, "usage", None, MachineUsage, timeout_s)
             except ClusterError:
-                if url not in self._last_usage or len(self._manifest.supervisors) == 1:
+                if is_needed:
                     raise
 
         with ThreadPoolExecutor(16) as threads:

@@ -257,7 +257,9 @@ class Scheduler(Node):
 
     def cancel(self, request: Request) -> None:
         if stream := self.sequencer.by_request.get(request):
-            self.resumes.on_hang_up(stream, is_scheduler_to_blame=self.health.may_be_losing_clients())
+            if is_to_blame := self.health.may_be_losing_clients():
+                self.health.move_budget.try_spend()
+            self.resumes.on_hang_up(stream, is_scheduler_to_blame=is_to_blame)
 
     def count_refusal(self) -> None:
         """Counts a request that the API server had no room for. More pods would not help, so it is not demand."""
@@ -370,7 +372,7 @@ class Scheduler(Node):
             pool.review()
             pool.cluster_state.forget_starved(self.io.now_s() - 1.0)
             self.watch.stop_waiting_out_stalls(pool.cluster_state)
-        for budget in (self.losses.hedge_budget, self.watch.timeout_budget):
+        for budget in (self.losses.hedge_budget, self.watch.timeout_budget, self.health.move_budget):
             budget.refill(self.counters.offered - self._budgeted_requests, self.open_streams)
         self._budgeted_requests = self.counters.offered
         self.demand.report(self.io.now_s() - self.started_s)

@@ -56,6 +56,23 @@ def test_a_stuttering_scheduler_is_emptied_within_two_seconds_and_later_let_back
     assert counts[0] > 10 and counts[1:3] == [0, 0] and counts[3] > 5
 
 
+def test_schedulers_that_are_slow_in_turn_stop_passing_streams_to_each_other():
+    def resumes(*, has_budget):
+        made, _ = simulation(options=Options(workload="light", warmup_s=0, seconds=60, load=1))
+        for turn in range(4):
+            name = f"us-east-scheduler-{turn % 2}"
+            stutter(made, [name], 6 + 14 * turn, 9 + 14 * turn)
+            budget = made.cluster.hosts[name].node.health.move_budget
+            budget.min_burst, budget.per_s = (
+                (5, 0) if has_budget else (10**6, 0)
+            )  # As if it had many streams.
+        result = made.run()
+        assert result.kept_promises and result.completed == result.offered
+        return result.resumes
+
+    assert 0 < resumes(has_budget=True) < 0.7 * resumes(has_budget=False)
+
+
 def test_nobody_is_moved_if_every_scheduler_of_the_region_is_as_slow():
     made, _ = simulation()
     stutter(made, [VICTIM, "us-east-scheduler-1"], 4, 8)

@@ -83,3 +83,13 @@ def test_machines_bring_their_results_together_and_notice_one_that_leaves():
         far.close()
         with pytest.raises(ClusterError, match="left"):
             first.gather()
+
+
+def test_the_last_gathering_goes_on_without_machines_that_left_or_are_silent():
+    near, (gone, silent, well) = zip(*(socket.socketpair() for _ in range(3)), strict=True)
+    first = Meeting(True, list(near))
+    with near[0], near[1], near[2], silent, well:
+        gone.close()
+        Meeting(False, [well]).gather_from_survivors(b"well", 0.1)
+        assert first.gather_from_survivors(b"own", 0.1) == [b"own", b"well"]
+        assert first.announce(b"failed") == Meeting(False, [well]).announce()

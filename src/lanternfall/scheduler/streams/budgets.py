@@ -54,3 +54,8 @@ def hedge_budget() -> RetryBudget:
 def timeout_budget() -> RetryBudget:
     """For streams that are overdue although their pod seems well, as when a link is losing packets."""
     return RetryBudget(per_request=0.05, per_s=10.0, burst_share=0.05, min_burst=50)
+
+
+def move_budget() -> RetryBudget:
+    """For streams that leave a slow scheduler. All may go once, but one that keeps being slow is overloaded."""
+    return RetryBudget(per_request=0.01, per_s=0.5, burst_share=1.0, min_burst=200)

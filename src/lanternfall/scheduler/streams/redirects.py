@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from math import inf
+from math import ceil, inf
 
 from lanternfall.protocol.control import AskHealth, Ping, Pong, TellHealth
 from lanternfall.protocol.interfaces import ANY_OTHER
@@ -22,6 +22,7 @@ from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.pool import Pool, Shared
 from lanternfall.scheduler.state.fleet_state import FleetState, RegionOverview
 from lanternfall.scheduler.state.pods import PodState
+from lanternfall.scheduler.streams.budgets import move_budget
 from lanternfall.scheduler.streams.sequencer import TokenSequencer
 from lanternfall.scheduler.streams.stream import Stream
 
@@ -50,7 +51,9 @@ class SchedulerHealth:
     work. So a late scheduler asks its neighbours, and calls itself degraded only while at least half of the
     group have long been stalling a quarter as much. No more than half can therefore be avoided at once, and a
     calm fleet sends no message at all. Its new requests go elsewhere at once. Its streams are told to move no
-    faster than its neighbours can read their resumes, each of which costs as much as a new request.
+    faster than its neighbours can read their resumes, each of which costs as much as a new request. Busy neighbours
+    would then be late in turn, and send the streams on for ever. So the streams that leave are paid for from a
+    budget, and while that is spent, only new requests are sent away.
 
     A scheduler that refuses requests for want of room asks its neighbours too. It sends those clients elsewhere
     only while most of the neighbours say that they have room. Otherwise each refusal would cause more.
@@ -60,6 +63,7 @@ class SchedulerHealth:
         self, node: Node, sequencer: TokenSequencer, counters: SchedulerCounters, has_pods: Callable[[], bool]
     ) -> None:
         self.is_degraded = False
+        self.move_budget = move_budget()
         self._witnesses = Witnesses(node)
         self.region_with_room = ""
         self._has_pods = has_pods
@@ -164,10 +168,11 @@ class SchedulerHealth:
         if is_degraded != self.is_degraded:
             self.is_degraded = is_degraded
             api_server.set_degraded(is_degraded)
-        if is_degraded and now_s - self._hinted_s > _DEGRADED_HINT_EVERY_S:
+        if is_degraded and self.move_budget.balance > 0 and now_s - self._hinted_s > _DEGRADED_HINT_EVERY_S:
             self._hinted_s = now_s
             streams = [stream for stream in self._sequencer.by_request.values() if stream.accepted]
             count = max(_HINTS_PER_NEIGHBOUR * len(self._on_time_s), _MIN_HINTS)
+            count = ceil(min(count, self.move_budget.balance))
             # At random, or the same clients that ignore hints would use up every round.
             for stream in self._io.rng.sample(streams, count) if len(streams) > count else streams:
                 if self._sequencer.holds(stream):
