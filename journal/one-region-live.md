@@ -66,3 +66,6 @@ On two cores, a drill of 36 servers at half of their load, with the cores full, 
 **The first question.** On one machine, a scheduler, its 36 pods and their clients take about 1.3 cores at 92 requests a second. On separate machines they took 3.
 Where does the rest go, and does a fleet whose machines are nearly full recover from twice the load? Only separate machines have that cost. A quarter of a region, on ten
 machines of 6 cores and five of 2, is the smallest fleet that has several cells.
+
+**The second question.** That run left two thirds of its machines idle, while each scheduler used up to 0.83 of the one core that it can. Does a whole region hold with 80 schedulers, on 40 machines
+of 6 cores and five of 4, and come through each kind of trouble with its usage exact?
