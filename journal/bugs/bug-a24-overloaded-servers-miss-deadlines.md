@@ -67,6 +67,10 @@ What is left is a shortage. In the 20 s after the servers return, 93% of their t
 cannot fetch the first in time. Putting long recoveries first, queueing them sooner, or not hedging them gave more misses. Not letting them be overtaken, and packing streams on
 fewer servers, made no clear difference. Only accepting less would be sure: no more contexts than could all be computed again within their deadlines, which would refuse much that nearly always ends in time.
 
+**Two later misses,** among 4,696 accepted requests in three live runs, were alike. Each waited 13 to 15 s for its first token, lost its server, moved to another region, and lost that one to a partition that outlasted its deadline.
+One then had 10.3 s for a prefill of over 6.2 s and 103 tokens. The other had 7.6 s for a prefill of over 6.6 s and the rest of its reply. The servers that had been killed were 3 s old, with empty caches, and neither request was granted one.
+That is read from their records. The servers' queues were not recorded, so it is not shown that no order would have served them. Nothing was changed.
+
 **After a starvation.** An independent tester of the core starved overloaded pods for about 30 s, among other faults. Of 355 accepted requests with 25 s to spare, 5 missed their deadlines.
 They were not traced, the run was not repeated, and they have no test of their own. [A later fix](bug-new-stalls-were-waited-out-after-they-ended.md) shortens a wait after starvation, but is not shown to be their cure.
 

@@ -30,6 +30,8 @@ The client had the last token, and was at another region's scheduler within a mi
 asked once, found nothing, and gave up, sometimes after 0.09 s of its 0.3 s. It now asks its region's two outposts seven times, 40 ms apart, and gives up only when its time is up. Having outposts remember
 a question would save six small messages to each within the region, but needs state with its own bound. Copies also go to outposts from 1.5 s before the error is due, not 1 s, since a resume's last look can be 1.25 s before it.
 `tests/api/test_across_regions.py` shows the race in virtual time. It failed there only with round trips of 250 ms.
+Live, the scenario that aims at this went from 17 timeouts in 666 to 1 in 657, in one run each, on different seeds. In that one, five of six schedulers were frozen, the reply's own from the instant
+of its last token, so no running scheduler had a copy. Another scenario had one across a frozen link.
 
 The rest cannot be fixed. A scheduler that hears from nobody who knows cannot tell a completed reply from one whose
 client was told that it timed out, and it must still answer before the deadline. Nor can a reply be kept at every

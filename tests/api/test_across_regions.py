@@ -122,3 +122,24 @@ def test_an_error_that_its_client_heard_outlasts_a_scheduler_that_dies_just_afte
     client, answer = world_of(east=2, west=3).run(story)
     assert (answer["status"], answer["error"]) == ("failed", client.ending)
     assert answer["usage"]["completion_tokens"] == len(client.tokens) > 0
+
+
+def test_a_hang_up_is_final_soon_after_its_deadline_though_another_region_lost_two_disks():
+    async def story(world):
+        client = client_of(world, 500, allowed_s=20.0)
+        headers = client.headers(None, is_latest=False, tries=0)
+        call = world.call("east-scheduler-0", "POST /v1/completions", headers, client.body)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(client.read(call, 0), 1)
+        call.close()
+        lost = "west-scheduler-0", "west-scheduler-1"
+        for name in lost:
+            world.kill(name)
+            world.wipe(name)
+        await asyncio.gather(*map(world.restart, lost))
+        await asyncio.sleep(35)
+        return client, await look_up(client, "east-scheduler-0")
+
+    client, answer = world_of(east=2, west=2).run(story)
+    assert (answer["status"], answer["final"], answer["usage_in_doubt"]) == ("unknown", True, True)
+    assert answer["usage"]["completion_tokens"] >= len(client.tokens) > 0
