@@ -126,6 +126,9 @@ The timeline still shows each ending that is known.
 The earlier verdict has one cost. A completion is no longer billed if its open was only on the two lost disks, and its scheduler stays cut off from every recorder and the store until after the verdict. Before, it had six hours to return.
 A gap from a restore, or from a retired trio, still waits six hours, since the missing facts may yet exist.
 
+In a live run after that change, two wiped disks made 141 of 363 unfinished requests final as `unknown`, and 5 with distant deadlines still waited. The gap was 30 s long, though the nodes were started again after 1.5 s, because a run on a new disk vouches only
+from when the log has its mark, and the store was away. It could probably vouch from when both peers knew of it, if neither has restarted since. That would shorten such a gap but not close it, and it is not modelled, so we left it.
+
 ## A dropped try that could not be resumed
 
 Such a try was final at once, so it was billed before its repeat had completed: 2 of 27 calls in a live run, and probably more had the store been up throughout. With a call key it now waits for its deadline, as a resumable try does.
