@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from lanternfall.config.models import Model
+from lanternfall.protocol.sizing import Prices
 from lanternfall.scheduler.admission import unserved
 from tests.scheduler.rig import Rig, pod_of, text
 
@@ -50,6 +51,19 @@ def test_a_model_with_no_server_is_waited_for_only_while_one_is_promised(monkeyp
     rig.world.boot("new", "decode", "r0")
     rig.finish()
     assert [client.outcome for client in clients] == ["length"] * 100 + ["no_pods"]
+
+
+def test_requests_stop_waiting_for_a_model_that_is_removed_before_it_has_a_server():
+    rig = Rig(models=MODELS)
+    (scheduler,) = rig.schedulers()
+    scheduler.every(1.0, lambda: scheduler.on_message("controller-0", Prices(1 << 20, {}, deals=True)))
+    rig.run_for(2)
+    client = ask(rig, "c")
+    rig.run_for(20)
+    assert not client.outcome
+    scheduler.reconfigure(replace(scheduler.config.fleet, models=MODELS[:2]))
+    rig.run_for(15)
+    assert client.outcome == "no_pods"
 
 
 def test_a_removed_model_finishes_its_streams_and_is_forgotten_after_its_last_pod():

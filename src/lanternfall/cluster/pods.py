@@ -17,14 +17,14 @@ from lanternfall.cluster.settings.copies import newest_copy_in
 from lanternfall.config.catalog import founder_of
 from lanternfall.config.engines import shared_name_in
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.settings import Settings
+from lanternfall.config.settings import Settings, SettingsStatus
 from lanternfall.engine.backends import backend_for, client_for
 from lanternfall.engine.remote.engine import RemoteEngine
 from lanternfall.engine.remote.errors import EngineError, Refused
 from lanternfall.engine.remote.identity_records import IdentityRecords
 from lanternfall.engine.remote.shares import MemoryShare
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.node import ClusterConfig, NodeIO
+from lanternfall.protocol.node import ClusterConfig, NodeIO, starting_model
 from lanternfall.runtime.process import read_if_present, write_if_room
 
 log = logging.getLogger(__name__)
@@ -100,15 +100,23 @@ def model_of_engine(config: ClusterConfig, served_name: str) -> str:
     return config.pod_model or founder_of(fleet)
 
 
-async def starting_config(setup: Setup, engine_url: str) -> ClusterConfig:
+def _newest_settings(setup: Setup) -> Settings | None:
+    """Only `up` needs these, since its layout has the fleet file, which publications do not change."""
+    if not setup.layout.nodes:
+        return None
+    known = [newest_copy_in(setup.state / "settings", setup.secret, needs_tenants=False)]
+    known += [msgspec.msgpack.decode(setup.published, type=Settings)] if setup.published else []
+    newest = max(filter(None, known), key=attrgetter("serial"), default=None)
+    return newest if newest and newest.serial >= setup.settings_serial else None
+
+
+async def starting_config(setup: Setup, name: str, engine_url: str) -> ClusterConfig:
     """Returns a pod's config, with the models that were last published and with its engine's model."""
     config = setup.config
-    if setup.layout.nodes:  # Under `up`, the layout has the fleet file, which publications do not change.
-        known = [newest_copy_in(setup.state / "settings", setup.secret, needs_tenants=False)]
-        known += [msgspec.msgpack.decode(setup.published, type=Settings)] if setup.published else []
-        newest = max(filter(None, known), key=attrgetter("serial"), default=None)
-        if newest and newest.catalog and newest.serial >= setup.settings_serial:
-            config = replace(config, fleet=newest.catalog.over(config.fleet))
+    if (newest := _newest_settings(setup)) and newest.catalog:
+        if not (engine_url or config.pod_model):  # A deal over the newer models would give it another.
+            config = replace(config, pod_model=starting_model(config.fleet, name).name)
+        config = replace(config, fleet=newest.catalog.over(config.fleet))
     if engine_url and list(config.fleet.model_named) != [founder_of(config.fleet)]:
         with suppress(EngineError, TimeoutError):
             async with asyncio.timeout(_ASK_ENGINE_S), aclosing(client_for(engine_url)) as client:
@@ -118,13 +126,22 @@ async def starting_config(setup: Setup, engine_url: str) -> ClusterConfig:
 
 
 async def restart_for_another_model(
-    pod: Pod, is_saved: Callable[[], bool], stop: Callable[[str], None]
+    pod: Pod, setup: Setup, status: Callable[[], SettingsStatus], stop: Callable[[str], None]
 ) -> None:
     """Stops a pod that should run another of the fleet's models, once its disk has the settings that list it."""
+
+    def would_start_with_its_settings() -> bool:
+        newest, own = _newest_settings(setup), status()
+        return own.is_saved and not (newest and newest.serial > own.serial)
+
     while True:
         await asyncio.sleep(_CHECK_MODEL_S)
         wanted = pod.engines_model if isinstance(pod, VllmPod) else pod.config.pod_model
-        if wanted != pod.model.name and wanted in pod.config.fleet.model_named and is_saved():
+        if (
+            wanted != pod.model.name
+            and wanted in pod.config.fleet.model_named
+            and would_start_with_its_settings()
+        ):
             stop(f"this pod is to run {wanted}; a restart takes that up")
             return
 

@@ -124,7 +124,7 @@ async def build_pod(
 ) -> tuple[Node, list[BackgroundJob], Reconfigure | None]:
     """The core, the tasks that must run beside it, and how its own API takes up new tenants, if it has one."""
     url = setup.engine_url or engine_urls(setup.config.fleet).get(io.me.name, "")
-    config = await starting_config(setup, url)
+    config = await starting_config(setup, io.me.name, url)
     node: Node
     reconfigure_frontend = None
     if url:
@@ -372,7 +372,7 @@ async def _run_behind_admin_server(
         server.offer("listing", node.listing)
     settings = _follow_settings(setup, runtime, node, reconfigure_frontend, stopping)
     if isinstance(node, Pod):
-        jobs.append(restart_for_another_model(node, lambda: settings.status().is_saved, stopping.give_up))
+        jobs.append(restart_for_another_model(node, setup, settings.status, stopping.give_up))
     _offer_operations(server, settings, stopping, setup.drain_s)
     await settings.load_copy()
     async with (

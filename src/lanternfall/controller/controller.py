@@ -21,6 +21,7 @@ from lanternfall.controller.policy import (
     LEASE_KEY,
     STATE_KEY,
     Decision,
+    Intents,
     Sizer,
     Snapshot,
     State,
@@ -119,7 +120,7 @@ class Leader:
             state = State(state.term, account=listing.account)
             self._observer = Observer(self._fleet, self._telemetry, self._inventory, {})
         self._observer.note_refusals(now_s, listing)
-        intents, lost_pods = self._inventory.update(now_s, listing, state.intents)
+        intents, lost_pods = self._inventory.update(now_s, listing, self._for_listed_models(state.intents))
         state = replace(state, intents=intents)
         self._lost_pods += lost_pods
         slot_s = self._fleet.sizing.slot_s
@@ -135,6 +136,13 @@ class Leader:
         else:
             self._write(state, listing)
         self.listed_s = now_s
+
+    def _for_listed_models(self, intents: Intents) -> Intents:
+        """A pod that was changing to a model that has since been removed goes to the default one."""
+        listed, default = self._fleet.model_named, self._fleet.default_model.name
+        return replace(
+            intents, change={pod: to if to in listed else default for pod, to in intents.change.items()}
+        )
 
     def _decide(self, now_s: float, listing: Listing, state: State) -> State:
         fleet = self._fleet

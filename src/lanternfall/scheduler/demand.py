@@ -27,8 +27,9 @@ class DemandReporter:
             self._prices_term = prices.term
             self._asked_about = prices.unheard
             self._fleet_state.set_prices(prices)
-            for pool in self._pools.values() if prices.deals else ():
-                pool.unserved.promised_until_s = self._io.now_s() + _PROMISE_S
+            for model, pool in self._pools.items():
+                if prices.deals and model in self._node.config.fleet.model_named:
+                    pool.unserved.promised_until_s = self._io.now_s() + _PROMISE_S
 
     def on_usage(self, sender: str, usage: Usage) -> None:
         if pod := self._fleet_state.pods.get(sender):
