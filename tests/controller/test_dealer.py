@@ -112,7 +112,7 @@ def test_an_overload_of_every_model_does_not_strip_the_largest():
 
 @pytest.mark.parametrize(("bursting", "is_projected"), [("abc", False), ("c", True)])
 def test_only_a_rise_that_is_a_models_own_is_projected(bursting, is_projected):
-    popularity = Popularity(regions=1)
+    popularity = Popularity(pod_sizes=[1])
     for second in range(126):
         rates = {model: 1300 if second >= 120 and model in bursting else 1000 for model in "abc"}
         samples = {model: [Traffic(offered_per_s=n, load_pods=n / 3)] for model, n in rates.items()}
@@ -188,6 +188,19 @@ def test_a_model_that_is_added_gets_pods_before_it_is_asked_for_and_one_that_is_
     assert serving(rig) == {"new": 108}
 
 
+@pytest.mark.parametrize("removed_after_s", [4, 40])
+def test_pods_that_were_loading_a_model_when_it_was_removed_serve_again(removed_after_s):
+    rig = dealt({"old": 1.0}, demand_pods=6)
+    publish(rig, Model(name="old"), Model(name="new", min_pods=2))
+    rig.run(removed_after_s)
+    assert serving(rig)["old"] < 108
+    publish(rig, Model(name="old"))
+    start = rig.start  # A real pod cannot start with a model that is not listed.
+    rig.start = lambda name, role, region, model: start(name, role, region, "old")
+    rig.run(150)
+    assert serving(rig) == {"old": 108}
+
+
 def test_a_model_whose_only_regions_are_cut_off_is_loaded_elsewhere():
     rig = dealt({"usual": 0.995, "rare": 0.005}, seconds=300)
     cut_off = homes(rig, "rare")
@@ -195,6 +208,11 @@ def test_a_model_whose_only_regions_are_cut_off_is_loaded_elsewhere():
     rig.cluster.network.cut = {pair for pair in rig.fleet.link_between if cut_off & set(pair)}
     rig.run(170)
     assert homes(rig, "rare") - cut_off
+
+
+def test_a_rack_counts_for_as_many_servers_as_it_has_lanes():
+    rig = dealt({"large": 0.96, "small": 0.04}, demand_pods=11, fleet=load_fleet("demo"), seconds=400)
+    assert min(good_share(rig, model, 200) for model in rig.mix) > 0.97
 
 
 def test_prefill_pods_follow_their_models_decode_pods():

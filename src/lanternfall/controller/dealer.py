@@ -76,9 +76,9 @@ class Dealer:
             fixed=coming,
             may_grow=np.ones_like(movable),
             kept=np.zeros_like(movable),
-            pod_capacity=1 + followers,
+            pod_capacity=(1 + followers) * telemetry.popularity.pod_sizes,
             rtt_s=np.array([[fleet.rtt_s(one, other) for other in self._regions] for one in self._regions]),
-            lanes=fleet.default_profile.lanes,
+            lanes=min(fleet.profile_of(region, "decode").lanes for region in self._regions),
         )
 
     def changes(self) -> list[Change]:
@@ -121,10 +121,11 @@ class Dealer:
         """Returns the decode pods that each model should have in each region, once those have grown by so many."""
         later = self._later
         pods = later.movable + later.fixed
-        steps = np.array([growth.get(region, 0) for region in self._regions]) / later.pod_capacity
+        added = np.multiply([growth.get(r, 0) for r in self._regions], self._telemetry.popularity.pod_sizes)
+        steps = added / later.pod_capacity
         free = replace(self._weights, change=0.0, first_change=0.0, resize=0.0, gap=0.0)
         objective = Objective(
-            replace(later, movable=pods.copy(), fixed=np.zeros_like(pods), growth_pods=sum(growth.values())),
+            replace(later, movable=pods.copy(), fixed=np.zeros_like(pods), growth_pods=added.sum()),
             free,
         )
         for column in np.argsort(-steps):

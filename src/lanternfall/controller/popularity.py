@@ -41,7 +41,9 @@ class _Mean:
 
 
 class ModelForecast:
-    def __init__(self, regions: int) -> None:
+    def __init__(self, pod_sizes: Sequence[float]) -> None:
+        regions = len(pod_sizes)
+        self._pod_sizes = pod_sizes
         self.asked_s = -math.inf
         self.debt = 0.0  # In seconds of its traffic, missed beyond the allowance.
         self._latest = _Mean(_LATEST_S, 1)  # Requests offered.
@@ -53,7 +55,9 @@ class ModelForecast:
     def observe(self, length_s: float, sample: ModelSample) -> None:
         offered = sum(each.offered_per_s for each in sample)
         accepted = offered - sum(each.refused_per_s for each in sample)
-        work_pods = sum(each.load_pods + each.waiting_pod_s / _QUEUE_CLEARS_S for each in sample)
+        work_pods = np.dot(
+            self._pod_sizes, [each.load_pods + each.waiting_pod_s / _QUEUE_CLEARS_S for each in sample]
+        )
         self._latest.add([offered], length_s)
         self._quick.add([offered, accepted, sum(each.missed_per_s for each in sample)], length_s)
         # While its pods are unheard, the requests that they take say nothing of what a request costs.
@@ -114,13 +118,14 @@ def _rates_per_s(forecasts: Sequence[ModelForecast], ahead_s: float) -> Vector:
 
 
 class Popularity:
-    def __init__(self, regions: int) -> None:
-        self._regions = regions
+    def __init__(self, pod_sizes: Sequence[float]) -> None:
+        """Work is counted in the fleet's smallest pods. `pod_sizes` has the size of each region's, in those."""
+        self.pod_sizes = pod_sizes
         self._models: dict[str, ModelForecast] = {}
 
     def of(self, model: str) -> ModelForecast:
         if model not in self._models:
-            self._models[model] = ModelForecast(self._regions)
+            self._models[model] = ModelForecast(self.pod_sizes)
         return self._models[model]
 
     def note_asked(self, model: str, now_s: float) -> None:
@@ -129,7 +134,7 @@ class Popularity:
     def observe(self, now_s: float, length_s: float, samples: Mapping[str, ModelSample]) -> None:
         for model in list(self._models | dict.fromkeys(samples)):
             if model in samples or now_s - self.of(model).asked_s < _FORGET_S:
-                self.of(model).observe(length_s, samples.get(model, [Traffic()] * self._regions))
+                self.of(model).observe(length_s, samples.get(model, [Traffic()] * len(self.pod_sizes)))
             else:
                 del self._models[model]
         offered, missed = sum((each.offered_and_missed for each in self._models.values()), np.zeros(2))
@@ -147,7 +152,7 @@ class Popularity:
         usual_pod_s = work_pods.sum() / max(accepted.sum(), few_per_s)
         pod_s = (work_pods + few_per_s * usual_pod_s) / (accepted + few_per_s)
         # Long replies go on being work after requests have stopped coming.
-        running_pods = np.minimum(work_pods, [each.recent_demand_pods.sum() for each in forecasts])
+        running_pods = np.minimum(work_pods, [each.recent_demand_pods @ self.pod_sizes for each in forecasts])
         pods = np.maximum(pod_s * _rates_per_s(forecasts, ahead_s), running_pods)
         demand: Vector = pods[:, None] * [each.origins() for each in forecasts]
         return demand

@@ -85,7 +85,8 @@ class Telemetry:
     """
 
     def __init__(self, fleet: Fleet) -> None:
-        self.popularity = Popularity(len(fleet.regions))
+        lanes = [fleet.profile_of(region, "decode").lanes for region in fleet.region_named]
+        self.popularity = Popularity([each / min(lanes) for each in lanes])
         self.cells: dict[CellKey, Cell] = {}
         self._fleet = fleet
         self._demand: dict[str, tuple[float, Demand]] = {}
