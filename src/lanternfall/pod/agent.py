@@ -6,6 +6,7 @@ drives every kind of engine.
 """
 
 from collections.abc import Callable, Mapping
+from itertools import islice
 from typing import Any
 
 from lanternfall.engine.simulated.engine import SimulatedEngine
@@ -14,6 +15,7 @@ from lanternfall.pod.admission import Admission
 from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.kv_replication import CacheHandover
+from lanternfall.pod.lane_budget import MANY_SERVERS
 from lanternfall.pod.listeners import Listeners
 from lanternfall.pod.state import BuildEngine, PodNode
 from lanternfall.protocol.control import (
@@ -289,9 +291,8 @@ class Pod(PodNode):
         super().on_members(members)
         here = self.io.me.region
         self.prefills.planned_servers = self.config.fleet.region_named[here].planned_pods
-        self.prefills.servers_in_region = sum(
-            [m.region == here and m.role in POD_ROLES for m in members.values()]
-        )
+        servers = (1 for each in members.values() if each.region == here and each.role in POD_ROLES)
+        self.prefills.servers_in_region = sum(islice(servers, MANY_SERVERS))
 
     def on_peer_down(self, name: str) -> None:
         self.jobs.on_peer_down(name)

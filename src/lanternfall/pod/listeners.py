@@ -58,6 +58,7 @@ class Listeners:
         self._pod = pod
         self._io = pod.io
         self._members: Mapping[str, Member] = {}
+        self._schedulers: list[Member] | None = None
         self._own = _Audience(pod.io, [])
         self._others: list[list[str]] = []
         self._adopter: _Audience | None = None
@@ -99,9 +100,12 @@ class Listeners:
         if self._members is self._pod.members:
             return
         self._members = members = self._pod.members
-        me = self._io.me
-        last_resort = counterparts(members.values(), me)
-        own, *others = nearest_schedulers(members.values(), me) or [last_resort]
+        schedulers = [each for each in members.values() if each.role == "scheduler"]
+        if schedulers == self._schedulers:
+            return
+        me, self._schedulers = self._io.me, schedulers
+        last_resort = counterparts(schedulers, me)
+        own, *others = nearest_schedulers(schedulers, me) or [last_resort]
         self._former = [name for name in self._former if name not in own]
         if former := [name for name in self._own.names if name in members and name not in own]:
             self._former = former

@@ -3,6 +3,7 @@
 Serving must go on while those sources are away or wrong. So a node does not forget a peer that still talks to it.
 """
 
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from typing import NamedTuple
 
@@ -58,7 +59,11 @@ class MemberList:
         self._heard_at_s = heard_at_s
         self._regions = regions
         self._is_watched = is_watched
-        self.members = {member.name: member for member in known if self._belongs(member)} | {me.name: me}
+        self.members: dict[str, Member] = {}
+        # These three follow `members`. Every pod hears of each change, and must not walk the whole region for it.
+        self.schedulers: dict[str, Member] = {}
+        self.sender_counts = Counter[tuple[int, ...]]()  # How many of this region's members state each.
+        self._unlisted: set[str] = set()  # By no source.
         self.changes = 0
         self._checked_changes = -1
         self._outsiders: tuple[int, frozenset[str]] = (-1, frozenset())  # As of that many changes.
@@ -69,6 +74,9 @@ class MemberList:
         self._suspects: dict[str, tuple[Member | None, float]] = {}
         self._in_touch_since_s = 0.0
         self._grace_until_s = 0.0
+        for member in (*filter(self._belongs, known), me):
+            self._set(member.name, member)
+        self.changes = 0
 
     @property
     def has_suspects(self) -> bool:
@@ -86,8 +94,7 @@ class MemberList:
 
     def outsiders(self) -> frozenset[str]:
         if self._outsiders[0] != self.changes:
-            unlisted = self.members.keys() - self._sources.keys()
-            self._outsiders = self.changes, frozenset(filter(self.is_outsider, unlisted))
+            self._outsiders = self.changes, frozenset(filter(self.is_outsider, self._unlisted))
         return self._outsiders[1]
 
     def forget(self, name: str) -> None:
@@ -110,6 +117,7 @@ class MemberList:
         self._lists.setdefault(source, {})[member.name] = member
         if source not in self.sources_of(member.name):
             self._sources[member.name] = (*self.sources_of(member.name), source)
+            self._unlisted.discard(member.name)
         self.met(member)
         self._review(member.name, now_s)
 
@@ -156,7 +164,7 @@ class MemberList:
         if self._checked_changes == self.changes:
             return
         self._checked_changes = self.changes
-        for name in self.members.keys() - self._sources.keys() - self._suspects.keys() - {self._me.name}:
+        for name in self._unlisted - self._suspects.keys() - {self._me.name}:
             if self._is_watched(self.members[name]):
                 self._suspects[name] = None, now_s + 2 * SUSPECT_S
 
@@ -172,6 +180,8 @@ class MemberList:
             return
         if others := tuple(each for each in self._sources.pop(name) if each != source):
             self._sources[name] = others
+        elif name in self.members:
+            self._unlisted.add(name)
         del self._lists[source][name]
         if not self._lists[source]:
             del self._lists[source]
@@ -183,7 +193,17 @@ class MemberList:
     def _set(self, name: str, member: Member | None) -> None:
         self._suspects.pop(name, None)
         self.changes += 1
+        for each, change in ((self.members.get(name), -1), (member, 1)):
+            if each and each.region == self._me.region:
+                self.sender_counts[each.sender_counts] += change
+        if member and member.role == "scheduler":
+            self.schedulers[name] = member
+        else:
+            self.schedulers.pop(name, None)
         if member is None:
             del self.members[name]
+            self._unlisted.discard(name)
         else:
             self.members[name] = member
+            if name not in self._sources:
+                self._unlisted.add(name)

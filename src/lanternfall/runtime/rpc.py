@@ -252,8 +252,7 @@ class SocketIO:
             self._post(outbox, framed)
 
     def _divide_links(self) -> None:
-        members = self.member_list.members.values()
-        counts = {member.sender_counts for member in members if member.region == self.me.region}
+        counts = set(+self.member_list.sender_counts)
         if counts != self._stated_counts:
             self._stated_counts = counts
             for pacer in self.pacers.values():

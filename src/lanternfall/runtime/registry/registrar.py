@@ -18,6 +18,7 @@ from lanternfall.runtime.registry.watcher import TICK_S, MemberIO, Watcher
 
 # Silence is counted in ticks, so that a scheduler which was frozen expires nobody as it wakes.
 _SILENT_TICKS = round(10 / TICK_S)
+_MANY_MEMBERS = 200
 
 
 class Registrar(Watcher):
@@ -30,6 +31,8 @@ class Registrar(Watcher):
         self._renewed_at: dict[str, int] = {}  # The tick of each pod's last question.
         # The cursors of those who are up to date, by name. They are sent the next change without asking again.
         self._waiting: dict[Roster, dict[str, AskMembers]] = {self._registered: {}, self._for_pods: {}}
+        self._non_pods: list[Member] = []
+        self._has_news_for_pods = False
         self.handlers |= {
             AskRegistrar: lambda sender, _: io.send(sender, TellRegistrar(has_store())),
             AskMembers: self._on_ask_members,
@@ -54,11 +57,18 @@ class Registrar(Watcher):
         self._ticks += 1
         self._expire_the_silent()
         super()._tick()
-        for roster, waiting in self._waiting.items():
-            for name in [name for name, cursor in waiting.items() if cursor.sequence != roster.sequence]:
-                cursor = waiting.pop(name)
-                if name in self._io.member_list.members:
-                    self._io.send(name, roster.page_after(cursor, self._has_store()))
+        self._send_changes(self._registered)
+        # Among many, news of other pods waits for each pod's next renewal, or it would wake them all together.
+        if self._has_news_for_pods:
+            self._has_news_for_pods = False
+            self._send_changes(self._for_pods)
+
+    def _send_changes(self, roster: Roster) -> None:
+        waiting = self._waiting[roster]
+        for name in [name for name, cursor in waiting.items() if cursor.sequence != roster.sequence]:
+            cursor = waiting.pop(name)
+            if name in self._io.member_list.members:
+                self._io.send(name, roster.page_after(cursor, self._has_store()))
 
     def _expire_the_silent(self) -> None:
         io = self._io
@@ -74,6 +84,9 @@ class Registrar(Watcher):
         for name in self._io.member_list.outsiders():
             del members[name]
         self._for_pods.replace(members)
+        non_pods = [member for member in members.values() if member.role not in POD_ROLES]
+        self._has_news_for_pods |= non_pods != self._non_pods or len(members) < _MANY_MEMBERS
+        self._non_pods = non_pods
 
     def _on_ask_members(self, sender: str, cursor: AskMembers) -> None:
         if (member := self._io.caller_named(sender)) is None:

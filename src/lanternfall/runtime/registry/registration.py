@@ -39,7 +39,7 @@ class Registration:
         self._has_store = False
         self._unanswered = 0
         self._schedulers: dict[Distance, list[str]] = {}
-        self._seen_changes = -1
+        self._seen_schedulers: dict[str, Member] = {}
         self._namesake: Member | None = None  # A pod of another cell that is listed under this one's name.
         self._store_calls: dict[int, Callable[[StoreEntry | None], None]] = {}
         self.handlers: dict[type, Callable[[str, Any], None]] = {
@@ -125,12 +125,11 @@ class Registration:
 
     def _schedulers_by_distance(self) -> dict[Distance, list[str]]:
         member_list = self._io.member_list
-        if self._seen_changes != member_list.changes:
-            self._seen_changes = member_list.changes
+        if self._seen_schedulers != member_list.schedulers:
+            self._seen_schedulers = dict(member_list.schedulers)
             self._schedulers = {}
-            for member in member_list.members.values():
-                if member.role == "scheduler":
-                    self._schedulers.setdefault(self._io.scope.distance_to(member), []).append(member.name)
+            for member in member_list.schedulers.values():
+                self._schedulers.setdefault(self._io.scope.distance_to(member), []).append(member.name)
         return self._schedulers
 
     def _on_offer(self, sender: str, offer: TellRegistrar) -> None:

@@ -71,8 +71,8 @@ class Watcher:
         io.notify_members()
         wanted = {
             member.name: member
-            for member in io.member_list.members.values()
-            if member.role == "scheduler" and member != io.me and io.scope.watches_cell_of(member)
+            for member in io.member_list.schedulers.values()
+            if member != io.me and io.scope.watches_cell_of(member)
         }
         for name in self._watches.keys() - wanted.keys():
             io.member_list.listed((), self._watches.pop(name).answered_s, name)
