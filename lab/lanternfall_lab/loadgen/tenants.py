@@ -18,6 +18,16 @@ PREFIX = "bench-"  # So that a run never takes over one of the cluster's own ten
 _KEYS_FOR_EACH = 20  # A key that is revoked never works again, and the next run then needs another.
 
 
+def _key(secret: bytes, tenant: str, number: int) -> str:
+    return hmac.digest(secret, f"{PREFIX}{tenant} {number}".encode(), "sha256").hex()
+
+
+def first_keys(tenants: Sequence[str], path: Path) -> dict[str, str]:
+    """Returns the keys that `keys_for` gives out in a new cluster, without asking it."""
+    secret = read_users_manifest(path).operator_key.encode()
+    return {tenant: _key(secret, tenant, 0) for tenant in tenants}
+
+
 async def keys_for(tenants: Sequence[str], path: Path) -> dict[str, str]:
     """Returns a working key for each of those tenants, and adds the ones that the cluster lacks."""
     secret = read_users_manifest(path).operator_key.encode()
@@ -26,7 +36,7 @@ async def keys_for(tenants: Sequence[str], path: Path) -> dict[str, str]:
     async with open_tenants(path) as client:
         for number in range(_KEYS_FOR_EACH):
             wanted = {
-                PREFIX + tenant: hmac.digest(secret, f"{PREFIX}{tenant} {number}".encode(), "sha256").hex()
+                PREFIX + tenant: _key(secret, tenant, number)
                 for tenant in tenants
                 if PREFIX + tenant not in keys
             }

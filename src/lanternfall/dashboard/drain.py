@@ -199,7 +199,10 @@ async def progress_of(poller: Poller, node: NodeEntry) -> Progress | None:
     if not poller.manifest.is_supervised:
         return None
     url = poller.manifest.supervisors[node.machine]
-    progress: Progress | None = await poller.admin.call(url, "progress", node.name, Progress | None)
+    # It answers nothing while it forks or reaps a scheduler, which on a busy machine takes seconds.
+    progress: Progress | None = await poller.admin.call(
+        url, "progress", node.name, Progress | None, takes_s=_RESTART_S
+    )
     return progress
 
 

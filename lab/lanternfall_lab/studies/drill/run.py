@@ -19,7 +19,7 @@ from lanternfall_lab.loadgen import ledger
 from lanternfall_lab.loadgen.result import Part, summarise
 from lanternfall_lab.loadgen.run import LiveRun
 from lanternfall_lab.loadgen.target import Target
-from lanternfall_lab.loadgen.tenants import keys_for
+from lanternfall_lab.loadgen.tenants import first_keys, keys_for
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.report import show_result, write_result
 from lanternfall_lab.score import add_counts
@@ -69,9 +69,10 @@ class Drill:
         while len({node.machine for node in cluster.nodes("scheduler")}) < self.machines:
             time.sleep(0.2)  # Every machine serves by now, and the lists follow within seconds.
         scenario = prepare(self.options, cluster.fleet)
-        keys = asyncio.run(keys_for(scenario.tenants, cluster.path)) if self.meeting.is_first else {}
-        self.meeting.announce()  # The others then find the tenants there.
-        keys = keys or asyncio.run(keys_for(scenario.tenants, cluster.path))
+        if self.meeting.is_first:
+            keys = asyncio.run(keys_for(scenario.tenants, cluster.path))
+        else:
+            keys = first_keys(scenario.tenants, cluster.path)
         return Target(cluster, cluster.fleet, scenario, keys)
 
     async def _load_and_measure(self, target: Target) -> tuple[_MachineResult, list[dict[str, RoleLoad]]]:
