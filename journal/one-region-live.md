@@ -69,3 +69,6 @@ machines of 6 cores and five of 2, is the smallest fleet that has several cells.
 
 **The second question.** That run left two thirds of its machines idle, while each scheduler used up to 0.83 of the one core that it can. Does a whole region hold with 80 schedulers, on 40 machines
 of 6 cores and five of 4, and come through each kind of trouble with its usage exact?
+
+**The third question.** Six regions add gates, emulated links and far streams, and no drill has had those. Do a tenth of the servers, in six regions of one cell, come through the full-size run's phases, and could a
+link emulator's machine carry ten times their traffic? That takes 24 machines of 6 cores and 20 of 2. Every second machine runs Debian's Python, which is built with optimisations.
