@@ -8,7 +8,6 @@ caller's quota.
 import asyncio
 import logging
 import time
-from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import nullcontext, suppress
@@ -16,6 +15,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from hashlib import blake2s
 from typing import TYPE_CHECKING, Any, TypeVar
+from weakref import WeakKeyDictionary
 
 from lanternfall.api import errors
 from lanternfall.api.dialects.base import Dialect
@@ -90,13 +90,13 @@ class TaskPool:
     """Runs those tasks. Each owes a connection its response, and is charged to a quota until it has sent it.
 
     Each quota has a thread of its own for large bodies. Tokenising cannot be interrupted, so on a shared thread
-    one caller's worst case would be everybody's wait.
+    one caller's worst case would be everybody's wait. A thread ends when its quota is forgotten.
     """
 
     def __init__(self) -> None:
         self.tasks: set[asyncio.Task[None]] = set()
-        self._workers: defaultdict[Quota, _Worker] = defaultdict(_Worker)
-        self._turns: defaultdict[Quota, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._workers = WeakKeyDictionary[Quota, _Worker]()
+        self._turns = WeakKeyDictionary[Quota, asyncio.Lock]()
 
     def start(
         self, connection: HttpConnection, usage: PoolUsage, amount: int, handle: Callable[[], Awaitable[None]]
@@ -117,7 +117,7 @@ class TaskPool:
     ) -> T:
         """For work on the event loop that its caller can make costly: one at a time, with a pause after each."""
         quota, give_up_s = connection.quota, time.monotonic() + MAX_WAIT_FOR_CPU_S
-        async with self._turns[quota]:
+        async with self._turns.setdefault(quota, asyncio.Lock()):
             if connection.closing or time.monotonic() > give_up_s:
                 raise replace(CROWDED)
             started_s = clock()
@@ -131,7 +131,7 @@ class TaskPool:
         """As `read`, for a task that has already started."""
         quota, started_s, cpu_s = connection.quota, time.monotonic(), time.thread_time()
         if size_bytes > INLINE_BODY_BYTES:
-            return await self._workers[quota].run(connection, quota, work)
+            return await self._workers.setdefault(quota, _Worker()).run(connection, quota, work)
         try:
             return work()
         finally:

@@ -111,14 +111,14 @@ class Resumes:
         tenant = stream.request.tenant
         if not stream.rules.attempts_may_differ:  # Attempts are then left only when a scheduler is at fault.
             return
-        if (
-            len(left := self._left_by_tenant[tenant]) > _MAX_LEFT_RUNNING
-            and stream.pool.availability.has_pods()
-        ):
+        left = self._left_by_tenant.get(tenant, ())
+        if len(left) > _MAX_LEFT_RUNNING and stream.pool.availability.has_pods():
             self._cancel_unless_claimed(tenant, next(iter(left)))
 
     def _cancel_unless_claimed(self, tenant: str, attempt: int) -> None:
         """Cancels by the old attempt id, which no longer matches once a resume has claimed the attempt."""
         if pod := self.left_running.pop(attempt, None):
             del self._left_by_tenant[tenant][attempt]
+            if not self._left_by_tenant[tenant]:
+                del self._left_by_tenant[tenant]
             self._io.send(pod, Cancel(attempt))
