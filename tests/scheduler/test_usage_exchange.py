@@ -42,3 +42,16 @@ def test_a_tenant_that_asks_everywhere_for_five_times_its_limit_gets_its_limit(f
                 tokens += 100
         rig.run_for(0.24)
     assert tokens == pytest.approx(6 * 60_000, rel=0.04)  # Its bucket was whole at the start.
+
+
+@pytest.mark.parametrize("number", range(3))
+def test_every_scheduler_hears_of_a_prompt_that_was_given_back(number):
+    rig = Rig(regions=2, schedulers=3, decode=1)
+    rig.run_for(5)
+    buckets = [scheduler.token_buckets for scheduler in rig.schedulers()]
+    buckets[number].spend(LIMIT, 50_000)
+    rig.run_for(4)
+    assert min(each.used_s(LIMIT) for each in buckets) > 40
+    buckets[number].spend(LIMIT, -50_000)
+    rig.run_for(4)
+    assert [each.used_s(LIMIT) for each in buckets] == [0] * 6

@@ -1,7 +1,7 @@
 """How much of each limit on tokens a minute is in use, as far as one scheduler knows.
 
 A limit is a bucket that holds a minute's tokens and refills evenly. Only the time at which it will be whole again
-is kept, and nothing once that has passed. `UsageExchange` carries what each scheduler spends to the others.
+is kept, and nothing soon after that. `UsageExchange` carries what each scheduler spends to the others.
 """
 
 from collections import defaultdict
@@ -13,6 +13,9 @@ from lanternfall.protocol.tenants import TokenLimit
 BUCKET_S = 60.0
 _MAX_REPORTED = 400  # In one message. The rest wait for a later one.
 _MAX_DEBT_S = 1e8
+_KEPT_WHOLE_S = (
+    5.0  # Tokens that are given back make a bucket whole early, and others hear only of kept ones.
+)
 
 
 class TokenBuckets:
@@ -32,7 +35,8 @@ class TokenBuckets:
 
     def add(self, spent_s: Mapping[TokenLimit, float], *, is_to_report: bool) -> None:
         for limit, seconds in spent_s.items():
-            self._whole_at_s[limit] = self._now_s() + min(self.used_s(limit) + seconds, _MAX_DEBT_S)
+            used_s = min(max(self.used_s(limit) + seconds, 0.0), _MAX_DEBT_S)
+            self._whole_at_s[limit] = self._now_s() + used_s
             if is_to_report:
                 self._unreported_s[limit] = min(self._unreported_s[limit] + seconds, _MAX_DEBT_S)
 
@@ -52,5 +56,5 @@ class TokenBuckets:
             self._whole_at_s[limit] = now_s + seconds + self._unreported_s.get(limit, 0.0)
 
     def forget_whole(self) -> None:
-        now_s = self._now_s()
-        self._whole_at_s = {limit: at_s for limit, at_s in self._whole_at_s.items() if at_s > now_s}
+        since_s = self._now_s() - _KEPT_WHOLE_S
+        self._whole_at_s = {limit: at_s for limit, at_s in self._whole_at_s.items() if at_s > since_s}
