@@ -4,14 +4,16 @@ import json
 from collections import Counter
 from hashlib import sha256
 from itertools import product
+from pathlib import Path
+from shutil import copytree
 
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.models import ModelDirectory, packed_alphabets
+from lanternfall.api.models import ModelDirectory, load_offering, model_digests, packed_alphabets
 from lanternfall.api.options.body import read_fields
 from lanternfall.api.options.fields import read_options
-from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.api.prompt.tokenizer import forget_files, load_tokenizer
 from lanternfall.config.errors import InputError
 from lanternfall.config.models import Model
 from lanternfall.protocol import reference
@@ -132,3 +134,46 @@ def test_an_alias_splits_conversations_by_weight_and_moves_only_those_that_it_mu
         choices(0.1, [{"role": "assistant", "content": "Yes."}, {"role": "user", "content": "Why?"}]) == tenth
     )
     assert set(choices(0)) == {OLD.name}
+
+
+def published(*models):
+    """The keys that `publish` would send, from the files as they are now."""
+    forget_files()
+    return {"models": models, "model_digests": model_digests(replace(FLEET, models=models))}
+
+
+async def prompt_of(site, model):
+    chat = {"model": model.name, "messages": [{"role": "user", "content": "aaa"}]}
+    return (await site.http.post(f"{site.url}/tokenize", json=chat)).json()["tokens"]
+
+
+async def test_a_publication_is_taken_up_once_a_file_that_was_half_copied_is_whole(site, small):
+    keys, path = published(OLD, small), Path(small.tokenizer)
+    whole = path.read_bytes()
+    path.write_bytes(whole[:100])
+    forget_files()
+    with pytest.raises(InputError, match="differ here"):
+        await site.publish(**keys)
+    path.write_bytes(whole)
+    await site.publish(**keys)
+    assert await prompt_of(site, small) == [17, 0]
+
+
+async def test_files_that_are_replaced_serve_a_new_model_and_change_no_old_one(site, small, tmp_path):
+    first = published(OLD, small)
+    await site.publish(**first)
+    (tmp_path / "chat_template.jinja").write_text("{{ messages[0].content }}!!")
+    second = published(OLD, small, successor := replace(small, name="small-2"))
+    second["model_digests"] |= first["model_digests"]
+    await site.publish(**second)
+    assert (await prompt_of(site, small), await prompt_of(site, successor)) == ([17, 0], [17, 0, 0])
+
+
+def test_a_new_version_with_a_copy_of_the_tokenizer_takes_no_memory_for_it(small, tmp_path, tmp_path_factory):
+    folder = copytree(tmp_path, tmp_path_factory.mktemp("next"), dirs_exist_ok=True)
+    successor = replace(small, name="small-2", tokenizer=str(folder / "tokenizer.json"))
+    old = load_offering(replace(FLEET, models=(small,))).named[small.name]
+    fleet = replace(FLEET, models=(successor,))
+    assert load_offering(fleet, [old]).named[successor.name].tokenizer is old.tokenizer
+    (folder / "generation_config.json").write_text('{"eos_token_id": 0}')
+    assert load_offering(fleet, [old]).named[successor.name].tokenizer.stop_tokens == {0: 0}

@@ -30,7 +30,7 @@ async def test_a_removed_tenants_stream_ends_well_but_it_can_start_no_other(rig)
 async def test_a_key_is_revoked_without_waiting_for_new_models_to_load(rig, monkeypatch):
     site, may_load = await rig.start(), threading.Event()
     monkeypatch.setattr(
-        "lanternfall.api.server.load_offering", lambda fleet: may_load.wait() and load_offering(fleet)
+        "lanternfall.api.server.load_offering", lambda *args: may_load.wait() and load_offering(*args)
     )
     fleet = replace(with_tenants(without=["bob"]), aliases={"chat": {"lanternfall": 1.0}})
     change = asyncio.create_task(site.api_server.offer_models_of(fleet))

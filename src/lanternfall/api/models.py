@@ -7,7 +7,7 @@ a conversation.
 
 import math
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, replace
 from functools import cache
 from hashlib import blake2s, sha256
@@ -19,7 +19,7 @@ from msgspec import Meta
 from lanternfall.api.errors import NO_PODS, ApiError
 from lanternfall.api.options.fields import RequestOptions
 from lanternfall.api.prompt.template import ChatEncoder, template_for
-from lanternfall.api.prompt.tokenizer import Tokenizer, load_tokenizer, text_digest
+from lanternfall.api.prompt.tokenizer import Tokenizer, forget_files, load_tokenizer, text_digest
 from lanternfall.api.resume.ids import model_tag_of
 from lanternfall.config.catalog import meaning_digest
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
@@ -39,7 +39,7 @@ class ApiModel:
     """A model, or one of its adapters, with all that turns its requests into tokens and back."""
 
     spec: ModelSpec
-    tokenizer: Tokenizer  # Models that name the same file share one.
+    tokenizer: Tokenizer  # Models whose files have the same content share one.
     template: ChatEncoder
     escaped_texts: list[bytes | None]
     token_ids: Any  # The type of a prompt that is given as ids.
@@ -65,10 +65,11 @@ class Offering(NamedTuple):
 
 def model_digests(fleet: Fleet) -> dict[str, str]:
     """Returns each model's `meaning_digest`, by this machine's copy of its files."""
-    return {
-        name: meaning_digest(spec, text_digest(fleet.for_model(spec)))
-        for name, spec in fleet.model_named.items()
-    }
+    return {name: _digest_of(fleet, spec) for name, spec in fleet.model_named.items()}
+
+
+def _digest_of(fleet: Fleet, spec: ModelSpec) -> str:
+    return meaning_digest(spec, text_digest(fleet.for_model(spec)))
 
 
 def packed_alphabets(fleet: Fleet, known_tokenizer: str | None) -> dict[str, bytes]:
@@ -79,27 +80,40 @@ def packed_alphabets(fleet: Fleet, known_tokenizer: str | None) -> dict[str, byt
     return {path or "": pack_alphabet(load_tokenizer(path).alphabet) for path in paths}
 
 
-def load_offering(fleet: Fleet) -> Offering:
-    """Takes a second or two for each tokenizer that is new to this process. Raises `InputError` for a bad file."""
-    named = {}
-    for name, digest in model_digests(fleet).items():
-        if fleet.model_digests.get(name, digest) != digest:
-            raise InputError(
-                f"the tokenizer's files or the template of {name} differ here from those published"
-            )
-        spec = fleet.model_named[name]
-        tokenizer = load_tokenizer(spec.tokenizer)
-        tokenizer.warm(fleet)
-        model = named[spec.name] = ApiModel(
-            spec,
-            tokenizer,
-            template_for(fleet.for_model(spec), tokenizer.encoder),
-            _escape_vocabulary(tokenizer),
-            list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]],
-            digest,
-        )
-        named |= {adapter: replace(model, adapter=adapter) for adapter in spec.adapters}
+def load_offering(fleet: Fleet, loaded: Collection[ApiModel] = ()) -> Offering:
+    """Takes a second or two for each tokenizer that is new to this process. Raises `InputError` for a bad file.
+
+    A model that has been `loaded` is kept, whatever has become of its files. Any other is read from the disk as it
+    is now, since a file may have been put right after a refusal.
+    """
+    if loaded:
+        forget_files()
+    known = {(model.name, model.digest): model for model in loaded}
+    named: dict[str, ApiModel] = {}
+    for name, spec in fleet.model_named.items():
+        kept = known.get((name, fleet.model_digests.get(name, "")))
+        model = replace(kept, spec=spec) if kept else _load_model(fleet, spec, [*loaded, *named.values()])
+        named |= {name: model} | {adapter: replace(model, adapter=adapter) for adapter in spec.adapters}
     return Offering(named, fleet.aliases)
+
+
+def _load_model(fleet: Fleet, spec: ModelSpec, others: list[ApiModel]) -> ApiModel:
+    digest = _digest_of(fleet, spec)
+    if fleet.model_digests.get(spec.name, digest) != digest:
+        raise InputError(
+            f"the tokenizer's files or the template of {spec.name} differ here from those published"
+        )
+    own = load_tokenizer(spec.tokenizer)
+    tokenizer = next((each.tokenizer for each in others if each.tokenizer.digest == own.digest), own)
+    tokenizer.warm(fleet)
+    return ApiModel(
+        spec,
+        tokenizer,
+        template_for(fleet.for_model(spec), tokenizer.encoder),
+        _escape_vocabulary(tokenizer),
+        list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]],
+        digest,
+    )
 
 
 @cache
@@ -122,6 +136,10 @@ class ModelDirectory:
         self._created_s = int(time.time())
         self._tagged: dict[int, ApiModel] = {}  # Removed models stay, for the resumes of their last streams.
         self.offer(load_offering(fleet))
+
+    @property
+    def loaded(self) -> Collection[ApiModel]:
+        return self._tagged.values()
 
     def offer(self, offering: Offering) -> None:
         self._tagged = self._tagged | {model.tag: model for model in offering.named.values()}

@@ -194,7 +194,7 @@ class ApiServer:
         """The caller must give the core the same fleet before it yields, since requests can now name new models."""
         if catalog_of(fleet) != catalog_of(self._scheduler.config.fleet):
             self._scheduler.tenants.set_fleet(fleet)  # A revoked key must not wait for a tokenizer.
-            self._models.offer(await asyncio.to_thread(load_offering, fleet))
+            self._models.offer(await asyncio.to_thread(load_offering, fleet, self._models.loaded))
             self._metrics.add_models(fleet.model_named)
 
     def _on_tenants_changed(self, names: Collection[str]) -> None:
