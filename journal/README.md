@@ -578,6 +578,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A scheduler that was added to `up` kept a key that the fleet file had dropped](bugs/bug-new-an-added-node-kept-a-dropped-key.md) (**partly fixed**)
 - [A final answer had the old transport of a stream that was made again on the same pod](bugs/bug-new-a-move-to-the-same-pod-was-hidden.md)
 - [A resume that hung up hid the plan of the one that completed](bugs/bug-new-a-hang-up-hid-the-plan-that-completed.md)
+- [A scheduler kept a thread and a quota for tenants that had gone](bugs/bug-new-departed-tenants-kept-threads.md)
+- [Tokens that were given back stayed spent at other schedulers](bugs/bug-new-tokens-given-back-stayed-spent.md)
+- [A scheduler that had seen a wrong tokenizer file refused its model until a restart](bugs/bug-new-a-models-files-were-never-read-again.md)
+- [`publish` let an adapter's name move to another base model](bugs/bug-new-an-adapters-name-could-change-its-base.md)
 - [A test's overload could end before anything had to be shed](bugs/bug-new-a-test-shed-nothing.md)
 - [An added scheduler that stopped for a later fleet file did not sign off](bugs/bug-new-an-added-scheduler-did-not-sign-off.md)
 - [A test took a `503` for a wrong outcome as the store returned](bugs/bug-new-a-look-up-as-the-store-returned.md)

@@ -4,6 +4,7 @@ import pytest
 from lanternfall.config.catalog import Catalog, catalog_of, founded, redefined_models, succeeding
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import load_fleet, with_models
+from lanternfall.config.models import Model
 from lanternfall.config.settings import changed_keys, model_digest, startup_digest
 
 FLEET = """
@@ -78,3 +79,18 @@ def test_a_running_fleet_can_replace_its_only_model_but_never_reuse_a_name(load)
     assert (back.default_model.salt, redefined_models(second, back)) == (0, [])
     revised = succeeding(second, as_published(load('model = "a"\nrevision = "2"')), is_running=True)
     assert redefined_models(second, revised) == ["a"]
+
+
+def test_an_adapters_name_never_passes_to_another_model(load):
+    def after(old, **adapters):
+        models = tuple(Model(name=name, adapters=tuple(names)) for name, names in adapters.items())
+        new = as_published(msgspec.structs.replace(load(""), models=models))
+        return succeeding(old or new, new, is_running=True)
+
+    first = after(None, a=["sql"], b=[])
+    without = after(first, a=[], b=[])
+    for old in (first, without):
+        assert redefined_models(old, after(old, a=["sql"], b=["poems"])) == []
+        assert redefined_models(old, after(old, a=[], b=["sql"])) == ["sql"]
+        assert redefined_models(old, after(old, a=[], sql=[])) == ["sql"]
+        assert redefined_models(old, after(old, a=["b"])) == ["b"]

@@ -104,21 +104,28 @@ def succeeding(old: Fleet, new: Fleet, *, is_running: bool) -> Fleet:
     is_related = is_running or not old.model_named.keys().isdisjoint(new.model_named)
     has_same_frame = old.lineage and new.lineage and old.lineage.frame_digest == new.lineage.frame_digest
     if is_related and has_same_frame and not redefined_models(old, new):
-        return replace(new, lineage=old.lineage, model_digests=old.model_digests | new.model_digests)
+        return replace(new, lineage=old.lineage, model_digests=_meanings(old) | _meanings(new))
     return new
 
 
 def redefined_models(old: Fleet, new: Fleet) -> list[str]:
     """Returns the names that mean another model in the new fleet. For a simulated one, the salt counts too."""
+    before, after = _meanings(old), _meanings(new)
 
-    def is_redefined(model: ModelSpec) -> bool:
-        has_other_salt = (
-            old.model_named.get(model.name, model).salt != model.salt and not new.has_real_engines
-        )
-        return has_other_salt or old.model_digests[model.name] != new.model_digests[model.name]
+    def is_redefined(name: str, model: ModelSpec) -> bool:
+        has_other_salt = old.model_named.get(name, model).salt != model.salt and not new.has_real_engines
+        return has_other_salt or before[name] != after[name]
 
-    known = old.model_digests.keys() & new.model_digests.keys()
-    return [name for name, model in new.model_named.items() if name in known and is_redefined(model)]
+    known = before.keys() & after.keys()
+    names = {name: model for model in new.model_named.values() for name in (model.name, *model.adapters)}
+    return [name for name, model in names.items() if name in known and is_redefined(name, model)]
+
+
+def _meanings(fleet: Fleet) -> dict[str, str]:
+    """Returns a digest for each name that the fleet has had. An adapter's stands for its base model."""
+    return fleet.model_digests | {
+        adapter: _digest(model.name) for model in fleet.served_models for adapter in model.adapters
+    }
 
 
 def _digest(*facts: object) -> str:

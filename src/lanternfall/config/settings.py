@@ -13,7 +13,7 @@ from lanternfall.config.objectives import Objectives
 from lanternfall.config.tenants import Tenant
 
 LIVE_KEYS = ("tenants", "objectives", "models", "aliases")
-_MEANING = "its revision, window or KV cache, or the content of `tokenizer` or `chat_template`"
+_MEANING = "its revision, base model, window or KV cache, or the content of `tokenizer` or `chat_template`"
 _FIXED_KEYS = ("stores", "cache_shrink")
 
 
