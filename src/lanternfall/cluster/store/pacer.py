@@ -25,6 +25,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 MAX_STRANGERS = 256
+_MAX_DIALS = 16  # To one peer. The server needs one, and a few more while the peer does not answer.
 FIRST_CLIENT_RANK = 128  # A client adds the number of its pace to this, and gives the sum as its rank.
 _CONNECT_S, _REREAD_S = 5.0, 1.0
 _CHUNK_BYTES = 64 * 1024
@@ -90,8 +91,15 @@ class Pacer:
             await asyncio.sleep(_REREAD_S)
 
     async def _accept_own_server(self, listener: socket.socket, rank: int) -> None:
+        dials: list[asyncio.Task[None]] = []
         while True:
-            self._tasks.create_task(self._dial(await _accept(listener), rank))
+            own = await _accept(listener)
+            dials = [dial for dial in dials if not dial.done()]
+            if len(dials) < _MAX_DIALS:
+                dials.append(self._tasks.create_task(self._dial(own, rank)))
+            else:  # Any program on this machine can call here, and each relay holds buffers.
+                own.close()
+                await asyncio.sleep(0)
 
     async def _accept_peers(self, listener: socket.socket) -> None:
         while True:
