@@ -52,6 +52,22 @@ async def test_settles_with_no_mark(rig, end):
     assert (verdict.status, verdict.completion_tokens, verdict.is_in_doubt) == (end.ending, 10, False)
 
 
+@pytest.mark.parametrize(("pages", "pause_s"), [(1, 0.5), (8, 1.0), (40, 2.0)])
+async def test_a_settler_pauses_longer_after_it_has_appended_to_many_pages(rig, monkeypatch, pages, pause_s):
+    pauses_s = []
+
+    async def rest(seconds):
+        pauses_s.extend([seconds] if seconds else [])
+        if len(pauses_s) == 2:
+            raise TimeoutError
+
+    monkeypatch.setattr("lanternfall.records.settling.rest", rest)
+    await rig.ship(*(ended(request(page=page * PARTITIONS)) for page in range(pages)))
+    with pytest.raises(TimeoutError):
+        await rig.runner().run()
+    assert (len(rig.verdicts()), pauses_s) == (pages, [pause_s, 0.5])
+
+
 LATER = {
     "a completion on other engines": (ended(REF, Resumes.ANY_REPLY), ENDED_MS + 30_000, "completed"),
     "a resumable hang-up": (ended(REF, ending="cancelled"), DEADLINE_MS, "cancelled"),

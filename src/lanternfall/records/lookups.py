@@ -42,9 +42,9 @@ class Lookups:
         view: Callable[[RequestRef], Awaitable[View]],
         clock: Clock,
         retry_s: float = 0.2,
-        await_verdict_s: float = 3.0,
+        await_verdict_s: float = 4.5,
     ) -> None:
-        """`await_verdict_s` counts from a reply's end. A verdict takes about a third of it."""
+        """`await_verdict_s` counts from a reply's end. A verdict takes up to two thirds of it, in a busy fleet."""
         self._retry_s = retry_s
         self._await_verdict_s = await_verdict_s
         self._pages = pages

@@ -47,6 +47,9 @@ class _Restored(Exception):
 @dataclass(frozen=True)
 class Pace:
     round_s: float = 0.5
+    # A page's verdicts are one append, which every store node syncs. So a busy settler has fewer rounds.
+    round_s_per_page: float = 0.125
+    longest_round_s: float = 2.0
     usage_s: float = 5.0  # Between checkpoints, while there are verdicts to count.
     idle_s: float = 30.0  # And while there are none.
     choose_s: float = 1.0  # Between looks at the membership.
@@ -173,6 +176,7 @@ class PartitionRunner:
         self._pace = pace
         self._settler: Settler | None = None
         self._written_through = 0
+        self._pages_written = 0  # In this round.
         self._saved_through = 0
         self._saved_chunks = 0
         self._gaps: set[int] = set()
@@ -184,8 +188,7 @@ class PartitionRunner:
             while True:
                 pause_s = self._pace.round_s
                 try:
-                    if not await self.run_round():
-                        pause_s = 0
+                    pause_s = self._pause_after_round_s() if await self.run_round() else 0
                 except StoreAway:
                     pass
                 except (
@@ -199,8 +202,13 @@ class PartitionRunner:
             self._progress.settlers.pop(self._partition, None)
             self._progress.saved_s.pop(self._partition, None)
 
+    def _pause_after_round_s(self) -> float:
+        pace = self._pace
+        return max(pace.round_s, min(pace.round_s_per_page * self._pages_written, pace.longest_round_s))
+
     async def run_round(self) -> bool:
         """Returns whether it reached the end of the partition."""
+        self._pages_written = 0
         try:
             return await self._advance(self._settler or await self._restore())
         except _Restored:
@@ -296,6 +304,7 @@ class PartitionRunner:
             settler.trim()
             written = await append_verdicts(self._log, page, verdicts)
             self._written_through = max(self._written_through, written)
+            self._pages_written += bool(verdicts)
 
         await map_concurrently(settle, settler.begin_round(), _PAGES_AT_ONCE)
 
