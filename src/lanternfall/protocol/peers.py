@@ -25,6 +25,7 @@ class ClaimCompletion(Message, tag="ClaimCompletion"):
     question: Id
     request_id: Annotated[str, Meta(max_length=64)]
     leg: Id
+    is_withdrawn: bool = False  # Its sender had no answer, and the records show an earlier completion.
 
 
 class TellCompletion(Message, tag="TellCompletion"):

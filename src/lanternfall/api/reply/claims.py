@@ -41,13 +41,23 @@ class CompletionClaims:
 
         if knows(here := self._answer(question(0))):
             return here
-        schedulers = [name for name in self._node.names_of("scheduler") if is_page_of(own.request.page, name)]
-        answers = await self._questions.ask(schedulers, question, _ASK_S, knows)
+        answers = await self._questions.ask(self._accepters(own), question, _ASK_S, knows)
         return next(filter(knows, answers.values()), None)
+
+    def withdraw(self, own: Fact) -> None:
+        """A claim that went unanswered may still arrive, and would keep another resume from being counted."""
+        claim = ClaimCompletion(0, own.request.id, own.leg, is_withdrawn=True)
+        self._node.io.broadcast(self._accepters(own), claim)
+
+    def _accepters(self, own: Fact) -> list[str]:
+        """An id has only some bits of its scheduler's name, so several may match."""
+        others = (name for name in self._node.names_of("scheduler") if name != self._node.io.me.name)
+        return [name for name in others if is_page_of(own.request.page, name)]
 
     def _answer(self, claim: ClaimCompletion) -> TellCompletion:
         legs, request_id = self._first_to_complete, claim.request_id
-        if request_id in legs and legs[request_id] is None:
-            legs[request_id] = claim.leg
+        before, after = (claim.leg, None) if claim.is_withdrawn else (None, claim.leg)
+        if request_id in legs and legs[request_id] == before:
+            legs[request_id] = after
         is_open = any(not each.leg for each in self._running_here(request_id))
         return TellCompletion(claim.question, legs.get(request_id), is_open)

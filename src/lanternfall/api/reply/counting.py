@@ -118,6 +118,8 @@ class ReplyCounter:
                         found = None if answer.is_first_leg_open else answer.leg != own.leg
                     else:
                         found = await self._is_repeat_by_records(account, own, unserved)
+                        if found:
+                            self._claims.withdraw(own)
                     if found is not None:
                         is_repeat = found
                         break
