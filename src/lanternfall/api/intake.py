@@ -6,8 +6,8 @@ from base64 import b64decode
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from functools import partial
 from hashlib import blake2s, sha256
-from typing import TypeVar
 
 import msgspec
 
@@ -40,11 +40,10 @@ from lanternfall.protocol.request import (
     deadline_margin_s,
     default_deadline_ms,
 )
+from lanternfall.protocol.sampling import Passthrough, Sampling
 from lanternfall.protocol.tokens import TOKEN_BYTES, PrefixHasher
 from lanternfall.records.facts import RequestRef
 from lanternfall.records.log import Pages
-
-T = TypeVar("T")
 
 # Small enough for messages to pods to carry. A deadline this far off is reported as none.
 MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000
@@ -96,6 +95,22 @@ class ParsedRequest:
         more_bytes = len(self.authorization) + len(self.traceparent) + 4 * sum(map(len, self.stops))
         more_bytes += len(self.reply_options.echo) + (len(passthrough.fields) if passthrough else 0)
         return len(self.request.tokens) + max(more_bytes - _USUAL_EXTRA_BYTES, 0)
+
+
+@dataclass(slots=True)
+class _ReplyTerms:
+    """How a reply is made and where it ends. They are the same for a request and for each of its resumes."""
+
+    max_tokens: int  # Of each choice.
+    ignore_eos: bool
+    is_sampled: bool
+    passthrough: Passthrough | None
+    fingerprint: bytes
+
+    def sampling_of(self, options: RequestOptions, request_id: str) -> Sampling | None:
+        if not self.is_sampled:
+            return None
+        return sampling_for(options, self.max_tokens, request_id, self.passthrough)
 
 
 class Preprocessor:
@@ -206,78 +221,27 @@ class Preprocessor:
         tokens = truncated(tokens, options, self._models.window_tokens(model))
         if options.echo:
             echo = msgspec.json.encode(text_to_echo(model, options, tokens))[1:-1]
-        max_tokens = self._token_limit(
-            model, options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
-        )
-        if rendered and rendered.max_tokens:
-            max_tokens = min(max_tokens, rendered.max_tokens)
-        room_tokens = self._models.window_tokens(model) - len(tokens) // TOKEN_BYTES
-        allowed_ms = asked_ms or default_deadline_ms(min(max_tokens, room_tokens))
-        # A resume keeps its request's deadline, whether or not it repeats the header.
-        has_default_deadline = not asked_ms and (
-            not resumed or resumed.deadline_ms - resumed.arrived_ms == allowed_ms
-        )
-        ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
-        hashes = self._hasher.chain(root, tokens)
-        ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
-        asked = passthrough = None
-        if self._has_real_engines:
-            parses_reasoning = model.spec.engines_parse_reasoning or bool(
-                rendered and rendered.parses_reasoning
-            )
-            options.needs_relay |= model.tokenizer.leaves_text_to_engine(tokens)
-            passthrough = passthrough_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
-            asked = sampling_for(options, max_tokens, "", passthrough)
-        # Not the block hashes: they depend on the tenant's cache domain, which may change while a stream is open.
-        facts = (
-            dialect.path,
-            options.cache_salt,
-            (options.model or model.name, model.name, model.digest),
-            sha256(tokens).digest(),
-            ending,
-            asked,
-        )
-        fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
+        terms = self._terms_of(http, dialect, options, model, tokens, rendered)
+        prompt_tokens = len(tokens) // TOKEN_BYTES
+        room_tokens = self._models.window_tokens(model) - prompt_tokens
+        allowed_ms = asked_ms or default_deadline_ms(min(terms.max_tokens, room_tokens))
+        has_default_deadline = not asked_ms and _was_allowed(resumed, allowed_ms)
         call_key = _call_key(account.name, http, options)
+        is_resumable = _is_resumable(http, options)
         resume_token = resume = None
-        # Both headers. Gain: a reply outlives its scheduler. Live, through the shipped client, a killed one meant
-        # a p99 pause of 0.46 s. Why off: `vllm bench serve` fails on the `id:` lines. Turn on: in any client that
-        # resumes, as the shipped one does. See journal/a-drop-in-front.md and journal/leaving-a-bad-scheduler.md.
-        is_resumable = _asks_for_ids(http, "X-Resumable" if options.stream else "X-Resumable-Whole")
         if event_id := http.headers.get(b"last-event-id"):
-            if not (options.stream or is_resumable):
-                raise invalid("stream", "must be true to resume with Last-Event-ID")
             try:
-                resume_token = self._id_signer.read_resume_token(account.name, fingerprint, event_id)
+                resume_token = self._id_signer.read_resume_token(account.name, terms.fingerprint, event_id)
             except ApiError:
-                if chat and not is_guess:
-                    with suppress(ApiError):  # Our template may not take this chat.
-                        for guess in self._other_prompts(options, model, first_arrived_s, tokens, rendered):
-                            with suppress(ApiError):
-                                return self.parse(
-                                    http, account, dialect, read_elsewhere, guess, model=model, is_guess=True
-                                )
+                again = partial(
+                    self.parse, http, account, dialect, read_elsewhere, model=model, is_guess=True
+                )
+                guesses = self._other_prompts(options, model, first_arrived_s, tokens, rendered)
+                if chat and not is_guess and (parsed := _first_that_parses(again, guesses)):
+                    return parsed
                 raise
-            if not options.stream and (resume_token.position or resume_token.end):
-                raise invalid("stream", "must be true to resume a reply that was streamed")
-            signed_id, is_resumable = resume_token.signed_id, True
-            if resume_token.expires_ms < min(arrived_ms, signed_id.deadline_ms):
-                raise invalid("Last-Event-ID", "is a day old, and has expired", "invalid_event_id")
-            allowed_ms = resume_token.allowed_ms(arrived_ms)
-            spent_s = (signed_id.deadline_ms - signed_id.arrived_ms - allowed_ms) / 1000
-            digest_key = self._id_signer.digest_key(signed_id.id)
-            resume = Resume(
-                resume_token.position,
-                resume_token.digest,
-                digest_key,
-                resume_token.stem.plan.decode_pod,
-                spent_s,
-            )
-            delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, model)
-            if resume.matches(delivered):
-                resume = replace(resume, tokens=delivered)
-        elif b"x-is-resume" in http.headers or options.delivered_text:
-            raise invalid("Last-Event-ID", "is missing from a resume. A proxy may have dropped it")
+            resume = self._resume_from(resume_token, http, options, model, arrived_ms)
+            signed_id, allowed_ms = resume_token.signed_id, resume_token.allowed_ms(arrived_ms)
         else:
             page = self._pages.next(call_key, time.monotonic())
             signed_id = self._id_signer.issue(account.name, page, arrived_ms, allowed_ms)
@@ -286,11 +250,11 @@ class Preprocessor:
             tenant=account.name,
             tokens=tokens,
             root=root,
-            hashes=hashes,
-            max_tokens=min(max_tokens * options.n, model.spec.window_tokens - len(tokens) // TOKEN_BYTES),
+            hashes=self._hasher.chain(root, tokens),
+            max_tokens=min(terms.max_tokens * options.n, model.spec.window_tokens - prompt_tokens),
             arrived_s=http.arrived_s,
             deadline_s=http.arrived_s + allowed_ms / 1000,
-            ignore_eos=ignore_eos,
+            ignore_eos=terms.ignore_eos,
             sim_output_tokens=options.sim_output_tokens,
             flex=options.service_tier == "flex",
             resume=resume,
@@ -299,7 +263,7 @@ class Preprocessor:
             # good in a partition, against 6,989. Why off: it helps only a client that goes elsewhere. Turn on: on
             # such a client's first try, as the shipped one does. See journal/leaving-a-bad-scheduler.md.
             follows_hints=b"x-follows-hints" in http.headers,
-            sampling=asked and sampling_for(options, max_tokens, signed_id.id, passthrough),
+            sampling=terms.sampling_of(options, signed_id.id),
             adapter=model.adapter,
             model=model.spec.name,
             recovery=model.spec.recovery,
@@ -310,22 +274,6 @@ class Preprocessor:
             may_defer=http.headers.get(b"x-may-defer") == b"1",
             margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
         )
-        with_usage = bool(options.stream_options.include_usage)
-        reply_options = ReplyOptions(
-            request_id=signed_id.id,
-            created_s=signed_id.arrived_ms // 1000,
-            model=model.name,
-            streamed=options.stream,
-            with_token_ids=options.return_token_ids,
-            with_usage=with_usage,
-            with_running_usage=with_usage and bool(options.stream_options.continuous_usage_stats),
-            role=options.messages[-1].role if options.messages and not options.add_generation_prompt else "",
-            is_passthrough=passthrough is not None,
-            mark=resume_token.stem.dialect_mark if resume_token else "",
-            is_resumable=is_resumable,
-            echo=echo,
-            service_tier="" if options.service_tier == "auto" else options.served_tier,
-        )
         return ParsedRequest(
             request=request,
             model=model,
@@ -333,10 +281,10 @@ class Preprocessor:
             authorization=http.headers.get(b"authorization", b""),
             signed_id=signed_id,
             resume_token=resume_token,
-            fingerprint=fingerprint,
-            stops=[] if passthrough else options.stops,  # For a passthrough, the engine matches them.
+            fingerprint=terms.fingerprint,
+            stops=[] if terms.passthrough else options.stops,  # The engine matches a passthrough's.
             dialect=dialect,
-            reply_options=reply_options,
+            reply_options=_reply_options(options, model, request, signed_id, resume_token, echo),
             traceparent=http.headers.get(b"traceparent", b""),
             client_request_id=client_request_id(http).decode() or options.request_id,
             is_resumable=is_resumable,
@@ -349,6 +297,54 @@ class Preprocessor:
             says_latest=http.headers.get(b"x-is-latest") == b"1",
             may_be_hedged=options.stream and not resume and b"x-proxy-takes-heartbeats" in http.headers,
         )
+
+    def _terms_of(
+        self,
+        http: HttpRequest,
+        dialect: Dialect,
+        options: RequestOptions,
+        model: ApiModel,
+        tokens: bytes,
+        rendered: RenderedPrompt | None,
+    ) -> _ReplyTerms:
+        chat, is_resume = dialect.is_chat, b"last-event-id" in http.headers
+        max_tokens = self._token_limit(model, options, len(tokens) // TOKEN_BYTES, chat, is_resume)
+        if rendered and rendered.max_tokens:
+            max_tokens = min(max_tokens, rendered.max_tokens)
+        ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
+        sampling = passthrough = None
+        if self._has_real_engines:
+            parses_reasoning = model.spec.engines_parse_reasoning or bool(
+                rendered and rendered.parses_reasoning
+            )
+            options.needs_relay |= model.tokenizer.leaves_text_to_engine(tokens)
+            passthrough = passthrough_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
+            sampling = sampling_for(options, max_tokens, "", passthrough)
+        # Not the block hashes: they depend on the tenant's cache domain, which may change while a stream is open.
+        facts = (
+            dialect.path,
+            options.cache_salt,
+            (options.model or model.name, model.name, model.digest),
+            sha256(tokens).digest(),
+            (max_tokens, ignore_eos, options.sim_output_tokens, options.stops),
+            sampling,
+        )
+        fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
+        return _ReplyTerms(max_tokens, ignore_eos, self._has_real_engines, passthrough, fingerprint)
+
+    def _resume_from(
+        self, token: ResumeToken, http: HttpRequest, options: RequestOptions, model: ApiModel, arrived_ms: int
+    ) -> Resume:
+        signed_id = token.signed_id
+        if not options.stream and (token.position or token.end):
+            raise invalid("stream", "must be true to resume a reply that was streamed")
+        if token.expires_ms < min(arrived_ms, signed_id.deadline_ms):
+            raise invalid("Last-Event-ID", "is a day old, and has expired", "invalid_event_id")
+        spent_s = (signed_id.deadline_ms - signed_id.arrived_ms - token.allowed_ms(arrived_ms)) / 1000
+        digest_key = self._id_signer.digest_key(signed_id.id)
+        resume = Resume(token.position, token.digest, digest_key, token.stem.plan.decode_pod, spent_s)
+        delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, model)
+        return replace(resume, tokens=delivered) if resume.matches(delivered) else resume
 
     def _other_prompts(
         self,
@@ -437,6 +433,62 @@ class Preprocessor:
         event_id = http.headers.get(b"last-event-id")
         tag = model_tag_in(event_id) if event_id else None
         return None if tag is None else self._models.for_resume(tag)
+
+
+def _first_that_parses(
+    parse: Callable[[RenderedPrompt], ParsedRequest], guesses: Iterator[RenderedPrompt]
+) -> ParsedRequest | None:
+    with suppress(ApiError):  # Our template may not take this chat.
+        for guess in guesses:
+            with suppress(ApiError):
+                return parse(guess)
+    return None
+
+
+def _reply_options(
+    options: RequestOptions,
+    model: ApiModel,
+    request: Request,
+    signed_id: RequestRef,
+    resume_token: ResumeToken | None,
+    echo: bytes,
+) -> ReplyOptions:
+    with_usage = bool(options.stream_options.include_usage)
+    return ReplyOptions(
+        request_id=signed_id.id,
+        created_s=signed_id.arrived_ms // 1000,
+        model=model.name,
+        streamed=options.stream,
+        with_token_ids=options.return_token_ids,
+        with_usage=with_usage,
+        with_running_usage=with_usage and bool(options.stream_options.continuous_usage_stats),
+        role=options.messages[-1].role if options.messages and not options.add_generation_prompt else "",
+        is_passthrough=request.is_passthrough,
+        mark=resume_token.stem.dialect_mark if resume_token else "",
+        is_resumable=request.may_resume,
+        echo=echo,
+        service_tier="" if options.service_tier == "auto" else options.served_tier,
+    )
+
+
+def _was_allowed(resumed: RequestRef | None, allowed_ms: int) -> bool:
+    """A resume keeps its request's deadline, whether or not it repeats the header."""
+    return not resumed or resumed.deadline_ms - resumed.arrived_ms == allowed_ms
+
+
+def _is_resumable(http: HttpRequest, options: RequestOptions) -> bool:
+    """Whether the reply's events have ids. It refuses a resume that lacks one, or that could be sent none."""
+    # Both headers. Gain: a reply outlives its scheduler. Live, through the shipped client, a killed one meant
+    # a p99 pause of 0.46 s. Why off: `vllm bench serve` fails on the `id:` lines. Turn on: in any client that
+    # resumes, as the shipped one does. See journal/a-drop-in-front.md and journal/leaving-a-bad-scheduler.md.
+    asks_for_ids = _asks_for_ids(http, "X-Resumable" if options.stream else "X-Resumable-Whole")
+    if http.headers.get(b"last-event-id"):
+        if not (options.stream or asks_for_ids):
+            raise invalid("stream", "must be true to resume with Last-Event-ID")
+        return True
+    if b"x-is-resume" in http.headers or options.delivered_text:
+        raise invalid("Last-Event-ID", "is missing from a resume. A proxy may have dropped it")
+    return asks_for_ids
 
 
 def _asks_for_ids(http: HttpRequest, header: str) -> bool:
