@@ -134,6 +134,23 @@ async def test_the_shipped_transport_resumes_for_either_sdk(site, path, cut, str
 
 
 @both
+@pytest.mark.parametrize(("status", "code"), [(400, "resume_refused"), (503, "deadline_exceeded")])
+async def test_either_sdk_raises_when_the_shipped_transport_gives_up(site, path, status, code):
+    async def refuse(head, far, near):
+        near.write(b"HTTP/1.1 %d No\r\nContent-Length: 0\r\nConnection: close\r\n\r\n" % status)
+
+    proxy = await Proxy(site).start()
+    proxy.pass_on = refuse
+    proxy.cut_first_answer(b'"delta"')
+    body = greeting(path, extra_headers={"X-Deadline-Ms": "4000" if status == 503 else "60000"})
+    async with httpx2.AsyncClient(transport=AsyncResumingTransport([proxy.url], PATIENT)) as http:
+        with pytest.raises((anthropic.APIError, openai.APIError)) as raised:
+            await streamed(sdk(path, proxy.url, http), body)
+    proxy.server.close()
+    assert code in str(raised.value.body)
+
+
+@both
 async def test_the_sdk_raises_each_error_as_its_own_kind(rig, path):
     site, maker = await rig.start(stepping=True), anthropic if path == MESSAGES else openai
     api = sdk(path, site.url, site.http)

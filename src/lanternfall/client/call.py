@@ -8,7 +8,6 @@ Once a `200` has come, the call is only ever resumed, and never sent as a new re
 is therefore asked for in events too, and the SDK is handed the JSON of the last.
 """
 
-import json
 import math
 import random
 import re
@@ -42,6 +41,7 @@ from lanternfall.client.events import (
     DEADLINE_ERROR,
     EventSieve,
     ends_whole,
+    error_body,
     fields_of,
     is_from_scheduler,
     is_unavailable,
@@ -225,7 +225,7 @@ class Journey:
     def no_answer(self) -> httpx2.Response:
         if self.begun and not self._call.event_id and self.left_s > 0:
             return httpx2.Response(502, text="it has no event ids, which a proxy may have dropped")
-        return json_answer(504, json.dumps({"error": DEADLINE_ERROR}).encode())
+        return json_answer(504, error_body(DEADLINE_ERROR))
 
     def may_follow_hint(self, moves: threading.Semaphore) -> bool:
         """A stream that still flows leaves in its turn, which it keeps until `end_move`. Meanwhile it reads on."""

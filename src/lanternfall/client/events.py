@@ -76,8 +76,14 @@ def refusal_event(why: str) -> bytes:
     return _error_event(502, {"message": message, "code": "resume_refused", "request_status": "unknown"})
 
 
+def error_body(error: dict[str, str]) -> bytes:
+    """It has what the SDKs of every dialect look for."""
+    return json.dumps({"error": error | {"type": "api_error"}, "type": "error"}).encode()
+
+
 def _error_event(status: int, error: dict[str, str]) -> bytes:
-    return b"status: %d\ndata: %b\n\n" % (status, json.dumps({"error": error}).encode())
+    """Anthropic's SDKs skip an event with no name, and would then take the reply so far for a whole one."""
+    return b"event: error\nstatus: %d\ndata: %b\n\n" % (status, error_body(error))
 
 
 def error_event(response: httpx2.Response, body: bytes) -> bytes:
