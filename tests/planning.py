@@ -4,7 +4,9 @@ Live tests mostly wait, for leases, elections and deadlines, so there is one mor
 They go first: simulated tests take a whole core each, and would starve a cluster that ran beside them.
 """
 
+import fcntl
 import os
+from collections.abc import Generator
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,6 +19,8 @@ _WORKER_BYTES = 1.5e9  # With a cluster.
 _SHARED = ("cluster", "frontends")
 # Their live tests keep starting processes under load. Side by side on two cores, each takes twice as long.
 _BUSIEST = ("test_rollout.py", "test_audit.py")
+# On so few cores, their live tests run with no other. The audit must send fast enough to overload its fleet.
+_FEW_CORES, _ALONE = 3, ("test_audit.py",)
 _LONGEST = (
     "test_rollout.py",
     "test_audit.py",
@@ -72,5 +76,17 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
     items.sort(key=turn)
 
 
-def pytest_runtest_protocol(item: pytest.Item, nextitem: pytest.Item | None) -> None:
+@pytest.hookimpl(wrapper=True, tryfirst=True)  # So that the wait for a turn is outside the test's timeout.
+def pytest_runtest_protocol(
+    item: pytest.Item, nextitem: pytest.Item | None
+) -> Generator[None, object, object]:
     item.stash[NEXT_TEST] = nextitem
+    if usable_cores() > _FEW_CORES or not hasattr(item.config, "workerinput"):
+        return (yield)
+    runs_alone = item.path.name in _ALONE and item.get_closest_marker("live")
+    run = Path(item.config.option.basetemp).parent
+    with (run / "cores.lock").open("a") as cores:
+        with (run / "queue.lock").open("a") as queue:  # Or others would keep overtaking one that runs alone.
+            fcntl.flock(queue, fcntl.LOCK_EX)
+            fcntl.flock(cores, fcntl.LOCK_EX if runs_alone else fcntl.LOCK_SH)
+        return (yield)

@@ -93,6 +93,7 @@ def test_without_the_key_it_is_read_only_until_the_operators_is_pasted(cluster, 
     page.get_by_role("button", name="Unlock").click()
     expect(page.get_by_role("button", name="Cut", exact=True)).to_be_enabled()
     page.get_by_label("Find a tenant").fill("default")
+    expect(page.locator("#tenants tbody tr")).to_have_count(1)  # Earlier tests may have added tenants.
     expect(page.locator("#tenants tbody tr")).to_contain_text(re.compile(r"default\s+\d"))
 
     page.route("**/api/picture", lambda route: route.abort())
