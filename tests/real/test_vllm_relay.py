@@ -20,6 +20,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.prompt.tokenizer import load_tokenizer
+from lanternfall.engine.remote.joining import joined
+from lanternfall.engine.vllm.wire import deltas_of
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.studies.peers.processes import kill
 from lanternfall_lab.studies.peers.tiny_model import write_lora_adapter
@@ -183,6 +185,23 @@ def test_reasoning_is_parted_from_content_as_the_engine_parts_it(engines, wrap):
     assert "content" not in compare(cluster, list(engines)[2], asked)
     reply = compare(cluster, list(engines)[2], asked | brief | JSON | {"max_tokens": 500})
     assert reply["reasoning"] and json.loads(reply["content"])["city"]
+
+
+def test_joined_deltas_add_up_to_the_engines_own(engines, wrap):
+    """How many a pod joins depends on its engine's speed. So a whole reply is also joined, as if in one frame."""
+    cluster, engine = wrap(2, engines_parse_reasoning=True), list(engines)[2]
+    asked, brief = {"messages": QUESTION, "max_tokens": 300}, {"logit_bias": {str(END_OF_THOUGHT): 8}}
+    calls = {"tools": TOOLS[:1], "structured_outputs": {"regex": A_CALL % 200 + r"\n" + A_CALL % 200}}
+    for body, field in ((asked, "reasoning"), (asked | brief | calls, "call 1 arguments")):
+        assert compare(cluster, engine, body)[field]
+        own = events_in(post(engine, body | {"stream": True}).text)
+        deltas = joined([delta for event in own for _, delta in deltas_of(json.dumps(event).encode(), 0)])
+        choices = [
+            json.loads(d.choice) | {"token_ids": memoryview(d.tokens).cast("I").tolist()} for d in deltas
+        ]
+        print(f"\n{field}: {len(own)} events became {len(deltas)}")
+        assert added_up([{"choices": [choice]} for choice in choices]) == added_up(own)
+        assert len(deltas) < len(own) - 20
 
 
 def test_what_the_engine_rejects_is_passed_on_and_leaves_it_alive(engines, wrap):
