@@ -47,12 +47,7 @@ async def test_a_look_up_is_charged_for_a_long_history_only(rig, monkeypatch, is
 
 
 @pytest.mark.parametrize("is_long", [False, True])
-@pytest.mark.parametrize("is_read", [False, True])
-async def test_a_resume_that_completes_is_charged_only_for_reading_a_long_history(
-    rig, monkeypatch, is_long, is_read
-):
-    if is_read:
-        monkeypatch.setattr("lanternfall.api.reply.claims._MAX_REMEMBERED", 0)
+async def test_a_resume_that_completes_reads_no_history_and_is_not_charged(rig, monkeypatch, is_long):
     site = await rig.start(stepping=True)
     if is_long:
         heard = await with_long_history(site)
@@ -63,7 +58,7 @@ async def test_a_resume_that_completes_is_charged_only_for_reading_a_long_histor
     site.core.stepping = False
     assert (await site.run(completion(), last_event_id=heard.marks[0][0])).ending == "length"
     await site.counted()
-    assert is_charged(site) == (is_long and is_read)
+    assert not is_charged(site)
 
 
 @pytest.mark.parametrize("how", ["hung up", "superseded", "fetched again"])

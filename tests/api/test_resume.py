@@ -16,10 +16,9 @@ from msgspec.structs import replace as with_fields
 from lanternfall.api.reply.outcome import Outcome
 from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.client.endpoints import delivered_text_header
-from lanternfall.protocol.peers import KeepReply, TellCompletion
+from lanternfall.protocol.peers import KeepReply
 from lanternfall.protocol.reply import Ending, Refusal
 from lanternfall.protocol.request import Resume
-from lanternfall.records.views import View
 from tests.api.rig import FAR, FLEET, PLACEMENT, TOKENIZER, completion, eventually, expected, tenant
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
@@ -405,27 +404,18 @@ async def test_a_reply_whose_end_is_fetched_again_across_a_partition_is_counted_
     assert sum(site.api_server._keyring.account_named("ada").totals.completed for site in sites) == 1
 
 
-async def test_of_two_resumes_one_is_counted_if_the_later_ones_claim_goes_unanswered(rig, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.reply.claims._ASK_S", 0.2)
-    sites = first, other = [await rig.start(name, stepping=True) for name in "ab"]
+async def test_of_two_resumes_one_is_counted_if_the_first_scheduler_is_cut_off_for_a_while(rig):
+    first, *others = await rig.start("a", stepping=True), await rig.start("b"), await rig.start("c")
     heard = await (await first.open(completion())).until(lambda heard: heard.marks)
     await heard.response.aclose()
     await eventually(lambda: not first.core.jobs)
-    earlier = await other.open(completion(), last_event_id=heard.marks[0][0])
-    await eventually(lambda: other.core.jobs)
-    sites.append(third := await rig.start("c"))
-    monkeypatch.setitem(third.api_server.streams._services.node.handlers, TellCompletion, lambda *_: None)
-    await third.run(completion(), last_event_id=heard.marks[0][0])
-    await asyncio.sleep(0.5)
-    monkeypatch.setattr(other.records.views, "view", AsyncMock(return_value=View([], False, False)))
-    with monkeypatch.context() as patch:
-        patch.setattr(other.api_server.streams.counter._claims, "claim", AsyncMock(return_value=None))
-        other.core.emit(10)
-        other.core.emit(10)
-        await earlier.until()
-        await third.counted()
-    await other.counted()
-    assert [site.api_server._keyring.account_named("ada").totals.completed for site in sites] == [0, 1, 0]
+    rig.cut_off = {"a"}
+    for site in others:
+        await site.run(completion(), last_event_id=heard.marks[0][0])
+    rig.cut_off = set()
+    for site in others:
+        await site.counted()
+    assert sum(site.api_server._keyring.account_named("ada").totals.completed for site in rig.sites) == 1
 
 
 async def test_a_first_connection_that_completes_after_its_resume_is_not_counted_again(rig):
@@ -440,12 +430,16 @@ async def test_a_first_connection_that_completes_after_its_resume_is_not_counted
     assert sum(site.api_server._keyring.account_named("ada").totals.completed for site in sites) == 1
 
 
-async def test_a_resume_is_counted_if_the_first_connections_scheduler_has_died(rig):
+@pytest.mark.parametrize("restarts", [False, True])
+async def test_a_resume_is_counted_if_the_first_connections_scheduler_has_died(rig, monkeypatch, restarts):
+    monkeypatch.setattr("lanternfall.api.reply.claims._GONE_AFTER_S", 600 if restarts else 1)
     first, other = await rig.start("a", stepping=True), await rig.start("b")
     heard = await (await first.open(completion())).until(lambda heard: heard.marks)
     await eventually(lambda: not first.records.writer.unsaved_facts)
     rig.kill(first)
     await other.run(completion(), last_event_id=heard.marks[0][0])
+    if restarts:
+        await rig.start("a")
     await other.counted()
     assert other.api_server._keyring.account_named("ada").totals.completed == 1
 

@@ -25,13 +25,11 @@ class ClaimCompletion(Message, tag="ClaimCompletion"):
     question: Id
     request_id: Annotated[str, Meta(max_length=64)]
     leg: Id
-    is_withdrawn: bool = False  # Its sender had no answer, and the records show an earlier completion.
 
 
 class TellCompletion(Message, tag="TellCompletion"):
     question: Id
-    leg: Id | None  # The first to complete, if that is known.
-    is_first_leg_open: bool
+    leg: Id | None  # The first to complete. None while the request's first connection is open.
 
 
 class KeepReply(Message, tag="KeepReply"):

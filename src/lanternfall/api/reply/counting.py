@@ -2,34 +2,23 @@
 
 import asyncio
 import time
-from contextlib import suppress
 
 from lanternfall.api import errors
 from lanternfall.api.observe.metrics import Metrics, ModelMetrics
 from lanternfall.api.reply.claims import CompletionClaims
 from lanternfall.api.reply.stream import ResponseStream
-from lanternfall.api.resume.resolver import reading_cpu_s
-from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.records.facts import Ending, Fact
-from lanternfall.records.outcome import legs_of, with_first_leg
-from lanternfall.records.service import Records
 
 _LEFT_BY_CLIENT = (errors.HUNG_UP.code, errors.SUPERSEDED.code)
 _RESUME_CPU_S = 0.001  # To place a resume, end it and record it.
-_AWAIT_RECORDS_S = 600.0
-_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.3, 10.0
 _MAX_UNCOUNTED = 20_000
 
 
 class ReplyCounter:
-    def __init__(
-        self, metrics: Metrics, records: Records, running: RunningLegs, claims: CompletionClaims
-    ) -> None:
-        self._claims = claims
-        self._running = running
+    def __init__(self, metrics: Metrics, claims: CompletionClaims) -> None:
         self._metrics = metrics
-        self._records = records
+        self._claims = claims
         self._uncounted: set[asyncio.Task[None]] = set()
 
     def _of(self, stream: ResponseStream) -> ModelMetrics:
@@ -79,10 +68,8 @@ class ReplyCounter:
             if reason in _LEFT_BY_CLIENT or not outcome.is_recorded:
                 _charge_for_resume(account)
         else:
-            if stream.parsed.is_resumable:
-                self._claims.note_first_leg_ended(
-                    stream.parsed.request.id, has_completed=ending == "completed"
-                )
+            if stream.parsed.is_resumable and ending == "completed":
+                self._claims.note_completion(stream.parsed.request.id, outcome.leg.leg)
             self.count_cache_hit(stream)
             self._count(self._of(stream), account, ending, reason, position, is_resume=False)
             if outcome.cached_tokens is None:
@@ -109,51 +96,10 @@ class ReplyCounter:
             task.cancel()
 
     async def _count_if_first(self, metrics: ModelMetrics, account: Account, own: Fact) -> None:
-        is_repeat, pause_s = False, _FIRST_PAUSE_S
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_AWAIT_RECORDS_S):
-                unserved: set[int] = set()
-                while True:
-                    if answer := await self._claims.claim(own):
-                        found = None if answer.is_first_leg_open else answer.leg != own.leg
-                    else:
-                        found = await self._is_repeat_by_records(account, own, unserved)
-                        if found:
-                            self._claims.withdraw(own)
-                    if found is not None:
-                        is_repeat = found
-                        break
-                    await asyncio.sleep(pause_s)
-                    pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
-        if is_repeat:
-            _charge_for_resume(account)
-        else:
+        if await self._claims.is_first(own):
             self._count_completion(metrics, account, own)
-
-    async def _is_repeat_by_records(self, account: Account, own: Fact, unserved: set[int]) -> bool | None:
-        """Whether a connection that was opened earlier has completed, or None while one still may.
-
-        It adds to `unserved` the open legs that no scheduler serves. Their ends have until the next call to appear.
-        """
-
-        def earlier_legs(facts: list[Fact]) -> list[Fact]:
-            legs = with_first_leg(legs_of([*facts, own]))
-            return [leg for leg in legs if not leg.leg or (leg.opened_ms, leg.leg) < (own.opened_ms, own.leg)]
-
-        def has_completed(facts: list[Fact]) -> bool:
-            return any(leg.ending == "completed" for leg in earlier_legs(facts))
-
-        view = await self._records.views.view(own.request, has_completed)
-        account.quota.cpu.charge(time.monotonic(), reading_cpu_s(view.facts))
-        if has_completed(view.facts):
-            return True
-        open_legs = {leg.leg: leg for leg in earlier_legs(view.facts) if not leg.ending}
-        if view.is_complete and open_legs.keys() <= unserved:
-            return False
-        running = await self._running.ask(list(open_legs.values())) if open_legs else []
-        unserved.update(open_legs)
-        unserved.difference_update(leg.leg for leg in running)
-        return None
+        else:
+            _charge_for_resume(account)
 
     def _count_completion(self, metrics: ModelMetrics, account: Account, own: Fact) -> None:
         self._count(

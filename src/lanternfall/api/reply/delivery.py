@@ -79,8 +79,7 @@ class OutputProcessor:
         self.recent: deque[Outcome] = deque(maxlen=_RECENT_REQUESTS)  # The last to be accepted.
         self.limits = StreamLimits(scheduler, token_limits)
         self.running = RunningLegs(services.node, self._running_here)
-        claims = CompletionClaims(services.node, self._running_here)
-        self.counter = ReplyCounter(metrics, services.records, self.running, claims)
+        self.counter = ReplyCounter(metrics, CompletionClaims(services.node, self._running_here))
         self._scheduler = scheduler
         self._services = services
         self._metrics = metrics

@@ -1,0 +1,9 @@
+# The rack target at a tenth of its size
+
+**The question.** Does this release still hold 2,500 requests a second on 48 racks, as `5f4403d7` did in proportion?
+
+**Why it needs several machines.** On one machine of 32 cores, with 30 schedulers, neither release held it, and the load generators were 0.7 to 1.5 s behind. In three alternating runs
+`5f4403d7` was 31, 42 and 40% good, and `0e7f62d2` was 61, 58 and 60% good. That shows only how each behaves when CPU runs out. Eight machines of 8 cores have twice the CPU.
+
+In those runs the store took 1.7 ms a request, against 0.5. Each page's verdicts were appended twice a second, and five nodes sync every append. So a settler
+with many pages now pauses for up to 2 s, and a busy fleet's answers become final about a second later.
