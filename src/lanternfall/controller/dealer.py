@@ -20,6 +20,7 @@ from lanternfall.controller.telemetry import Telemetry
 from lanternfall.protocol.sizing import PodRole
 
 _SOON_S, _LATER_S = 55.0, 90.0  # How far a rise in demand is projected, for the present and for later.
+_OPENING_S = 220.0  # The same for choosing a model's regions, since a new pool serves only after 130 s.
 _WANTED_S = 300.0  # A model keeps a pod for this long after it was last asked for, whoever else needs it.
 _PERHAPS_WANTED = 0.5  # In pods. A model that must have this many yields its last only to one that has none.
 _BRIEF_S = 20.0  # A pod that has been out of service for less than this is expected back.
@@ -84,8 +85,9 @@ class Dealer:
     def changes(self) -> list[Change]:
         """Returns the pods that should change model now."""
         later = self._later
-        objective = Objective(later, self._weights)
-        planned = share_out(objective)
+        # A region takes so long to open that the whole of a rise counts, whether or not pods are spare yet.
+        ahead = replace(later, rise_pods=later.rise_pods * _OPENING_S / _LATER_S)
+        planned = share_out(Objective(ahead, replace(self._weights, sure_rise=1.0)))
         movable, first = later.movable.copy(), np.zeros_like(planned)
         for row, column in np.argwhere((planned > 0) & (later.movable + later.fixed == 0)):
             first[row, column] = 1

@@ -23,13 +23,14 @@ _MAX_MOVES = 400
 class Weights:
     """journal/dealing-servers-to-models.md says what was tried."""
 
-    pool_lanes: float = 0.7  # What each pool wastes, mostly because its last decode lane is part empty.
-    pool_cache_lanes: float = 0.5  # Each pool also computes the model's popular prefixes again.
-    spare_lanes: float = 0.8  # Each model needs these too, or one long prompt would hold up all the rest.
+    pool_lanes: float = 0.35  # What each pool wastes, mostly because its last decode lane is part empty.
+    pool_cache_lanes: float = 0.85  # Each pool also computes the model's popular prefixes again.
+    spare_lanes: float = 3.0  # Each model needs these too, or one long prompt would hold up all the rest.
     swing: float = 0.35  # A model's load swings by this times its square root.
     drift: float = (
         0.015  # It also drifts by this share before pods can follow, which matters in a large fleet.
     )
+    sure_rise: float = 0.35  # The part of a projected rise that comes while a pod changes model.
     debt: float = 0.5  # The swings of headroom that each second of latency debt adds.
     forwarding: float = 0.6  # The extra work of the last request, if a region forwards all of its own.
     travel: float = 25.0  # Times a round trip's square, which is about the share that it makes late.
@@ -66,7 +67,6 @@ class Table:
 # Headroom is counted in swings. The fleet's is held within these bounds, and its swings are stretched to fill more.
 _MIN_HEADROOM, _MAX_HEADROOM, _MAX_STRETCH = 1.0, 3.0, 4.0
 _SPARED_HEADROOM = 3.0  # What the smaller models keep in a deep shortage.
-_SURE_RISE = 0.35  # The part of a projected rise that comes while a pod changes model.
 _DEEP_SHORTAGE = 1.05, 1.25  # Demand over capacity, at which a shortage begins and at which it is deep.
 
 
@@ -83,7 +83,7 @@ class Objective:
         )
         # A rise may stop at any moment, so it is mostly provided for out of what no model needs now.
         spare = capacity - demand.sum() - _MIN_HEADROOM * swing.sum()
-        rise = table.rise_pods * np.clip(spare / max(table.rise_pods.sum(), 1e-9), _SURE_RISE, 1)
+        rise = table.rise_pods * np.clip(spare / max(table.rise_pods.sum(), 1e-9), weights.sure_rise, 1)
         headroom = (capacity - rise.sum() - demand.sum()) / swing.sum()
         # A small shortage is shared. In a deep one each model keeps the pods that it has a use for, so that a flood
         # on one spares the others, and an overload of all moves nothing.
