@@ -45,7 +45,6 @@ log = logging.getLogger(__name__)
 _TIMEOUT_S = 1.0  # The caller waits this long for an event to be done, and is then answered anyway.
 _RETRY_S, _GIVE_UP_S = 0.2, 30.0
 _MAX_DELIVERIES = 10_000
-_STORE_REJOINS_S = 5.0  # A store node has no admin server to ask, so it is given this long after its restart.
 
 
 class Notice(Struct, frozen=True):
@@ -159,8 +158,7 @@ class LiveFaults:
         if new.pid == old.pid or not new.running:
             return False
         if new.role == "store":
-            await asyncio.sleep(_STORE_REJOINS_S)
-            return True
+            return await self._client.is_healthy(new.url)
         with suppress(Unreachable):
             return new.is_link_emulator or not await self._client.call(new.url, "leaving")
         return False

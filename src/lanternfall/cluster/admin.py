@@ -270,6 +270,14 @@ class AdminClient:
         except (aiohttp.ClientError, OSError) as error:
             raise Unreachable(may_have_acted=isinstance(error, TimeoutError)) from None
 
+    async def is_healthy(self, url: str) -> bool:
+        try:
+            timeout = aiohttp.ClientTimeout(total=_IDLE_S)
+            async with self._session.get(f"{url}/health", timeout=timeout) as response:
+                return response.ok
+        except (aiohttp.ClientError, OSError):
+            return False
+
     async def aclose(self) -> None:
         await self._session.close()
 
