@@ -64,7 +64,8 @@ BackgroundJob = Coroutine[None, None, None]  # It runs beside a node's core, unt
 
 _MIN_HAND_OVER_S = 3.0  # With less, a pod is stopping with its whole cluster, and just goes.
 _AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
-_AWAIT_INTERIM_S = 30.0  # It may be waiting for a quota lease, from a store that is away.
+# It may be waiting for a quota lease, which takes up to 20 s once the store answers. The port is served meanwhile.
+_AWAIT_INTERIM_S = 90.0
 _HEAR_PODS_S = 0.5  # After the first pod has reported to a new scheduler, for the rest to.
 _AWAIT_ENGINE_S = 120.0  # One that takes longer to show its model is probably hung.
 
