@@ -55,6 +55,10 @@ def test_every_promise_is_kept_while_streams_move_off_draining_pods():
     assert sum(report.seen["moves"] for report in reports)
 
 
+def test_a_client_that_goes_back_after_its_latest_event_is_sent_its_completed_reply_again():
+    assert run_api_seed(141_200_114).breaches == []
+
+
 def test_a_seed_repeats_exactly():
     assert run_api_seed(2) == run_api_seed(2)
 

@@ -224,10 +224,11 @@ class Replies:
 
     def _check_resume(self, s, index, leg):
         view = with_first_leg(_facts(tuple(each.saved for each in s.legs), self._resumes))
-        if leg.now.rank < latest_rank(view):
+        others = [fact for fact in standing(view) if fact.leg != index]
+        endings = {fact.ending for fact in others}
+        if leg.now.rank < latest_rank(view) and (None in endings or "completed" not in endings):
             yield "gives way", self._with(s, index, self._ended(s, leg, "cancelled"))
             return
-        others = [fact for fact in standing(view) if fact.leg != index]
         sent = [leg.now.tokens, *(s.legs[fact.leg].saved.tokens for fact in others if fact.scheduler)]
         if self._bug == "digests are not compared":
             sent = sent[:1]

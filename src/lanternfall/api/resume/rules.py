@@ -33,8 +33,6 @@ class Attach:
 
 def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: bool) -> Attach | Refusal:
     """`facts` is a complete view. `says_latest` is the client's word that it has nothing beyond its event."""
-    if own.rank < latest_rank(facts):
-        return Refusal.OVERTAKEN
     others = [leg for leg in standing(with_first_leg(legs_of([*facts, own]))) if leg.leg != own.leg]
     open_legs = [] if says_latest else [leg for leg in others if not leg.ending]
     source = token.stem.attempt
@@ -43,6 +41,10 @@ def decide(facts: list[Fact], own: Fact, token: ResumeToken, *, says_latest: boo
     first = next((number for number in numbers if number is not None and is_first(number)), 0)
     open_attempts = {leg.attempt if leg.scheduler else first for leg in open_legs} - {None}
     completion = winning_completion(others)
+    # Repeating a reply that is over takes nothing from a later try, and changes no record.
+    is_repeat = completion and source and source.branch == completion.branch
+    if own.rank < latest_rank(facts) and not (is_repeat and all(leg.ending for leg in others)):
+        return Refusal.OVERTAKEN
     if not completion and any(leg.rank > own.rank and leg.is_last_word for leg in others):
         return Refusal.OVERTAKEN
     candidates = [(source.number if source else 0, source.branch if source else 0, token.stem.plan)]
