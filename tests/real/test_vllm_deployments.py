@@ -73,7 +73,8 @@ def test_conversations_use_both_ranks_and_each_stays_on_its_own(ranks):
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(turn, range(10, 18)))
     # One at a time: this model prefills so quickly that an idle rank can be a better plan than a busy one's cache.
-    assert [turn(seed, 300).cached_tokens for seed in range(10, 18)] == [2944] * 8
+    for seed in range(10, 18):
+        assert (reply := turn(seed, 300)).cached_tokens == 2944, json.dumps(plan_of(cluster, reply))
     assert all(counted([engine], **COMPUTED, engine=rank) > before[int(rank)] + 3000 for rank in "01")
 
 
