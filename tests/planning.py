@@ -19,8 +19,9 @@ _WORKER_BYTES = 1.5e9  # With a cluster.
 _SHARED = ("cluster", "frontends")
 # Their live tests keep starting processes under load. Side by side on two cores, each takes twice as long.
 _BUSIEST = ("test_rollout.py", "test_audit.py")
-# On so few cores, their live tests run with no other. The audit must send fast enough to overload its fleet.
-_FEW_CORES, _ALONE = 3, ("test_audit.py",)
+# On so few cores, their live tests run with no other. The audit must send fast enough to overload its fleet, and a
+# flood of bad input can starve the store until a node restarts.
+_FEW_CORES, _ALONE = 3, ("test_audit.py", "test_bad_input.py")
 _LONGEST = (
     "test_rollout.py",
     "test_audit.py",

@@ -64,17 +64,18 @@ def test_each_rank_gets_a_pod_and_a_long_prompt_is_computed_once(ranks):
 
 
 def test_conversations_use_both_ranks_and_each_stays_on_its_own(ranks):
-    def turn(seed, more_tokens=0):
+    def turn(seed, more_tokens=0, max_tokens=30):
         """Sampled, since a long seeded prefill on the wrong rank would kill a CPU engine."""
-        return through(cluster, prompt_of(seed, 3000) + prompt_of(99, more_tokens), 30, temperature=1)
+        return through(cluster, prompt_of(seed, 3000) + prompt_of(99, more_tokens), max_tokens, temperature=1)
 
     engine, cluster = ranks
     before = [counted([engine], **COMPUTED, engine=rank) for rank in "01"]
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(turn, range(10, 18)))
-    # One at a time: this model prefills so quickly that an idle rank can be a better plan than a busy one's cache.
+    # Short, and one at a time. This prefill takes ten decode steps' time, so for a longer reply the rank that is
+    # idle, or running faster, can be a better plan than the one with the cache.
     for seed in range(10, 18):
-        assert (reply := turn(seed, 300)).cached_tokens == 2944, json.dumps(plan_of(cluster, reply))
+        assert (reply := turn(seed, 300, 2)).cached_tokens == 2944, json.dumps(plan_of(cluster, reply))
     assert all(counted([engine], **COMPUTED, engine=rank) > before[int(rank)] + 3000 for rank in "01")
 
 
