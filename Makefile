@@ -70,7 +70,7 @@ PEER_guidellm := guidellm==0.8.1
 	$(PYTHON) -m venv --clear $@
 	printf '%s\n' aisimulate torchvision torchaudio torchcodec > .peers/excludes.txt
 	( $(if $(filter vllm guidellm,$*),$@/bin/pip install --quiet '$(TORCH)' &&) \
-	  $(UV) pip install --quiet --python $@ $(PEER_$*) \
+	  $(UV) pip install --quiet --python $@ --compile-bytecode $(PEER_$*) \
 	  $(if $(filter vllm,$*),&& $(UV) pip install --quiet --python $@ --no-deps nixl==1.6.0 nixl-cu12==1.6.0 trl==1.21.0) \
 	) || { rm -r $@; false; }
 
