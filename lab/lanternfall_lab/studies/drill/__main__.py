@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 from typer import Argument, Option
 
 from lanternfall.config.errors import InputError
@@ -29,6 +30,7 @@ def main(
     servers: Annotated[int, Option(min=1, help="In each region.")] = 1440,
     regions: Annotated[int, Option(min=1, max=6)] = 6,
     models: int = 12,
+    stores: Annotated[int, Option(min=1, max=5)] = 5,
     load: float = 1.0,
     warmup: int = 300,
     seconds: Annotated[int, Option(help="The scored time.")] = 600,
@@ -49,6 +51,7 @@ def main(
     if state and state.exists():
         raise InputError(f"--state {state} exists, and an earlier run's usage would be counted")
     fleet = with_shed(with_models(fleet_of(6 * servers, regions, "servers-tiered"), models), shed)
+    fleet = replace(fleet, stores=stores, store_regions=fleet.store_regions[:stores])
     options = Options(
         fleet=fleet.name,
         scale=fleet.scale,
