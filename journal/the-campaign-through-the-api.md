@@ -44,6 +44,13 @@ With those fixed and its excuses tightened, 2,000 of 2,000 new seeds passed: 400
 commits, after the last of those fixes. Before that, two of 650 had shown [a wrong clock](bugs/bug-new-an-unconfirmed-clock-timed-resumes-out.md). None of them showed
 [a changed token](bugs/bug-new-a-lost-claim-began-another-reply.md) that 100 seeds of `test_rival_replies.py` did, whose partitions are far more frequent. After its fix, 200 more of those passed.
 
+Later, 3,499 of 3,500 more passed, on four commits. They were 250 each from 4,100,000, 4,110,000, 4,120,000, 4,130,000, 5,410,000, 6,410,000, 8,410,000, 12,410,000 and 14,110,000, and from each
+hundred thousand between 141,000,000 and 141,400,000. All but the first 500 also compared every later answer with the final one. We have not seen a seed reach the bug for which that check was added: it takes a
+partition that heals before the way to the store does, which only `tests/api/test_across_regions.py` stages.
+
+In the seed that failed, 141200114, there was no fault. A client lost the end of a completed reply, went back after `X-Is-Latest`, and got `resume_mismatch`, since it looked like a late try. Such a resume is now sent the completed
+reply, if its event is on that branch and every other connection has ended. The model passes with that rule, in 600,000 random histories, and so do that seed and the last 500.
+
 One check was wrong. Seed 7100059 waived an unheard try because another had completed, on a branch that its client then left for an error. The client was billed for the one token that it had.
 The check wanted a billed try whose status is `completed`, and now wants one with a completed connection.
 
