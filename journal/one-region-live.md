@@ -74,3 +74,5 @@ of 6 cores and five of 4, and come through each kind of trouble with its usage e
 link emulator's machine carry ten times their traffic? That takes 24 machines of 6 cores and 20 of 2. Every second machine runs Debian's Python, which is built with optimisations.
 
 **The fourth question.** Is a region held for all for ten minutes at 85% of the load, on 40 machines of 8 cores and five of 4, and is its usage exact after the restarts, now that counting reads no log?
+
+**The fifth question.** Is a region held for all at 60% of the load, on the machines of 6 cores that a run at full size could afford?
