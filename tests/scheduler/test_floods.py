@@ -85,4 +85,6 @@ def run_flood(kind, seed=0, others_per_s=18):
 def test_the_others_stay_on_time_and_the_flooder_gets_what_is_spare(kind):
     on_time, accepted, demand = run_flood(kind)
     assert on_time > 0.97 and accepted > 0.1
-    assert 0.1 < demand.flood_share < 0.9
+    assert (demand.flood_share > 0.1) == (
+        kind != "long replies"
+    )  # Streams keep their pods, so they are demand.

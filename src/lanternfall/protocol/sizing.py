@@ -94,7 +94,7 @@ class ModelDemand(Struct, frozen=True, array_like=True, gc=False):
     refused: Amount = 0
     late: Amount = 0
     unserved: Amount = 0  # The requests that are waiting now for the model to get a pod.
-    # Of the work on the model's pods now, what goes to tenants that flood. The counts leave their requests out.
+    # Of the work on the model's pods now, the prefill of tenants that flood. The counts leave their requests out.
     flood_share: Quantity = 0.0
 
 

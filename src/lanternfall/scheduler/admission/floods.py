@@ -109,7 +109,7 @@ class Floods:
         self._asked_lanes: dict[str, float] = {}  # By each heavy tenant, averaged over a few seconds.
         self._unnamed_lanes = 0.0  # By all the others.
         self._rest_granted_lanes = 0.0  # To all but the tenant that asks most.
-        self._granted_lanes = self._flood_lanes = 0.0  # To all tenants, and to those that flood.
+        self._granted_lanes = self._flood_lanes = 0.0  # To all tenants, and to floods' prefill.
         self._seconds_left: dict[str, int] = {}  # Until each flood is taken to be over.
         self._suspect_s = 0  # For how long some tenant has looked like a flood.
         self.spare: dict[str, Spare] = {}  # For each tenant that floods.
@@ -146,13 +146,13 @@ class Floods:
         prefill = self._lanes_for_each_weight(insatiable, usable_lanes)
         decode = self._lanes_for_each_weight(insatiable, min(usable_lanes, _FILLED_BY_STREAMS * lanes))
         self.spare = {t: self._spare_for(t, prefill / lanes, decode / lanes) for t in self._seconds_left}
-        flood_lanes = sum([work.prefill + work.decode for t, work in work_of.items() if t in self.spare])
+        flood_lanes = sum([work.prefill for t, work in work_of.items() if t in self.spare])
         self._flood_lanes = _averaged(self._flood_lanes, flood_lanes)
         self._granted_lanes = _averaged(self._granted_lanes, max(total.prefill + total.decode, flood_lanes))
 
     @property
     def share(self) -> float:
-        """The part of all granted work that goes to floods."""
+        """Floods' prefill, as a part of all granted work. Their streams cannot give way, so those are not in it."""
         return self._flood_lanes / max(self._granted_lanes, _NEGLIGIBLE)
 
     def _holds_the_spare(self, tenant: str, decode_lanes: float, lanes: float) -> bool:
