@@ -118,11 +118,15 @@ def behind_our_monitor(site: StoreSite) -> StoreSite:
     if not site.monitor_port:
         return site
     with _listen(site.bind_host, site.monitor_port) as listener:
-        nats_port = FreePorts(LOOPBACK).take()
+        ports = FreePorts(LOOPBACK)  # The child holds it, or another program could take it before the server.
+        nats_port = ports.take()
         command = [sys.executable, "-I", "-S", monitor.__file__, str(nats_port), str(site.disk)]
         with lifelines() as ends:  # Or the node would run on, and never again be seen to be healthy.
             subprocess.Popen(
-                command, stdin=listener.fileno(), pass_fds=ends, preexec_fn=partial(die_with, os.getpid())
+                command,
+                stdin=listener.fileno(),
+                pass_fds=[*ends, *ports.in_use().held],
+                preexec_fn=partial(die_with, os.getpid()),
             )
     return replace(site, monitor_port=nats_port)
 
@@ -156,7 +160,7 @@ def behind_our_pacer(site: StoreSite, ports: FreePorts) -> StoreSite:
             process = subprocess.Popen(
                 [sys.executable, "-I", "-S", pacer.__file__],
                 stdin=subprocess.PIPE,
-                pass_fds=[*ends, plan.outer_fd, *plan.dialling_fds],
+                pass_fds=[*ends, plan.outer_fd, *plan.dialling_fds, *ports.in_use().held],
                 preexec_fn=partial(die_with, os.getpid()),
             )
         assert process.stdin
