@@ -7,6 +7,7 @@ import pytest
 
 from lanternfall.protocol.tenants import FleetUsage, RegionUsage, SchedulerUsage
 from lanternfall.scheduler.admission.token_buckets import BUCKET_S
+from lanternfall_lab.emulation.events import Kill
 from tests.scheduler.rig import Rig
 
 LIMIT = "large", "", 60_000
@@ -27,6 +28,16 @@ def test_a_scheduler_sends_one_small_report_a_second_however_many_tenants_ask():
         rig.run_for(0.005)
     assert sent == {SchedulerUsage: 100, FleetUsage: 100, RegionUsage: 20}
     assert max(sizes) < 1000
+
+
+def test_a_region_whose_schedulers_all_restart_learns_the_buckets_levels_from_another():
+    rig = Rig(regions=2, schedulers=2, decode=1)
+    rig.run_for(5)
+    rig.schedulers()[0].token_buckets.spend(LIMIT, 60_000)
+    rig.run_for(4)
+    rig.faults.apply(Kill(role="scheduler", region="r1", count=2, for_s=1))
+    rig.run_for(8)
+    assert [each.token_buckets.used_s(LIMIT) for each in rig.schedulers()] == pytest.approx([48] * 4, abs=3)
 
 
 @pytest.mark.parametrize("fault", ["none", "killed", "frozen"])

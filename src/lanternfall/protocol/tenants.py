@@ -1,6 +1,6 @@
 """The messages that schedulers send each other about tenants."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from lanternfall.protocol.message import Message, Quantity, Seconds
 
@@ -54,6 +54,8 @@ class RegionUsage(Message, tag="RegionUsage"):
     aggregator: str
     by_model: dict[str, Usage]
     spent_s: dict[TokenLimit, Seconds]
+    # Only in the first message to an aggregator, which may know none.
+    used_s: dict[TokenLimit, Seconds] = field(default_factory=dict)
 
 
 class FleetUsage(Message, tag="FleetUsage"):

@@ -55,6 +55,11 @@ class TokenBuckets:
         for limit, seconds in used_s.items():
             self._whole_at_s[limit] = now_s + seconds + self._unreported_s.get(limit, 0.0)
 
+    def catch_up(self, used_s: Mapping[TokenLimit, float]) -> None:
+        """Takes another region's figures where they are higher."""
+        behind_s = {limit: max(seconds - self.used_s(limit), 0.0) for limit, seconds in used_s.items()}
+        self.add(behind_s, is_to_report=False)
+
     def forget_whole(self) -> None:
         since_s = self._now_s() - _KEPT_WHOLE_S
         self._whole_at_s = {limit: at_s for limit, at_s in self._whole_at_s.items() if at_s > since_s}

@@ -12,11 +12,14 @@ from collections.abc import Callable, Iterable, Sequence
 from heapq import nlargest
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.tenants import EVERYONE, FleetUsage, RegionUsage, SchedulerUsage, Usage, Work
 from lanternfall.scheduler.admission.token_buckets import TokenBuckets
 
 REPORT_LASTS_S = 2.5
+_NEW_FOR_S = 30.0  # Later, another region's figures could bring back tokens that were given back here.
 _NAMED_TENANTS = 8  # For each model.
 
 ByModel = dict[str, Usage]
@@ -87,6 +90,10 @@ class UsageExchange:
         self._from_aggregators: dict[str, _Report] = {}  # Of this region, by name.
         self._from_schedulers: dict[str, _Report] = {}
         self._from_regions: dict[str, _Report] = {}
+        self._started_s = node.io.now_s()
+        self._briefed: dict[
+            str, tuple[str, int]
+        ] = {}  # By region: the run that was sent the buckets' levels.
         self.handlers: dict[type, Callable[[str, Any], None]] = {
             SchedulerUsage: self._on_scheduler_usage,
             RegionUsage: self._on_region_usage,
@@ -115,7 +122,7 @@ class UsageExchange:
         to_regions = RegionUsage(me.region, me.name, here, self._buckets.take_unreported_s())
         for region in self._node.config.fleet.region_named:
             if report := self._from_regions.get(region):
-                io.send(report.sender, to_regions)
+                io.send(report.sender, self._with_levels_if_new(region, report.sender, to_regions))
             elif region != me.region and (names := self._node.names_of("scheduler", region)):
                 io.send(
                     names[int(io.now_s()) % len(names)], to_regions
@@ -128,6 +135,14 @@ class UsageExchange:
                     name, FleetUsage(_without(everywhere, report.usage) if report else everywhere, used_s)
                 )
         return _without(everywhere, own)
+
+    def _with_levels_if_new(self, region: str, aggregator: str, message: RegionUsage) -> RegionUsage:
+        """A region whose schedulers all restarted would otherwise give every tenant a whole bucket."""
+        member = self._node.members.get(aggregator)
+        if not member or self._briefed.get(region) == (aggregator, member.incarnation):
+            return message
+        self._briefed[region] = aggregator, member.incarnation
+        return replace(message, used_s=self._buckets.emptiest())
 
     def _fresh(self, reports: dict[str, _Report]) -> dict[str, _Report]:
         since_s = self._io.now_s() - REPORT_LASTS_S
@@ -143,6 +158,8 @@ class UsageExchange:
             return
         self._from_regions[message.region] = _Report(self._io.now_s(), message.aggregator, message.by_model)
         self._buckets.add(message.spent_s, is_to_report=False)
+        if self._io.now_s() < self._started_s + _NEW_FOR_S:
+            self._buckets.catch_up(message.used_s)
 
     def _on_fleet_usage(self, sender: str, message: FleetUsage) -> None:
         self._from_aggregators[sender] = _Report(self._io.now_s(), sender, message.by_model)
