@@ -51,7 +51,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [link-quotas-for-cells](link-quotas-for-cells.md): sharing a link among thousands of pods.
 - [a-census-of-nodes](a-census-of-nodes.md): how each node's cost is measured against the size of the fleet.
 - [one-region-live](one-region-live.md): 1,440 servers, 12 models and 10,000 tenants on real processes, and what that found.
-- [racks-at-a-tenth](racks-at-a-tenth.md): the first target on this release, and the three failures on servers.
+- [racks-at-a-tenth](racks-at-a-tenth.md): the first target on this release.
 - [counting-a-resumed-reply](counting-a-resumed-reply.md): why the metrics ask the scheduler that accepted a request, and not the log.
 - [splitting-the-scheduler](splitting-the-scheduler.md): which file has which job, and how the split was checked.
 - [travelling-offers](travelling-offers.md): how up to three pods and a gate agree to one plan.
