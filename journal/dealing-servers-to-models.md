@@ -20,7 +20,7 @@ One model was held for all at load 1.15 (seed 101, 99.81% good), and its limit m
 | The same, with more spare lanes and a heavier debt | 0.9, 11 | 4.3% missed at 90 s. Stopped |
 | Second regions again, with the debt as at first | 0.85, 101; 0.8, 102 | 0.6% to 0.7% missed before the surge, and up to 2.8% in it. Not held |
 | That, with debts allowed to reach 8 | 0.85, 101 | 1.05% missed before the surge, and a test of idle models failed. Stopped |
-| **The first weights, with shortage judged against whole pods** | 0.8, 102 | Not held: 98.48% good, and 94.4% for the worst model |
+| The first weights, with shortage judged against whole pods | 0.8, 102 | Not held: 98.48% good, and 94.4% for the worst model |
 
 **A full fleet was taken for a flood.** The largest model bears a deep shortage, and depth was measured against capacity less the waste of about 35 pools. At a demand of 206 on 216 servers, the
 largest had 77 servers for a demand of 103. That is fixed. So is a second bug that these trials exposed: 12 s of silence from a model's pods cut its estimated demand by 30%.
@@ -54,3 +54,54 @@ before a pod boots, and the baseline cannot know which model will surge, so only
 
 `dpp` is 27.5% below a setting that still fails. We did not find the cheapest that holds, or vary its other settings. The `dpp` run had trial weights (pools wasting 1.2 servers, and closing at twice the price).
 It keeps its room for a surge on top of the whole pods that the models need.
+
+## What bounds the load
+
+These runs came after [the fixes for large regions](dealing-in-a-large-region.md). Replies were cut to end, at the promised pace, 30 s after the last request, which lightens the last minutes a little.
+
+- **Twelve models are more work.** An ideal cache hits 64.2% of their tokens, against 66.6% for one model, since they share no prefix. That alone is 7% more prefill. At load 0.9, which is 78% of one model's, the pods
+  reported a demand of about 210 of the 216 servers after two minutes.
+- **Small pools miss long before they are full.** There are about 36 pools, many of two to five servers. At load 0.8 the two largest models missed under 0.2% of their requests with over 90% of their pods in use,
+  and the others missed 1 to 8%. A third of all lane time was idle.
+- **A surge is over before its model has a new region.** It fills the two that it has, and pushes other models out.
+
+Only the last two are the dealer's. These are at load 0.8 on seed 11, for 200 s after 120 s, and each row adds to the one above. Differences of 0.1 points may be chance.
+
+| Dealer | Good | Worst model | Held for all |
+|---|--:|--:|---|
+| `a137407c` | 98.60% | 94.3% | No |
+| Up to 3 spare lanes for each model, where it had 0.8 | 98.82% | 94.3% | No |
+| A pool loses 0.35 lanes of capacity, not 0.7, and the rest is only a price. That favours the models with six pools less | 98.80% | 95.8% | No |
+| Regions are chosen for the whole of a rise over 130 s | 99.03% | 97.2% | Yes |
+| **The same over 220 s** | **99.14%** | **97.1%** | **Yes** |
+
+One region of 360 servers was 99.53% good both before and after these changes.
+
+## Floods
+
+A flood fills whatever its model is given, so that model always seemed full, and kept pods that the others needed. The table has the other tenants' good share, with a region dark and default shedding.
+
+| What of a flood counts as its model's demand | Cold prompts, seed 11, 150 s | Long replies, seed 6002, 300 s |
+|---|--:|--:|
+| All that it is granted, as before | 96.4% | 90.6% |
+| Nothing | 98.1%, with the new rule for shortages too | 87.1% |
+| **Only its running streams** | Not run | **91.5%** |
+
+We first shipped the second row, having tried only cold prompts, where it also gave 98.0% on seed 6001. But streams cannot give way, so it took pods from a model whose pods they still filled.
+
+Long replies are still not held off. Such a flood takes about 35 s to name. By then it had drawn up to 23 pods to its model and started streams of five minutes, and then the dark region took a sixth of the fleet.
+Curing that needs it named sooner, or its streams paused.
+
+## The final figures
+
+All are for 300 s, with replies cut as above. Load and floods had 150 s of warm-up, and cost had 240 s, at load 0.7. `pools` had `target=0.85,min_pods=23,home_pods=6`.
+
+| | Seed 6001 | 6002 | 6003 |
+|---|---|---|---|
+| Load 0.8: good, and the worst model | 99.19%; 94.99%; not held for all | 98.53%; 94.9%; not held | 99.02%; 95.4%; held for all |
+| `dpp`: dollars, good, and the worst model | 3,540; 99.75%; 98.1% | 3,649; 99.79%; 99.1% | |
+| `pools` | 5,122; 98.56%; 89.9% | 5,068; 98.09%; 90.8% | |
+| Others under cold prompts | | | 96.97% |
+| Others under long replies | | | 92.86% |
+
+We had no core time for the empty cells, for tiny calls, for one model's load on this code, or for finding the load that twelve hold on every seed.

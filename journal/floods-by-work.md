@@ -54,6 +54,6 @@ No flood has been run on a region of several cells.
 ## What is left
 
 [The manual](../docs/tenants.md#floods) has the final figures. With four models on these 108 servers the others were 96.8% good under cold prompts, and 97.7% with the dark region
-and no flood at all. Most of that loss is in the pool of the model that surges. With twelve models, and only a minute for the pods to be dealt out, they were 82.5% good. That run had no control.
+and no flood at all. Most of that loss is in the pool of the model that surges. With twelve models, and only a minute for the pods to be dealt out, they were 82.5% good. That run had no control. [Later runs](dealing-servers-to-models.md#floods) on 216 servers had.
 
 Under tiny calls the flooder now gets half of what it used to, and about 13% of lane time is idle.

@@ -32,6 +32,17 @@ that held all ten days, and that one has less room for a surge. It costs 8% more
   against the simulator's 85.4%. So it understates large reclaims. With 42% or 50% kept, its worst minute on that day is 100.0%.
 - We still suspect that the reserve counts too long on pods under a long notice, which take no streams in their last 30 s. We did not trace it.
 
+## The worst reclaims, simulated
+
+A day now takes about 95 minutes of a core. So we later simulated only the 15 minutes around each day's largest reclaim, and scored the last ten, with `lanternfall_lab.studies.sizing.worst_reclaim`.
+The controller then has twelve minutes or less to gather pods in cheap regions, so this may flatter it. `dpp` held all three, so `threshold` was not run, and dollars were not compared.
+
+| Seed | The reclaim | Good | Worst minute |
+|---|---|--:|--:|
+| 2003, the day that the old rule lost | 82% of `eu-west`, with 120 s of notice | 99.96% | 99.7% |
+| 5001, new | 50% of `us-central`, with 30 s | 99.99% | 99.98% |
+| 5002, new | 68% of `us-central`, with 30 s | 99.70% | 97.7% |
+
 ## What failed
 
 With the whole reserve, the controller no longer leaves a small region that keeps losing pods, since the reserve covers them. We added the boot that each
