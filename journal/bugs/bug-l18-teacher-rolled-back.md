@@ -15,3 +15,6 @@ for and who does not answer, and `status` shows that.
 back]`, and the audit's plan `teacher-rolled-back`. `teacher_rolled_back_stops_store` exits with 0.
 
 **Cost.** One more election in that case.
+
+**Since then.** `store restore` has replaced giving back. The nodes now answer nobody, and log that they wait for an operator to restore
+from their disks. `test_nobody_is_answered_until_what_only_a_half_learned_disk_has_is_restored` has replaced the test above.

@@ -21,3 +21,6 @@ plan `last-copy-on-a-learner`. `learners_copy_is_set_aside` exits with 0.
 
 **Cost.** What is given back gets new sequence numbers, so schedulers report a loss and say `unknown` where they cannot be sure. A large copy comes
 back slowly, 16 messages at a time.
+
+**Since then.** `store restore` has replaced giving back. The nodes now answer nobody, and log that they wait for an operator to restore
+from their disks. `test_nobody_is_answered_until_what_only_a_half_learned_disk_has_is_restored` has replaced the test above.
