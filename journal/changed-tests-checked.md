@@ -299,3 +299,25 @@ Someone who wrote none of the changes read the whole difference of each checker 
 | The audit's `judge`, `probes` and `streams` | Stricter: the totals must add up, and fewer `503`s are excused |
 | The audit's `store/` | As strict. It still leaves out the `usage` table |
 | The audit's `outcomes` | It follows the changed promise about doubt, as above. **It was looser than that promise,** since a final `unknown` could be billed any amount. Its usage must now lie within the whole request, and a new test spoils both figures |
+
+## From 0b952b36 to a1f8bd6a
+
+Someone who wrote none of the changes below read every hunk that removes a line from `tests`, the campaigns, the scorer or the audit. No bug was planted, and new files were mostly not read.
+Changes that are not listed are renames, hold a port, or add a case.
+
+| Change | Verdict |
+|---|---|
+| `test_true_outcomes.py`: without the store, a resumable request's plan and hit are null | Looser, as the promise now is. It is still an exact comparison |
+| `fuzz/api/checks.py`: answers that follow a final one | Stricter |
+| `records/model/replies.py`: an overtaken resume may repeat a reply that is over | It follows the same change in `resume/rules.py`. The model's checks did not change |
+| `test_long_histories.py`: a resume that completes is never charged | By design, since it no longer reads a history |
+| `test_resume.py`: a resume whose first scheduler has died is counted | The same count, after a wait that the test shortens. In a real cluster that metric can now be 180 s late |
+| `test_dealer.py`: an unwanted model gives up its last pod within 350 s, and not 120 | **Looser, by design.** A new test requires that it keeps the pod until then |
+| `test_dealer.py`: prefill pods follow decode pods | **Looser by one pod,** since 8 to 4 now passes. It gained an upper bound, and 99% must still be good |
+| `test_dealer.py`: all of a rare model's regions are cut off | As strict |
+| `test_floods.py`: a flood of long replies is no part of `flood_share` | It follows a change of that figure's meaning. The old bounds on service are the same |
+| `test_live_drill.py` has one store node, and not five | **A setting changed,** to need less CPU. The assertions are the same |
+| `real/test_clients.py`: the clients' time for a token is worked out to the ending | As strict. It now compares like with like |
+| `real/test_vllm_deployments.py`: second turns go one at a time, with replies of 2 tokens | **Looser.** Nothing shows on real ranks that a conversation stays on its own while that rank is busy |
+
+The reader's own changes, which are the restored tests, the audit's new bound and the frozen states of 5dd928bc, have had no second reader.
