@@ -1,7 +1,7 @@
 """The emulator's side of its relay shards: how many it needs, keeping each alive, and shaping what they report.
 
-Any scheduler may talk to any remote pod, on one connection each way, and each connection takes two sockets here.
-So sockets grow with the square of the fleet, and at full size are more than one process may open.
+A scheduler may talk to any pod of one remote cell, on one connection each way, and each connection takes two
+sockets here. At full size those are more than one process may open.
 """
 
 import asyncio
@@ -29,7 +29,8 @@ _START_S, _RESTART_S = 30.0, 0.2
 def shards_for(fleet: Fleet, one: str, other: str) -> int:
     """None, if the emulator's own process will do."""
     a, b = fleet.region_named[one], fleet.region_named[other]
-    pairs = a.schedulers * b.pods + b.schedulers * a.pods + a.schedulers * b.schedulers
+    a_cell, b_cell = a.pods / fleet.cells_in(one), b.pods / fleet.cells_in(other)
+    pairs = a.schedulers * b_cell + b.schedulers * a_cell + a.schedulers * b.schedulers
     processes = math.ceil(4 * pairs / SOCKETS_PER_PROCESS)
     return processes if processes > 1 else 0
 
