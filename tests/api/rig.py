@@ -32,6 +32,7 @@ from lanternfall.protocol.request import Request
 from lanternfall.protocol.tokens import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, STOPPED, TOKENS
 from lanternfall.records.facts import Fact
 from lanternfall.records.log import PARTITIONS
+from lanternfall.records.marks import NO_TRIO, start_mark
 from lanternfall.records.memory import MemoryLog, MemoryStore, MemoryTable
 from lanternfall.records.outcome import legs_of
 from lanternfall.records.service import Records
@@ -402,6 +403,9 @@ class Rig:
         disk = MemoryDisk(self.platters[node.me.region], lambda: self.nodes.get(name) is node)
         with patch("lanternfall.records.service.planned_trios", return_value=TRIOS):
             records = Records(node, *self._reach_store(node), lambda trio: disk, clock=self.clock)
+        # A scheduler dates its start by counting back from the clock, which a test may have moved on by then.
+        start, send = start_mark(name, self.clock.now_ms()), records._shipper.mark
+        records._shipper.mark = lambda mark: send(start if mark.trio == NO_TRIO and mark.started_ms else mark)
         self._tasks[name] = asyncio.create_task(records.run())
         return records
 

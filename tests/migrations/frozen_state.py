@@ -169,6 +169,10 @@ class FrozenState:
                 subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output, stderr=output)
             )
 
+    def _spawn_node(self, *words: str) -> None:
+        """By default it would take the port on its disk, which another test's cluster may be holding."""
+        self._spawn("node", *words, f"--port={self._ports.take()}")
+
     def _until(self, condition) -> None:
         def is_met() -> bool:
             assert all(each.poll() is None for each in self._processes), (self.folder / "output").read_text()
@@ -191,9 +195,9 @@ class FrozenState:
         if self._has_old_log and (self.state / "disks").exists():  # Without those it has been restored.
             self.run("migrate", f"--state={self.state}", *self.access)
         pod = "home-decode-0" if self._has_old_log else "home-pod-0"
-        self._spawn("node", "decode", f"--name={pod}", *where)
+        self._spawn_node("decode", f"--name={pod}", *where)
         ports = [self._ports.take(), self._ports.take()]
         for number, port in enumerate(ports):
-            self._spawn("node", "scheduler", f"--name=home-scheduler-{number}", f"--http-port={port}", *where)
+            self._spawn_node("scheduler", f"--name=home-scheduler-{number}", f"--http-port={port}", *where)
         self.urls = [f"http://127.0.0.1:{port}" for port in ports]
         self._until(lambda: all(self.get("/health", "default", url).is_success for url in self.urls))
