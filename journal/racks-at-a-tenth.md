@@ -7,3 +7,5 @@
 
 In those runs the store took 1.7 ms a request, against 0.5. Each page's verdicts were appended twice a second, and five nodes sync every append. So a settler
 with many pages now pauses for up to 2 s, and a busy fleet's answers become final about a second later.
+On `make bench`, which has only 12 schedulers, that showed no clear gain: the store took 2.0 to 2.3 ms a request, against 2.0 to 2.2 at `fe3cbcba`, whose pacers
+were cheaper by about 0.2. We did not time the change by itself.
