@@ -320,4 +320,16 @@ Changes that are not listed are renames, hold a port, or add a case.
 | `real/test_clients.py`: the clients' time for a token is worked out to the ending | As strict. It now compares like with like |
 | `real/test_vllm_deployments.py`: second turns go one at a time, with replies of 2 tokens | **Looser.** Nothing shows on real ranks that a conversation stays on its own while that rank is busy |
 
-The reader's own changes, which are the restored tests, the audit's new bound and the frozen states of 5dd928bc, have had no second reader.
+## That reader's own changes, and the last ones up to 5c7880cf
+
+Someone who wrote none of these read them. No test was run, and no bug was planted.
+
+| Change | Verdict |
+|---|---|
+| 235de25a and `frozen_state.py` | Stricter. The new test of sizing also passes on a tie, so it does not show that a region is left |
+| `records/model/replies.py`, `real/test_clients.py` and `planning.py` | As strict. The model allows a repeat from any branch, which is more than the code does |
+| `api/rig.py` dates each start mark itself | The assertions are the same, but **its tests no longer check the date that `records/service.py` works out** |
+| A lagging generator does not void a drill | Looser, even in the scored time, but sound: latency counts from when a request was due, and a silent generator still voids it |
+| A drill's null `cached_tokens` may be billed as up to the whole prompt | Right for a resume, but **looser than that:** it excuses any completed request |
+| The ports that a store node passes to its children | No bug was found |
+| The buckets' levels, sent to a restarted region | **Two bugs, open at 5c7880cf,** both shown with `UsageExchange` on a stub network. The levels are sent once, so one lost message leaves a bucket whole (0 s used, against 50). With three regions, spending that is on its way counts twice if another region's levels bring it first (55 s used, against 25) |
