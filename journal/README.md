@@ -52,6 +52,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-census-of-nodes](a-census-of-nodes.md): how each node's cost is measured against the size of the fleet.
 - [one-region-live](one-region-live.md): 1,440 servers, 12 models and 10,000 tenants on real processes, and what that found.
 - [racks-at-a-tenth](racks-at-a-tenth.md): the first target on this release.
+- [a-region-that-recovers](a-region-that-recovers.md): what ended the collapse, where a machine's CPU goes, and 8,640 servers live.
+- [racks-at-a-tenth](racks-at-a-tenth.md): the first target on this release, and the three failures on servers.
 - [counting-a-resumed-reply](counting-a-resumed-reply.md): why the metrics ask the scheduler that accepted a request, and not the log.
 - [splitting-the-scheduler](splitting-the-scheduler.md): which file has which job, and how the split was checked.
 - [travelling-offers](travelling-offers.md): how up to three pods and a gate agree to one plan.

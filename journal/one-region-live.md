@@ -61,18 +61,4 @@ as earlier, and the hosts may have slowed. A run whose clients ignore hints woul
 
 On two cores, a drill of 36 servers at half of their load, with the cores full, served no good request and was still resuming streams two minutes after its last. We did not trace that.
 
-## The second attempt
-
-**The first question.** On one machine, a scheduler, its 36 pods and their clients take about 1.3 cores at 92 requests a second. On separate machines they took 3.
-Where does the rest go, and does a fleet whose machines are nearly full recover from twice the load? Only separate machines have that cost. A quarter of a region, on ten
-machines of 6 cores and five of 2, is the smallest fleet that has several cells.
-
-**The second question.** That run left two thirds of its machines idle, while each scheduler used up to 0.83 of the one core that it can. Does a whole region hold with 80 schedulers, on 40 machines
-of 6 cores and five of 4, and come through each kind of trouble with its usage exact?
-
-**The third question.** Six regions add gates, emulated links and far streams, and no drill has had those. Do a tenth of the servers, in six regions of one cell, come through the full-size run's phases, and could a
-link emulator's machine carry ten times their traffic? That takes 24 machines of 6 cores and 20 of 2. Every second machine runs Debian's Python, which is built with optimisations.
-
-**The fourth question.** Is a region held for all for ten minutes at 85% of the load, on 40 machines of 8 cores and five of 4, and is its usage exact after the restarts, now that counting reads no log?
-
-**The fifth question.** Is a region held for all at 60% of the load, on the machines of 6 cores that a run at full size could afford?
+[The second attempt](a-region-that-recovers.md) found the causes.
