@@ -40,6 +40,16 @@ def test_a_region_whose_schedulers_all_restart_learns_the_buckets_levels_from_an
     assert [each.token_buckets.used_s(LIMIT) for each in rig.schedulers()] == pytest.approx([48] * 4, abs=3)
 
 
+def test_tokens_that_a_new_region_hears_of_as_a_level_and_then_as_spending_count_once():
+    rig = Rig(regions=3, decode=1)
+    new = rig.schedulers()[0]
+    new.on_message("r1-scheduler-0", RegionUsage("r1", "r1-scheduler-0", {}, {}, {LIMIT: 30.0}))
+    rig.run_for(1)
+    new.on_message("r2-scheduler-0", RegionUsage("r2", "r2-scheduler-0", {}, {LIMIT: 30.0}))
+    rig.run_for(4)
+    assert new.token_buckets.used_s(LIMIT) == pytest.approx(25, abs=1.1)
+
+
 @pytest.mark.parametrize("fault", ["none", "killed", "frozen"])
 def test_a_tenant_that_asks_everywhere_for_five_times_its_limit_gets_its_limit(fault):
     rig, tokens, lost = Rig(regions=3, schedulers=4, decode=1), 0, None

@@ -158,8 +158,10 @@ class UsageExchange:
             return
         self._from_regions[message.region] = _Report(self._io.now_s(), message.aggregator, message.by_model)
         self._buckets.add(message.spent_s, is_to_report=False)
-        if self._io.now_s() < self._started_s + _NEW_FOR_S:
-            self._buckets.catch_up(message.used_s)
+        if message.used_s and (now_s := self._io.now_s()) < self._started_s + _NEW_FOR_S:
+            # They include what a third region has spent. If its own report came after them, that would count twice.
+            later_s = {limit: seconds - REPORT_LASTS_S for limit, seconds in message.used_s.items()}
+            self._io.call_at(now_s + REPORT_LASTS_S, self._buckets.catch_up, later_s)
 
     def _on_fleet_usage(self, sender: str, message: FleetUsage) -> None:
         self._from_aggregators[sender] = _Report(self._io.now_s(), sender, message.by_model)
