@@ -333,3 +333,5 @@ Someone who wrote none of these read them. No test was run, and no bug was plant
 | A drill's null `cached_tokens` may be billed as up to the whole prompt | Right for a resume, but **looser than that:** it excuses any completed request |
 | The ports that a store node passes to its children | No bug was found |
 | The buckets' levels, sent to a restarted region | **Two bugs, open at 5c7880cf,** both shown with `UsageExchange` on a stub network. The levels are sent once, so one lost message leaves a bucket whole (0 s used, against 50). With three regions, spending that is on its way counts twice if another region's levels bring it first (55 s used, against 25) |
+
+The double count has since been fixed, by taking the levels 2.5 s later. They are still sent once, as [the manual](../docs/tenants.md) says.

@@ -9,3 +9,6 @@ In those runs the store took 1.7 ms a request, against 0.5. Each page's verdicts
 with many pages now pauses for up to 2 s, and a busy fleet's answers become final about a second later.
 On `make bench`, which has only 12 schedulers, that showed no clear gain: the store took 2.0 to 2.3 ms a request, against 2.0 to 2.2 at `fe3cbcba`, whose pacers
 were cheaper by about 0.2. We did not time the change by itself.
+
+**The answer is nearly, for both.** [The benchmarks](../docs/benchmarks.md#racks) have the figures. Each release ran once, at the same time, on machines of its own, and each
+had one region under 95%. This release refused 861 requests where the earlier one refused 49, and had fewer late: 1,223 against 1,536.
