@@ -93,8 +93,8 @@ def transfer_cost(
         wait_s = delay_s = usd = 0.0
     else:
         pair = sender.region.spec.name, receiver.region.spec.name
-        state, link = sender.region.links.get(pair[1]), cluster_state.fleet.link_between[pair]
-        if state is None or state.leased_bytes_per_s <= 0:
+        state, link = sender.region.links.get(pair[1]), cluster_state.fleet.link_between.get(pair)
+        if link is None or state is None or state.leased_bytes_per_s <= 0:
             return None
         send_s, delay_s = size_bytes / state.leased_bytes_per_s, cluster_state.fleet.rtt_s(*pair)
         wait_s = state.urgent_backlog_s if budget_s <= URGENT_S else state.backlog_s
