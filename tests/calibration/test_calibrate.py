@@ -1,6 +1,7 @@
 import json
+import math
 import tomllib
-from itertools import product
+from itertools import cycle, product
 from pathlib import Path
 from random import Random
 
@@ -10,10 +11,12 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lanternfall.calibration.fit import DecodePoint, Points, PrefillPoint, as_toml, fit_phases, read_points
+from lanternfall.calibration.timing import ProbedEngine, _time_everything
 from lanternfall.cli.main import app
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.errors import InputError
 from lanternfall.config.loader import BUILT_IN, load_fleet
+from tests.cluster.live import patient_fleet
 
 PUBLISHED = Path(__file__).parents[3] / "shared/data/calibration"
 TRUTH = Profile(prefill_a_ms=9, prefill_b_ms=0.2, prefill_c_ms=4e-6, decode_d_ms=12, decode_f_ms=5e-5)
@@ -92,8 +95,23 @@ def test_the_default_profile_follows_from_its_timings():
     assert Profile(**answer["profile"]) == Profile()
 
 
+async def test_with_no_time_limit_each_prefill_is_the_median_of_three():
+    latencies_ms = cycle((90.0, 10.0, 20.0))
+
+    class Noisy(ProbedEngine):
+        async def _first_token(self, prompt):
+            return next(latencies_ms), 0
+
+        async def time_decode(self, *_):
+            return None
+
+    points = await _time_everything(Noisy(None, "", "", None), 1024, 2, print, math.inf)
+    assert {point.latency_ms for point in points.prefill} == {20.0}
+
+
 @pytest.mark.live
-def test_a_running_engine_is_measured_cold_cached_and_in_batches(cluster, tmp_path):
+def test_a_running_engine_is_measured_cold_cached_and_in_batches(start_cluster, tmp_path):
+    cluster = start_cluster(patient_fleet())  # It has one pod, and so one cache, as an engine does.
     engine = cluster.nodes("scheduler")[0].url
     options = f"--engine={engine}", "--max-context=1024", "--max-batch=2", f"--save={tmp_path}", "--json"
     with pytest.raises(InputError, match="401"):
@@ -101,7 +119,7 @@ def test_a_running_engine_is_measured_cold_cached_and_in_batches(cluster, tmp_pa
     measured = calibrate(*options, OPENAI_API_KEY=cluster.api_key)
     assert measured == calibrate(tmp_path, "--json")
     points = read_points([tmp_path], None)
-    assert any(point.cached_tokens for point in points.prefill)
+    assert [point.cached_tokens for point in points.prefill if point.cached_tokens] == [256, 256, 768, 768]
     assert {point.batch for point in points.decode} == {1, 2}
     # A lane cannot beat its model. Only late deliveries bunching up could make it seem to, and not by half.
     assert min(point.step_ms for point in points.decode) > Profile().decode_d_ms / 2

@@ -14,7 +14,14 @@ from lanternfall.cluster.local.layout import FreePorts
 from lanternfall.records.jetstream import MIN_LIVE_BYTES, StoreLog, UsageTable, stream_configs, stream_name
 from lanternfall.records.log import PARTITIONS, Entry, Kind
 from lanternfall.records.reading import PageCache
-from lanternfall.runtime.store import StoreAway, StoreConnection, open_stream
+from lanternfall.runtime.store import (
+    FOUNDING_TABLE,
+    StoreAway,
+    StoreConnection,
+    Table,
+    ask_store_id,
+    open_stream,
+)
 
 pytestmark = pytest.mark.live
 
@@ -41,6 +48,12 @@ async def connection(tmp_path):
 
 async def config_of(connection):
     return (await connection.ask(f"$JS.API.STREAM.INFO.{stream_name(0)}", b""))["config"]
+
+
+async def test_a_store_has_an_id_before_it_has_any_other_stream(connection):
+    await connection.ask(f"$JS.API.STREAM.DELETE.{FOUNDING_TABLE}", b"")
+    await Table(connection, "first").create()
+    assert len(await ask_store_id(connection)) == 32
 
 
 async def test_a_partition_and_its_pages_are_read_in_order(connection):

@@ -193,15 +193,17 @@ async def measure(
 async def _time_everything(
     engine: ProbedEngine, context: int, max_batch: int, report: Callable[[str], None], within_s: float
 ) -> Points:
-    points, end_s = Points(), time.monotonic() + within_s
+    points, start_s = Points(), time.monotonic()
     try:
         async with asyncio.timeout(None if within_s == math.inf else within_s) as limit:
-            async for prefill in _prefill_points(engine, context, end_s - within_s / 2):
+            async for prefill in _prefill_points(engine, context, start_s + within_s / 2):
                 points.prefill.append(prefill)
                 report(
                     f"{prefill.new_tokens} new tokens on {prefill.cached_tokens}: {prefill.latency_ms:.1f} ms"
                 )
-            async for decode in _decode_points(engine, context, max_batch, points.prefill, end_s):
+            async for decode in _decode_points(
+                engine, context, max_batch, points.prefill, start_s + within_s
+            ):
                 points.decode.append(decode)
                 report(
                     f"{decode.batch} streams on {decode.context_tokens} tokens: {decode.step_ms:.2f} ms a step"

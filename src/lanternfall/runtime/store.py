@@ -422,6 +422,8 @@ async def open_stream(connection: StoreConnection, config: dict[str, Any]) -> No
         return reply
 
     if "error" in (info := await call("INFO")):
+        if name != FOUNDING_TABLE:  # Or a disk could hold data, and not know which store that is of.
+            await open_stream(connection, table_config(FOUNDING_TABLE))
         copies = await connection.ask_copies()
         # Numbering from the clock keeps sequence numbers rising even if every disk is lost.
         new = {"first_seq": time.time_ns() // 1000} | config | {"num_replicas": copies}

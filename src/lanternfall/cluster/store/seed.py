@@ -19,7 +19,7 @@ from lanternfall.cluster.store.replicas import keep_s_of
 from lanternfall.config.errors import InputError
 from lanternfall.runtime.archive import Message
 from lanternfall.runtime.process import rest, sync_directory, write_atomically
-from lanternfall.runtime.store import StoreAway, StoreConnection, length_header, open_stream
+from lanternfall.runtime.store import FOUNDING_TABLE, StoreAway, StoreConnection, length_header, open_stream
 
 FORMAT_VERSION = 1
 _FILE = "seed"
@@ -48,7 +48,7 @@ async def plant(connection: StoreConnection, disk: Path) -> None:
         seed = msgspec.msgpack.decode((disk / _FILE).read_bytes(), type=Seed)
     except msgspec.DecodeError:
         raise InputError(f"{disk / _FILE} is damaged; empty {disk}, and run `store restore` again") from None
-    for config in seed.configs:
+    for config in sorted(seed.configs, key=lambda config: config["name"] != FOUNDING_TABLE):
         await _until_done(partial(open_stream, connection, config))
     for at in range(0, len(seed.keys), _AT_ONCE):
         puts = (partial(_put, connection, key) for key in seed.keys[at : at + _AT_ONCE])
