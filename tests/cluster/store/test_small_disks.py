@@ -42,7 +42,7 @@ async def test_a_node_takes_its_replica_of_a_stream_that_may_outgrow_its_disk(tm
     ):
         async with restricted_server(sites[2], can_be_dialled=True):
             await grow(connection, 128)
-            eventually(lambda: len(streams_in(sites[2].disk)) == PARTITIONS)
+            eventually(lambda: len(streams_in(sites[2].disk)) == PARTITIONS + 1)  # With the founding table.
         assert await grow(connection, 640) == 640
         monkeypatch.setattr(server.shutil, "disk_usage", lambda _: SimpleNamespace(total=400 * 2**20))
         streams = [stream_name(n) for n in range(PARTITIONS)]
