@@ -127,6 +127,7 @@ class PodState:
     partner: "PodState | None" = None  # Where its requests decode by preference, so that they share prefixes.
     adapters: Collection[str] = ()  # Those that it had when it was last open, even before a restart.
     profile: Profile = field(init=False)
+    decode_room_s: float = field(init=False)  # Of one lane, with no slowdown.
     base_usd_per_lane_s: float = 0.0
     is_server: bool = False  # It has one lane and can hand KV cache on, so it should do one job at a time.
     current_role: CurrentRole = CurrentRole.BOTH
@@ -222,11 +223,7 @@ class PodState:
 
     def share_for(self, context_tokens: int) -> float:
         """How much of the pod it takes to decode a stream of that length."""
-        return (
-            self.profile.decode_load_s(1, context_tokens)
-            / self.objectives.decode_room_s(self.profile)
-            / self.profile.lanes
-        )
+        return self.profile.decode_load_s(1, context_tokens) / self.decode_room_s / self.profile.lanes
 
 
 @dataclass(frozen=True, slots=True)
@@ -262,7 +259,7 @@ class ClusterState:
         self.waking: set[str] = set()  # As in `Load`.
         self.starved: dict[str, float] = {}  # When each last said that it had no CPU time to spare.
         self.delay_factor = self.unit_factor = 1.0
-        self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
+        self.occupancy = 0.0  # Of the whole fleet, as far as it can be reached.
         self.prefix_index = prefix_index or prefix_index_for(fleet)
         self.models = ServedModels()
         self._numbers = numbers or PodNumbers()
@@ -416,19 +413,18 @@ class ClusterState:
     def _assign_roles(self, region: RegionState) -> list[PodState]:
         """Gives each server its role, and lists the decoders. Returns the pods that should prefill."""
         servers = [pod for pod in region.decoders if pod.is_server]
+        both = [pod for pod in region.decoders if not pod.is_server]
         # One that is too slow looks the fullest, and would keep a place in the pool though it takes no stream.
         able = [pod for pod in servers if not pod.is_too_slow] or servers
         heard_s = max([pod.heard_s for pod in able], default=0.0)
         count = len(able) + sum([pod.is_server and not pod.load.decodes for pod in region.pods])
         role_of = region.split.roles([pod.load for pod in able], count, region.prefill_idle, heard_s)
-        role_of |= {
-            pod.name: CurrentRole.PREFILL for pod in servers if pod.name not in role_of and pod.is_too_slow
-        }
+        if len(able) < len(servers):
+            role_of |= {pod.name: CurrentRole.PREFILL for pod in servers if pod.name not in role_of}
         servers = [self.pods[name] for name in role_of]
         for pod, current_role in zip(servers, role_of.values(), strict=True):
             pod.current_role = current_role
-        region.decoders = [pod for pod in region.decoders if not pod.is_server] + servers
-        both = [pod for pod in region.decoders if pod.current_role is CurrentRole.BOTH]
+        region.decoders = both + servers
         # The whole pool, since a server that has just joined would have its fabric swamped by all new streams.
         region.decode_pool = pool = [pod for pod in servers if pod.current_role is CurrentRole.DECODE]
         region.light_decoders = _lightest(both, "decode_usd_per_s") + pool
@@ -444,7 +440,6 @@ class ClusterState:
         regions = self.regions.values()
         pods = max(sum([region.size for region in regions]), 1)
         self.occupancy = sum([region.occupancy * region.size for region in regions]) / pods
-        self.idle = sum([region.idle * region.size for region in regions]) / pods
 
     def set_prices(self, prices: Prices) -> None:
         """Takes the controller's prices, within bounds, so that a mistake cannot stop a region from being used."""
@@ -473,6 +468,7 @@ class ClusterState:
         self._adapters.clear()
         spec = pod.region.spec
         pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
+        pod.decode_room_s = pod.objectives.decode_room_s(profile)
         pod.is_server = (
             profile.lanes == 1
             and load.transfers
