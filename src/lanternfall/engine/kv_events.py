@@ -103,6 +103,8 @@ class KvEventPublisher:
             changes[self._everyone & ~subscribers | _tier_of(node)].append(keys)
 
     def take_changes(self) -> list[KeyChanges]:
+        if not (self._net or self._added or self._removed):
+            return []
         for key, (to_add, to_remove) in self._net.items():
             self._added[to_add].append(key)
             self._removed[to_remove].append(key)

@@ -178,7 +178,7 @@ class DecodeStreams:
         try:
             progress = self._engine.poll()
             self._send_tokens(progress)
-            self._end_a_deadlock(progress.starved)
+            self._end_a_deadlock(progress.starved, self._io.now_s())
             self._prefills.on_decode_changed()
             self._ask_to_migrate(self.by_attempt.values(), self._surplus())
             ask_for_moves(self._pod, self.by_attempt.values())
@@ -226,7 +226,8 @@ class DecodeStreams:
             if not (isinstance(message, PassthroughDeltas) and sequence.attempt in self._replays.unfinished):
                 self._io.send(self.by_attempt[sequence.attempt].scheduler, message)
         self.owners.send_frames(frames)
-        self._ask_to_migrate([self.by_attempt[sequence.attempt] for sequence in starved], len(starved))
+        if starved:
+            self._ask_to_migrate([self.by_attempt[sequence.attempt] for sequence in starved], len(starved))
         for sequence, end in ended:
             stream = self.by_attempt[sequence.attempt]
             if end == GOES_ON:
@@ -236,9 +237,11 @@ class DecodeStreams:
                 self._io.send(stream.scheduler, failed)
             self._stop(stream, end)
 
-    def _end_a_deadlock(self, starved: list[Sequence]) -> None:
+    def _end_a_deadlock(self, starved: list[Sequence], now_s: float) -> None:
         """Streams that all wait for memory would wait for ever. So the one that is cheapest to redo is given up."""
-        now_s = self._io.now_s()
+        if not starved:
+            self._starved_since_s.clear()
+            return
         since_s = {each.attempt: self._starved_since_s.get(each.attempt, now_s) for each in starved}
         self._starved_since_s = {
             attempt: at_s for attempt, at_s in since_s.items() if attempt in self.by_attempt

@@ -116,8 +116,8 @@ class LaneBudget:
         # A server whose memory is full can take no more streams, however quick its steps are.
         lanes = max(self._load_s / self._room_s, 0.0 if self.running else self.streams_memory)
         self.decode_lane_s += elapsed_s * min(lanes, self.profile.lanes)
-        if self._streams and (step_s := self._modelled_step_s()):
-            is_mixing = bool(self.running) and self.running[0].mixed
+        is_mixing = bool(self.running) and self.running[0].mixed  # No other batch runs beside a mixed one.
+        if self._streams and (step_s := self._modelled_step_s(len(self.running) - is_mixing)):
             self._meter.note_decode(elapsed_s, (steps - self._steps) * step_s, is_whole=not is_mixing)
         self._steps, self._steps_at_s = steps, now_s
         lends = (self._streams or self.promised_s) and self._may_lend()
@@ -146,9 +146,9 @@ class LaneBudget:
         step_s, slack_s = self.step_target_s, self.streams_slack_s() - KEPT_SLACK_S
         return max(min(step_s * slack_s / _LEND_OVER_S, step_s * _MAX_LENT_SHARE - self._own_spare_s()), 0.0)
 
-    def _modelled_step_s(self) -> float:
+    def _modelled_step_s(self, prefilling_lanes: int) -> float:
         """The step time on the fullest of the lanes that are not prefilling, or 0 if there are none."""
-        lanes = self.profile.lanes - sum([not batch.mixed for batch in self.running])
+        lanes = self.profile.lanes - prefilling_lanes
         if lanes <= 0:
             return 0.0
         return self.profile.step_s(0, 0) + self._load_s * math.ceil(self._streams / lanes) / self._streams
@@ -358,7 +358,9 @@ class LaneBudget:
         """When each prefill lane is next free. If decode needs some back, it takes the earliest."""
         now_s = self.io.now_s()
         # The longer a batch has been stalled, the longer it is likely to stay so.
-        ends_s = [max(batch.ends_s, now_s + batch.overdue_s(now_s)) for batch in self.running]
+        ends_s = [
+            each.ends_s if each.ends_s > now_s else now_s + each.overdue_s(now_s) for each in self.running
+        ]
         if not lanes:
             return [max(now_s, self._mix_from_s, *ends_s)]
         if len(ends_s) > lanes:
