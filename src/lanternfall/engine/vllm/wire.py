@@ -63,6 +63,9 @@ class Answer(Struct):
         return details.cached_tokens if details else None
 
 
+_decode_answer = msgspec.json.Decoder(Answer).decode
+
+
 def options_for(generation: Generation) -> dict[str, Any]:
     """The fields of `Sampling` have vLLM's names. Those that the client left out are left out here too."""
     options = {
@@ -76,24 +79,29 @@ def options_for(generation: Generation) -> dict[str, Any]:
 
 async def answers_in(events: aiohttp.ClientResponse) -> AsyncIterator[tuple[Answer, bytes, float]]:
     """Gives each event with a time by which it had come. That is the same for all that had waited together."""
+    content, unfinished = events.content, b""
     read_bytes = come_bytes = 0
     came_s = inf
-    async for line in events.content:
-        if (read_bytes := read_bytes + len(line)) > come_bytes:
-            come_bytes, came_s = events.content.total_bytes, time.monotonic()
-        if line.startswith(b"data: {"):
-            data = line.removeprefix(b"data:")
-            yield checked_answer(data), data, came_s
+    # Reading by lines is slow, so only a line that was cut is finished that way, which also bounds its length.
+    while (more := await (content.readline() if unfinished else content.readany())) or unfinished:
+        if (read_bytes := read_bytes + len(more)) > come_bytes:
+            come_bytes, came_s = content.total_bytes, time.monotonic()
+        *lines, unfinished = (unfinished + more, b"") if unfinished else more.split(b"\n")
+        for line in lines:
+            if line.startswith(b"data: {"):
+                data = line.removeprefix(b"data:")
+                yield checked_answer(data), data, came_s
 
 
 def checked_answer(data: bytes) -> Answer:
     """Decodes an answer. vLLM's `abort` and `error` are failures, after which another attempt must finish."""
-    answer = msgspec.json.decode(data, type=Answer)
+    answer = _decode_answer(data)
     if answer.error:
         raise error_from(COMPLETIONS, None, data)
-    if odd := [choice.finish_reason for choice in answer.choices if choice.finish_reason not in ENDS]:
-        kind = EngineAborted if odd[0] == "abort" else EngineError
-        raise kind(f"a reply ended with the finish_reason {odd[0]!r}")
+    for choice in answer.choices:
+        if choice.finish_reason not in ENDS:
+            kind = EngineAborted if choice.finish_reason == "abort" else EngineError
+            raise kind(f"a reply ended with the finish_reason {choice.finish_reason!r}")
     return answer
 
 
