@@ -153,16 +153,23 @@ def deltas_of(event: bytes, index: int) -> list[tuple[list[int], Delta]]:
     (choice,) = msgspec.json.decode(event)["choices"]
     said = {key: choice[key] for key in _PASSTHROUGH_KEYS if choice.get(key) is not None}
     tokens = choice.get("token_ids") or []
-    pieces = [(tokens, said)]
+    if len(event) <= _PIECE_BYTES:
+        return [(tokens, _delta(tokens, said, index))]
+    return [(ids, _delta(ids, piece, index)) for ids, piece in _cut_up(tokens, said, len(event))]
+
+
+def _cut_up(
+    tokens: list[int], said: dict[str, Any], size_bytes: int
+) -> list[tuple[list[int], dict[str, Any]]]:
     lists = {name: run for name, run in said.get("logprobs", {}).items() if run}
-    if len(event) > _PIECE_BYTES and {len(run) for run in lists.values()} == {len(tokens)}:
-        count = max(len(tokens) * _PIECE_BYTES // len(event), 1)
-        cuts = [slice(start, start + count) for start in range(0, len(tokens), count)]
-        pieces = [
-            (tokens[cut], {"logprobs": {name: run[cut] for name, run in lists.items()}}) for cut in cuts
-        ]
-        pieces[-1] = pieces[-1][0], said | pieces[-1][1]
-    return [
-        (ids, Delta(array("I", ids).tobytes(), msgspec.json.encode(piece | {"index": index})))
-        for ids, piece in pieces
-    ]
+    if {len(run) for run in lists.values()} != {len(tokens)}:
+        return [(tokens, said)]
+    count = max(len(tokens) * _PIECE_BYTES // size_bytes, 1)
+    cuts = [slice(start, start + count) for start in range(0, len(tokens), count)]
+    pieces = [(tokens[cut], {"logprobs": {name: run[cut] for name, run in lists.items()}}) for cut in cuts]
+    pieces[-1] = pieces[-1][0], said | pieces[-1][1]
+    return pieces
+
+
+def _delta(tokens: list[int], said: dict[str, Any], index: int) -> Delta:
+    return Delta(array("I", tokens).tobytes(), msgspec.json.encode(said | {"index": index}))
