@@ -76,13 +76,14 @@ class Transcript:
     def unsent(self, choice: Choice) -> Choice:
         """The fields of a delta that the client does not have yet. They count as delivered from now on."""
         new: Choice = {}
-        if text := self._beyond("text", choice.get("text") or ""):
+        if (text := choice.get("text")) and (text := self._beyond("text", text)):
             new["text"] = text
         if delta := self._unsent_delta(choice["index"], choice.get("delta") or {}):
             new["delta"] = delta
-        lists = {name: run for name, run in (choice.get("logprobs") or {}).items() if run}
-        if count := len(self._beyond("logprobs", next(iter(lists.values()), []))):
-            new["logprobs"] = {name: run[-count:] for name, run in lists.items()}
+        if logprobs := choice.get("logprobs"):
+            lists = {name: run for name, run in logprobs.items() if run}
+            if count := len(self._beyond("logprobs", next(iter(lists.values()), []))):
+                new["logprobs"] = {name: run[-count:] for name, run in lists.items()}
         if choice.get("finish_reason") and self._beyond("endings", [None]):
             self.finish_reason, self.stop_reason = choice["finish_reason"], choice.get("stop_reason")
             new |= {"finish_reason": choice["finish_reason"], "stop_reason": choice.get("stop_reason")}
@@ -91,11 +92,15 @@ class Transcript:
     def _unsent_delta(self, index: int, delta: dict[str, Any]) -> dict[str, Any]:
         new: dict[str, Any] = {}
         for name, value in delta.items():
+            if not value or (name == "role" and not index):  # The stream's opening event gave the first role.
+                continue
             if name == "tool_calls":
-                new[name] = list(filter(None, [self._unsent_call(index, call) for call in value or ()]))
-            elif value and (name != "role" or index):  # The stream's opening event gave the first role.
-                new[name] = self._beyond(name, value)
-        return {name: value for name, value in new.items() if value}
+                unsent = [part for call in value if (part := self._unsent_call(index, call))]
+            else:
+                unsent = self._beyond(name, value)
+            if unsent:
+                new[name] = unsent
+        return new
 
     def _unsent_call(self, index: int, call: dict[str, Any]) -> dict[str, Any] | None:
         new: dict[str, Any] = {}
@@ -259,8 +264,10 @@ class DeltaSource:
         self._charge(-_size_bytes(delta))
         self._note_details(delta)
         choice: Choice = msgspec.json.decode(delta.choice)
-        *parts, last = self._block_order.parts_of(choice) if self._block_order else [choice]
-        self._decoded += [*[(0, part) for part in parts], (ends_at, last)]
+        if self._block_order:
+            *parts, choice = self._block_order.parts_of(choice)
+            self._decoded += [(0, part) for part in parts]
+        self._decoded.append((ends_at, choice))
         return True
 
     def _unsent(self, position: int) -> ParsedDelta | None:
