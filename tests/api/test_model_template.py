@@ -110,7 +110,7 @@ class FurtherEast(datetime):
 
 def opening_id(id_signer, parsed):
     writer = EventWriter(None, parsed, id_signer)
-    writer.sign(Stem(0, 0, 0, None, Dating.WAITING, 0, "", "", Outline("", "", "", ""), parsed.model.tag))
+    writer.sign(Stem(0, 0, 0, None, Dating.WAITING, 0, Outline("", "", "", ""), parsed.model.tag), "", "")
     return writer.event(Frame(b"", b""), array("I"), 0).split()[1]
 
 

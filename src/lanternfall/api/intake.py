@@ -464,7 +464,7 @@ def _reply_options(
         with_running_usage=with_usage and bool(options.stream_options.continuous_usage_stats),
         role=options.messages[-1].role if options.messages and not options.add_generation_prompt else "",
         is_passthrough=request.is_passthrough,
-        mark=resume_token.stem.dialect_mark if resume_token else "",
+        mark=resume_token.dialect_mark if resume_token else "",
         is_resumable=request.may_resume,
         echo=echo,
         service_tier="" if options.service_tier == "auto" else options.served_tier,

@@ -89,7 +89,7 @@ class Outcome:
     def usage(self, completion_tokens: int, reasoning_tokens: int | None = None) -> Usage:
         return Usage(self.prompt_tokens, self.cached_tokens, completion_tokens, reasoning_tokens)
 
-    def stem(self, identity: int, source_mark: str, dialect_mark: str) -> Stem:
+    def stem(self, identity: int) -> Stem:
         cached_tokens = None if self._hit is Hit.PLANNED else self.cached_tokens
         return Stem(
             self.leg.rank,
@@ -98,8 +98,6 @@ class Outcome:
             self.attempt,
             self._dating,
             self._token_ms,
-            source_mark,
-            dialect_mark,
             self.outline,
             self._model_tag,
         )

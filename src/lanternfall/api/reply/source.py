@@ -70,7 +70,7 @@ class Source(Protocol):
 
 def source_for(parsed: ParsedRequest) -> Source:
     token, sampling = parsed.resume_token, parsed.request.sampling
-    end, mark = (token.end, token.stem.source_mark) if token else (GOES_ON, "")
+    end, mark = (token.end, token.source_mark) if token else (GOES_ON, "")
     # A resume from the last event is owed no token. But if its ending repeats the reply, it must wait for them all.
     known_end = GOES_ON
     if parsed.repeats_reply:

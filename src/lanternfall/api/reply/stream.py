@@ -476,7 +476,7 @@ class ResponseStream:
     def _sign(self) -> bool:
         """Brings the next event's id up to date, and returns whether that changed it."""
         return self.parsed.is_resumable and self.writer.sign(
-            self.outcome.stem(self.parsed.request.identity, self.source.mark, self._encoder.mark)
+            self.outcome.stem(self.parsed.request.identity), self.source.mark, self._encoder.mark
         )
 
     def _reply_headers(self) -> bytes:

@@ -40,6 +40,8 @@ class EventWriter:
         self._id_signer = id_signer
         self._digest_key = id_signer.digest_key(parsed.request.id)
         self._stem: Stem | None = None
+        self._around_marks = "", ""
+        self._marks = ""  # A passthrough's change with every event.
         self._id_line = b""
         self._preamble = b""  # What must be written together with the next event.
         token = parsed.resume_token
@@ -47,12 +49,15 @@ class EventWriter:
         self.sse_encoder = SseEncoder(position, digest, self._digest_key, parsed.request.deadline_s)
         self.sse_encoder.key = b""
 
-    def sign(self, stem: Stem) -> bool:
-        """Gives the following events ids with that stem, and returns whether it is a new one."""
-        if stem == self._stem:
+    def sign(self, stem: Stem, source_mark: str, dialect_mark: str) -> bool:
+        """Gives the following events ids with that stem and those marks, and returns whether any is new."""
+        marks = f"{source_mark}~{dialect_mark}"
+        if stem != self._stem:
+            self._stem, self._around_marks = stem, stem.around_marks(self._parsed.request.id)
+        elif marks == self._marks:
             return False
-        self._stem = stem
-        spelled = stem.spell(self._parsed.request.id)
+        self._marks = marks
+        spelled = marks.join(self._around_marks).encode("ascii", "replace")
         self._id_line = b"id: %b%b\n" % (spelled, HOLE)
         self.sse_encoder.key = self._id_signer.event_key(self._parsed.fingerprint, spelled)
         self.sse_encoder.write = None

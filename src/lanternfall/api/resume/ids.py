@@ -70,7 +70,7 @@ class Dating(StrEnum):
 
 
 class Stem(NamedTuple):
-    """The part of an event id that stays the same from one event to the next, unless a mark changes."""
+    """The part of an event id that stays the same from one event to the next."""
 
     rank: int
     cached_tokens: int | None
@@ -78,20 +78,20 @@ class Stem(NamedTuple):
     attempt: Attempt | None  # None where every attempt makes the same reply.
     dating: Dating
     token_ms: int  # From the request's arrival to the last token before this connection.
-    source_mark: str  # What the position leaves unsaid: why the reply stopped, or a passthrough's transcript.
-    dialect_mark: str
     plan: Outline
     model_tag: int  # `ApiModel.tag`.
 
-    def spell(self, request_id: str) -> bytes:
+    def around_marks(self, request_id: str) -> tuple[str, str]:
+        """Spells what comes before its marks, and what comes after them."""
         cached = "" if self.cached_tokens is None else self.cached_tokens
         attempt = "-".join([f"{number:x}" for number in self.attempt or ()])
         # Clients treat an id as one word.
         plan = "/".join((f"{self.plan.number:x}", *self.plan[:4])).replace(" ", "_")
-        return (
+        before = (
             f"{request_id}.{_EVENT_ID_VERSION}.{self.rank}.{cached}.{self.identity:x}-{self.model_tag:x}"
-            f".{attempt}.{self.dating}{self.token_ms:x}.{self.source_mark}~{self.dialect_mark}.{plan}."
-        ).encode("ascii", "replace")
+            f".{attempt}.{self.dating}{self.token_ms:x}."
+        )
+        return before, f".{plan}."
 
 
 @dataclass(slots=True, frozen=True)
@@ -100,6 +100,8 @@ class ResumeToken:
 
     signed_id: RequestRef
     stem: Stem
+    source_mark: str  # What the position leaves unsaid: why the reply stopped, or a passthrough's transcript.
+    dialect_mark: str
     position: int
     digest: int  # Of the tokens before `position`.
     left_ms: int  # Until the deadline, when the event was sent. It bounds what a slow clock can add.
@@ -135,8 +137,6 @@ def _read_stem(parts: re.Match[str]) -> Stem:
         else None,
         dating=Dating(parts["dating"]),
         token_ms=int(parts["token_ms"], 16),
-        source_mark=parts["source"],
-        dialect_mark=parts["dialect"],
         plan=Outline(
             prefill_pod, decode_pod, transport, reason.replace("_", " "), int(parts["plan_number"], 16)
         ),
@@ -211,7 +211,17 @@ class IdSigner:
             if (digest := unseal(key, parts["mark"].encode(), bytes.fromhex(parts["sealed"]))) is not None:
                 position, left_ms, end = (int(number, 16) for number in parts["mark"].split("."))
                 is_unopened = bool(parts["unopened"])
-                return ResumeToken(signed_id, _read_stem(parts), position, digest, left_ms, end, is_unopened)
+                return ResumeToken(
+                    signed_id,
+                    _read_stem(parts),
+                    parts["source"],
+                    parts["dialect"],
+                    position,
+                    digest,
+                    left_ms,
+                    end,
+                    is_unopened,
+                )
         raise _foreign_event_id()
 
     def check_owner(self, tenant: str, event_id: bytes) -> None:
