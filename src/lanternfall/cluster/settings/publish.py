@@ -121,10 +121,18 @@ class _Publisher:
             return await self._straight_to_nodes(table)
 
     async def _through_store(self, table: Table) -> Publication | None:
-        if table.connection.is_up:
-            self._obstacle = self._access.complaint(
-                f"the store answers, but no majority of {self._fleet.stores} nodes takes writes"
-            )
+        """Only a try that has ended says what the obstacle is, since the time can run out in the middle of any."""
+        was_up = table.connection.is_up
+        try:
+            return await self._read_and_write(table)
+        except StoreAway:
+            if was_up:
+                self._obstacle = self._access.complaint(
+                    f"the store answers, but no majority of {self._fleet.stores} nodes takes writes"
+                )
+            raise
+
+    async def _read_and_write(self, table: Table) -> Publication | None:
         stored_bootstrap, stored_settings = await table.get(BOOTSTRAP_KEY), await table.get(SETTINGS_KEY)
         records = await _read_all_members(Table(table.connection, MEMBERS_TABLE), self._access)
         members = _running(records)
