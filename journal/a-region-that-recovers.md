@@ -71,7 +71,7 @@ while the median was 99.1%. A drill's clients run on the machine that they load,
   Many of the rolling restart's events had no effect either: 229 events in all, while that process had a full core. It works out each machine's pods from the whole list, every second.
 - **The first start failed.** A link emulator started a relay for every 1,250 pairs of a scheduler and a pod, so about 100, and they took over 30 s. It now counts one cell's pods.
 - **Adding 10,000 tenants took about 100 s.** Each page of 250 is sent to every scheduler before the next.
-- **`resumes_first` made nearly all refusals of the scored time,** in a few bursts, on a fleet that was 72% idle. One resume that is held back refuses its tenant's new requests at every scheduler. We did not trace why they were held back.
+- **`resumes_first` made nearly all refusals of the scored time,** in a few bursts, on a fleet that was 72% idle. One resume that was held back refused its tenant's new requests at every scheduler. [That rule has been narrowed](giving-way-to-resumes.md).
 
 ## Wrong guesses
 

@@ -157,6 +157,40 @@ def test_while_a_resume_is_held_back_its_tenants_new_requests_are_refused_everyw
     assert [each.outcome for each in (own, other, later, client)] == ["busy", "length", "length", "length"]
 
 
+def test_a_resume_that_waits_for_room_holds_back_only_requests_for_the_same_pods():
+    rig = Rig(decode=12, schedulers=4, cell_pods=6, regions=2, **SERVER)
+    rig.ask(100, 2, tenant="small")
+    client = rig.ask(3000, 600)
+    rig.run_for(3)
+    for scheduler in rig.schedulers():
+        scheduler.pool.planner.plan = lambda _: None
+    rig.clients.reconnect(client)
+    rig.run_for(0.5)
+    (holder,) = [scheduler for scheduler in rig.schedulers() if scheduler.open_streams]
+    holder.pool.fair_share.quota_status = lambda *_, **__: QuotaStatus.DOMINANT
+    rig.run_for(6)
+    refusing = [s.io.me for s in rig.schedulers() if s.pool.fair_share.held_resumes.go_before("large")]
+    assert [(each.region, each.cell) for each in refusing] == [("r0", holder.io.me.cell)] * 2
+
+
+def test_a_resume_that_was_slow_to_arrive_and_finds_room_holds_nothing_back():
+    def submit_late(request):
+        request.arrived_s -= 1.5 * bool(request.resume)
+        submit(request)
+
+    rig = Rig()
+    rig.ask(100, 2, tenant="small")
+    clients = [rig.ask(3000, 600)]
+    rig.run_for(3)
+    submit, rig.schedulers()[0].submit = rig.schedulers()[0].submit, submit_late
+    rig.clients.reconnect(clients[0])
+    for _ in range(20):
+        clients.append(rig.ask(100))
+        rig.run_for(0.2)
+    rig.finish()
+    assert [client.outcome for client in clients] == ["length"] * 21
+
+
 def test_a_failover_is_not_charged_to_its_tenant():
     rig = Rig()
     client = rig.ask(20_000, 200)

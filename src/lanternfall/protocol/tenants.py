@@ -37,7 +37,9 @@ class Usage(Struct, array_like=True, gc=False):
 
     work: dict[str, Work] = {}  # Only the heaviest tenants are named. `EVERYONE` is the sum over all of them.
     rivals: dict[str, Quantity] = {}  # Two tenants that have asked lately, with the highest weights of any.
-    held_back: list[str] = []  # The tenants of resumes that have had to give way to other work.
+    held_back: list[str] = []  # The tenants of resumes that wait for their share of all the pods.
+    # The tenant of each resume that waits only for room, with one of the pods among which it looks first.
+    waiting_near: list[tuple[str, str]] = []
 
 
 class SchedulerUsage(Message, tag="SchedulerUsage"):

@@ -81,13 +81,21 @@ class Dispatcher:
         if urgency is Urgency.RECOVERY and request.resume and not stream.running.was_granted:
             quota_status = stream.pool.fair_share.quota_status(request.tenant, is_resume=True)
             urgency, due_s = self._terms.of_resume(stream, quota_status, now_s)
-            if urgency is not Urgency.RECOVERY and now_s > request.arrived_s + _RESUME_WAITS_S:
-                stream.pool.fair_share.note_held_back(request.tenant)
+            if urgency is not Urgency.RECOVERY:
+                self._note_giving_way(stream, quota_status, now_s)
             may_start &= quota_status is not QuotaStatus.FULL
         if not (may_start and self._offers.make(stream, urgency, due_s, now_s)):
             stream.avoid.clear()
             pause_s = WAIT_S * min(1.5 ** min(stream.waits, 6), 8) * (0.5 + self._io.rng.random())
             stream.pool.waiting_room.wait(stream, now_s + pause_s)
+
+    def _note_giving_way(self, stream: Stream, quota_status: QuotaStatus, now_s: float) -> None:
+        """Counts from the resume's first try. No other request is to blame for the time before that."""
+        running = stream.running
+        running.gave_way_s = min(running.gave_way_s, now_s)
+        if now_s > running.gave_way_s + _RESUME_WAITS_S:
+            held_resumes = stream.pool.fair_share.held_resumes
+            held_resumes.note(stream.request.tenant, is_short_of_share=quota_status is QuotaStatus.FULL)
 
     def fails_for_its_size(self, stream: Stream) -> bool:
         """Ends a request that even an empty pod has no memory for."""

@@ -10,6 +10,7 @@ from lanternfall.protocol.request import Request
 from lanternfall.protocol.tenants import EVERYONE, Usage, Work
 from lanternfall.protocol.tokens import TOKEN_BYTES
 from lanternfall.scheduler.admission.floods import Floods, StreamLives
+from lanternfall.scheduler.admission.held_resumes import HeldResumes
 from lanternfall.scheduler.admission.usage import plus, sum_of, trimmed
 from lanternfall.scheduler.routing.scoring import cached_tokens_of
 from lanternfall.scheduler.state.pods import ClusterState
@@ -21,7 +22,6 @@ _SHORT_PREFILL_S = 0.6
 _LONG_LIFE_S = 30.0
 _LEAST_SPARE = 0.02  # A flood's backlog drains at this share of the lanes, even if nothing is spare.
 _ACTIVE_S = 60.0  # A tenant that asked for something this recently is expected back.
-_HELD_BACK_LASTS_S = 1.5  # From one report to the next.
 _CLAIMED_POD_KEPT_S = 2.0  # As long as the pod keeps the room.
 # A tenant may have this many times its weighted share against its heaviest rival. Between equals that is 70% of
 # the fleet: ordinary traffic is uneven, and a tenant with half of it is left to `Fairness`, which throttles no
@@ -52,7 +52,7 @@ class FairShareLimiter:
 
     A tenant's share goes to its short prefills first: they are best effort only if they alone exceed it.
     Otherwise a large tenant would lose turns of its conversations at random, and those would come back cold and
-    costlier. Its resumes go before even those, and while one is held back its new requests are refused.
+    costlier. Its resumes go before even those (`held_resumes.py`).
 
     Work is charged when it is granted, so disconnecting does not undo it. Lost reports only make the figures low.
     """
@@ -69,8 +69,7 @@ class FairShareLimiter:
         self._asked: dict[str, tuple[float, float]] = {}  # The two weightiest tenants here: weight, and when.
         self._rivals: dict[str, float] = {}  # The same two of the whole fleet, by weight.
         self._unreported: defaultdict[str, Work] = defaultdict(Work)
-        self._unreported_held_back: set[str] = set()
-        self._held_back_s: dict[str, float] = {}  # By tenant: when a resume last had to give way, anywhere.
+        self.held_resumes = HeldResumes(now_s, cluster_state)
         self._claimed_pods: dict[str, tuple[str, float]] = {}  # By tenant, with when it was last asked.
         # Fleet-wide as of the last review, with what has been granted here since. Prefill is in lane seconds.
         self._granted: defaultdict[str, Work] = defaultdict(Work)
@@ -146,13 +145,6 @@ class FairShareLimiter:
         if len(self._asked) > 2:
             del self._asked[min(self._asked, key=self._asked.__getitem__)]
 
-    def note_held_back(self, tenant: str) -> None:
-        self._held_back_s[tenant] = self._now_s()
-        self._unreported_held_back.add(tenant)
-
-    def is_holding_back(self, tenant: str) -> bool:
-        return self._now_s() - self._held_back_s.get(tenant, -math.inf) < _HELD_BACK_LASTS_S
-
     def may_claim_room(self, tenant: str, pod: str) -> bool:
         """Resumes after hanging up keep new work off one pod at a time, or one of them could empty the fleet."""
         if self._share_of(tenant) is None:
@@ -217,17 +209,15 @@ class FairShareLimiter:
         since_s = self._now_s() - _ACTIVE_S
         self._asked = {tenant: asked for tenant, asked in self._asked.items() if asked[1] > since_s}
         rivals = {tenant: weight for tenant, (weight, _) in self._asked.items()}
-        usage = trimmed(Usage(self._unreported, rivals, list(self._unreported_held_back)))
+        usage = trimmed(Usage(self._unreported, rivals, *self.held_resumes.take_report()))
         self._unreported.clear()
-        self._unreported_held_back.clear()
         return usage
 
     def review(self, own: Usage, others: Usage) -> None:
         """Called each second, with this scheduler's report and the sum of all the other schedulers'."""
         now_s = self._reviewed_s = self._now_s()
         self._rivals = others.rivals | own.rivals
-        self._held_back_s = {t: at_s for t, at_s in self._held_back_s.items() if self.is_holding_back(t)}
-        self._held_back_s |= dict.fromkeys(others.held_back, now_s)
+        self.held_resumes.review(others)
         self._claimed_pods = {
             t: c for t, c in self._claimed_pods.items() if now_s - c[1] < _CLAIMED_POD_KEPT_S
         }

@@ -152,7 +152,7 @@ class FlexQueue:
             (tenant, (stream for stream in backlog.streams if self._may_ask(stream, now_s)))
             for tenant, backlog in self._backlogs.items()
             if self._fair_share.quota_status(tenant) is not QuotaStatus.FULL
-            and not self._fair_share.is_holding_back(tenant)
+            and not self._fair_share.held_resumes.go_before(tenant)
         )
         streams: list[Stream] = []
         while turns and len(streams) < count:

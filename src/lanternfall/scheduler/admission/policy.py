@@ -44,7 +44,7 @@ class Verdict(Enum):
     # These are refused before they are planned.
     SHED = auto()  # It is among the costliest in an overload.
     TOO_MANY_STREAMS = auto()  # Streams fill the fleet, and its tenant has more than its share of them.
-    RESUMES_FIRST = auto()  # Its tenant's resumes are waiting.
+    RESUMES_FIRST = auto()  # A resume of its tenant's waits for the same pods, or for the same share.
 
     # These are refused later.
     NO_ROOM = auto()  # No pod took it in the time that it could wait.
@@ -100,7 +100,7 @@ class Admission:
         quota_status = self._quota_status(request, pool)
         if quota_status is QuotaStatus.FULL or pool.fair_share.has_no_spare_for(request):
             return Verdict.TOO_MANY_STREAMS
-        if pool.fair_share.is_holding_back(tenant):
+        if pool.fair_share.held_resumes.go_before(tenant):
             return Verdict.RESUMES_FIRST
         if pool.fair_share.floods(tenant):
             return Verdict.DOMINANT

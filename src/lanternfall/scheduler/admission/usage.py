@@ -44,6 +44,7 @@ def sum_of(usages: Iterable[Usage]) -> Usage:
             total.work[tenant] = plus(total.work[tenant], work) if tenant in total.work else work
         total.rivals |= usage.rivals
         total.held_back += usage.held_back
+        total.waiting_near += usage.waiting_near
     return trimmed(total)
 
 
@@ -51,7 +52,8 @@ def trimmed(usage: Usage) -> Usage:
     rivals = {
         tenant: usage.rivals[tenant] for tenant in nlargest(2, usage.rivals, key=usage.rivals.__getitem__)
     }
-    return Usage(_heaviest(usage.work), rivals, sorted(set(usage.held_back))[:_NAMED_TENANTS])
+    held_back = sorted(set(usage.held_back))[:_NAMED_TENANTS]
+    return Usage(_heaviest(usage.work), rivals, held_back, sorted(set(usage.waiting_near))[:_NAMED_TENANTS])
 
 
 def _heaviest(work_of: dict[str, Work]) -> dict[str, Work]:
@@ -78,7 +80,7 @@ def _without(total: ByModel, part: ByModel) -> ByModel:
         work = {
             t: plus(each, own.work[t], -1) if t in own.work else each for t, each in total[model].work.items()
         }
-        rest[model] = Usage(work, total[model].rivals, total[model].held_back)
+        rest[model] = replace(total[model], work=work)
     return rest
 
 

@@ -139,6 +139,7 @@ class Running:
     was_replayed: bool = False  # The claimed pod has sent all of the request's last attempt, or never began.
     took_over: bool = False  # No client can have had more tokens than the claimed attempt has made.
     has_claimed_again: bool = False  # It has once taken its attempt back from another resume.
+    gave_way_s: float = inf  # When a resume first had to ask with less urgency than a recovery.
     was_hung_up: bool = False  # A working pod had let go of its attempt, as a client can arrange.
 
 
