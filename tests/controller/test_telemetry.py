@@ -2,6 +2,8 @@
 
 import pytest
 
+from lanternfall.controller.policy import Traffic
+from lanternfall.controller.popularity import Popularity
 from lanternfall.controller.telemetry import Telemetry
 from lanternfall.protocol.sizing import CellUsage, Demand, ModelDemand, ModelUsage
 from tests.scheduler.rig import Rig
@@ -30,3 +32,11 @@ def test_a_cells_work_counts_once_while_its_schedulers_take_turns_to_hear_the_mo
 @pytest.mark.parametrize(("flood_share", "demand_pods"), [(0.3, 70), (7.0, 100)])
 def test_a_floods_work_is_load_on_its_region_but_no_demand_for_its_model(flood_share, demand_pods):
     assert told(lambda _: 120, flood_share) == pytest.approx((100, demand_pods), rel=0.01)
+
+
+def test_refusals_of_requests_that_waited_through_an_outage_do_not_multiply_a_models_demand():
+    popularity = Popularity([1.0])
+    for second in range(140):
+        small = Traffic(offered_per_s=5, refused_per_s=5, load_pods=float(second >= 120))
+        popularity.observe(second, 1, {"large": [Traffic(offered_per_s=200, load_pods=80)], "small": [small]})
+    assert popularity.demand_pods(["large", "small"], 0).ravel() == pytest.approx([80, 2], rel=0.05)

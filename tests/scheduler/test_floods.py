@@ -7,7 +7,7 @@ from msgspec.structs import asdict
 
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.tenants import EVERYONE, Work
-from lanternfall.scheduler.admission.floods import Floods
+from lanternfall.scheduler.admission.floods import Floods, StreamLives
 from lanternfall.scheduler.demand import _demand_for
 from tests.scheduler.rig import Rig
 
@@ -44,6 +44,36 @@ def test_one_burst_does_not_leave_a_full_fleets_largest_tenant_marked_as_a_flood
         for _ in range(25):
             floods.review({name: Work(prefill=lanes / 2, asked=lanes) for name, lanes in asked.items()}, 100)
         assert list(floods.spare) == flooding
+
+
+def estimated_lives_s(draw_life_s):
+    """A tenant starts 20 streams a second. Returns the estimate after each of the first nine seconds."""
+    lives, streams, estimates = StreamLives(), [], []
+    for now_s in range(1, 10):
+        for number in range(20):
+            lives.note_started("a")
+            streams.append((now_s - number / 20, draw_life_s()))
+        for started_s, life_s in streams:
+            if now_s - started_s < life_s:
+                lives.note_running("a", 1, now_s - started_s)
+        lives.review()
+        estimates.append(lives.life_s("a"))
+    return estimates
+
+
+def test_a_surge_of_long_replies_is_told_from_one_of_chat_within_seconds():
+    rng = Random(0)
+    assert estimated_lives_s(lambda: 300)[-1] > 200
+    assert max(estimated_lives_s(lambda: rng.lognormvariate(2.5, 0.8))) < 60
+
+
+def test_long_streams_get_little_of_the_pods_that_their_flood_has_drawn():
+    floods = Floods(lambda tenant: 1.0)
+    for _ in range(300):
+        floods.review({EVERYONE: Work(prefill=75, asked=75)}, 100)
+    for _ in range(20):
+        floods.review({"a": Work(asked=200), EVERYONE: Work(prefill=75, asked=275)}, 125)
+    assert 2 < 125 * floods.spare["a"].decode < 8
 
 
 FLOODS = {  # Requests a second, and the tokens of each one's prompt and reply.

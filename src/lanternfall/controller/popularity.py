@@ -20,6 +20,7 @@ _CHANCE_SIGMAS = 2.0
 _USUAL_SWING = 0.03  # One model's rate moves by this share against the others', however large it is.
 _USUAL_BURST = 1.2  # All rates together often rise by this factor for some seconds.
 _QUEUE_CLEARS_S = 15.0
+_LEAST_ACCEPTED = 0.5  # A smaller share does not show that a model's requests cost more than the fleet's.
 _ALLOWED_MISSES = 0.015  # The share by which one model may do worse than the fleet.
 _MAX_MISSES = 0.1  # No more counts towards the debt, so that one outage is not paid for at length.
 _MAX_DEBT = 3.0
@@ -151,6 +152,9 @@ class Popularity:
         few_per_s = 1 / _STEADY_S
         usual_pod_s = work_pods.sum() / max(accepted.sum(), few_per_s)
         pod_s = (work_pods + few_per_s * usual_pod_s) / (accepted + few_per_s)
+        # After an outage, the refusals of those that had waited make it seem that next to none is accepted.
+        offered = np.array([each.rates_per_s[-1] for each in forecasts]).clip(min=1e-9)
+        pod_s = pod_s.clip(max=np.maximum(work_pods / (_LEAST_ACCEPTED * offered), usual_pod_s))
         # Long replies go on being work after requests have stopped coming.
         running_pods = np.minimum(work_pods, [each.recent_demand_pods @ self.pod_sizes for each in forecasts])
         pods = np.maximum(pod_s * _rates_per_s(forecasts, ahead_s), running_pods)

@@ -194,15 +194,15 @@ class FairShareLimiter:
     def note_running(self, stream: Stream, position: int, count: int) -> None:
         """Counts that many streams like this one in the next report."""
         request = stream.request
+        step_s = self._cluster_state.fleet.objectives.step_target_s
         # A reply of known length holds all of its memory from the start.
-        lanes = count * self._lanes_for(
-            len(request.tokens) // TOKEN_BYTES + max(position, request.known_tokens)
-        )
+        reply_tokens: float = max(position, request.known_tokens)
+        if request.tenant in self.flooders:  # It is charged for the size that its young streams will grow to.
+            reply_tokens = max(reply_tokens, self._life_s(request) / step_s / 2)
+        lanes = count * self._lanes_for(len(request.tokens) // TOKEN_BYTES + reply_tokens)
         self._unreported[request.tenant].decode += lanes
         self._unreported[EVERYONE].decode += lanes
-        self._lives.note_running(
-            request.tenant, count, position * self._cluster_state.fleet.objectives.step_target_s
-        )
+        self._lives.note_running(request.tenant, count, position * step_s)
 
     def take_report(self) -> Usage:
         """Returns what this scheduler has granted since it was last asked."""

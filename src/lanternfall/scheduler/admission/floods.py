@@ -9,9 +9,10 @@ cost.
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from statistics import fmean
 from typing import NamedTuple
 
 from lanternfall.protocol.tenants import EVERYONE, Work
@@ -31,6 +32,7 @@ _STILL_FLOODING = (
 _FILLED_BY_STREAMS = 0.82
 _KEPT_FREE = 0.8  # Times the square root of the lanes, since that is how the others' bursts grow with a pool.
 _REMEMBERED_S = 10
+_LONG_STREAM_S = 300
 # In a small pool, a few long prompts pass those tests by chance. So they must be passed for some seconds in a row,
 # unless all tenants together ask for this many times the lanes.
 _LASTING_S, _PLAIN_OVERLOAD = 4, 1.6
@@ -43,8 +45,10 @@ _NEGLIGIBLE = 0.001
 
 _TIMED_TENANTS = 16
 _LIFE_KEPT = 0.97
-_USUAL_LIFE_S, _USUAL_LIFE_WEIGHT = 15.0, 5.0  # A first guess, which counts as that many streams.
-_MAX_LIFE_BY_AGE = 8.0  # None has ended just after a surge either, however short the replies are.
+_USUAL_LIFE_S, _USUAL_LIFE_WEIGHT = 15.0, 2.0  # A first guess, which counts as that many streams.
+# None has ended just after a surge either, however short the replies are. So a life is at most this many times the
+# streams' mean age. That doubt fades once they are older than the shortest replies.
+_MAX_LIFE_BY_AGE, _SHORTEST_LIFE_S = 8.0, 1.5
 
 
 @dataclass(slots=True)
@@ -90,7 +94,9 @@ class StreamLives:
             last = before.get(tenant) or _Turnover(running)
             ended = _LIFE_KEPT * last.ended + last.running + last.started - running
             stream_s = _LIFE_KEPT * last.stream_s + running
-            max_life_s = max(_MAX_LIFE_BY_AGE * self._ages_s[tenant] / running, _USUAL_LIFE_S)
+            age_s = self._ages_s[tenant] / running
+            times = _MAX_LIFE_BY_AGE * max(age_s / _SHORTEST_LIFE_S, 1.0) ** 2
+            max_life_s = max(times * age_s, _USUAL_LIFE_S)
             self._turnovers[tenant] = _Turnover(running, 0, stream_s, ended, max_life_s)
         self._ages_s.clear()
         self._running.clear()
@@ -112,6 +118,7 @@ class Floods:
         self._granted_lanes = self._flood_lanes = 0.0  # To all tenants, and to floods' prefill.
         self._seconds_left: dict[str, int] = {}  # Until each flood is taken to be over.
         self._suspect_s = 0  # For how long some tenant has looked like a flood.
+        self._past_lanes: deque[float] = deque(maxlen=_LONG_STREAM_S)
         self.spare: dict[str, Spare] = {}  # For each tenant that floods.
         self.others_fit = True  # Whether the lanes are enough for all who do not flood.
 
@@ -144,7 +151,10 @@ class Floods:
         insatiable = self._asked_lanes | dict.fromkeys(self._seconds_left, math.inf)
         usable_lanes = lanes - _KEPT_FREE * math.sqrt(lanes)
         prefill = self._lanes_for_each_weight(insatiable, usable_lanes)
-        decode = self._lanes_for_each_weight(insatiable, min(usable_lanes, _FILLED_BY_STREAMS * lanes))
+        # A flood draws pods to its model until it is noticed. Long streams on those would keep them there.
+        self._past_lanes.append(lanes)
+        stream_lanes = _FILLED_BY_STREAMS * min(lanes, fmean(self._past_lanes))
+        decode = self._lanes_for_each_weight(insatiable, min(usable_lanes, stream_lanes))
         self.spare = {t: self._spare_for(t, prefill / lanes, decode / lanes) for t in self._seconds_left}
         flood_lanes = sum([work.prefill for t, work in work_of.items() if t in self.spare])
         self._flood_lanes = _averaged(self._flood_lanes, flood_lanes)
@@ -160,9 +170,9 @@ class Floods:
         return decode_lanes > _HOLDS * spare_lanes and self._asked_lanes.get(tenant, 0.0) > spare_lanes
 
     def _spare_for(self, tenant: str, prefill: float, decode: float) -> Spare:
-        """Long streams get a slow average, since they would keep whatever one quiet second gave them."""
+        """Long streams get a slow average from 0, since they would keep whatever one quiet second gave them."""
         weight = self._weight_of(tenant)
-        before = self.spare[tenant].decode if tenant in self.spare else weight * decode
+        before = self.spare[tenant].decode if tenant in self.spare else 0.0
         return Spare(weight * prefill, _SPARE_KEPT * before + (1 - _SPARE_KEPT) * weight * decode)
 
     def _beyond_chance(self, lanes: float) -> list[str]:
