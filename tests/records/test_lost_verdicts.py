@@ -31,6 +31,21 @@ async def test_a_request_whose_verdict_was_lost_is_not_billed_again():
     assert [row.requests for row in await rig.usage()] == [1]
 
 
+@pytest.mark.parametrize(("was_counted", "requests", "in_doubt"), [(True, 2, 1), (False, 1, 0)])
+async def test_a_request_that_may_be_billed_again_is_in_doubt(was_counted, requests, in_doubt):
+    rig = Rig()
+    await rig.ship(ended(request(0)), opened(request(1)))
+    await (rig.settle() if was_counted else rig.runner().run_round())
+    (lost,) = rig.store.pages.pop((Kind.VERDICTS, 0))
+    rig.store.partitions[0][-1] = lost._replace(kind=Kind.GAP, body=b"")
+    rig.store.lost_from = (lost.sequence,)
+    await rig.settle()
+    assert [(row.requests, row.requests_in_doubt) for row in await rig.usage()] == [(requests, in_doubt)]
+    await rig.ship(ended(request(1)), ended(request(2)))
+    await rig.settle()
+    assert [rig.verdicts()[request(n).id].is_in_doubt for n in (1, 2)] == [was_counted, False]
+
+
 def test_a_restore_lists_the_end_of_a_log_that_only_the_usage_table_has_seen(tmp_path):
     configs = {
         each["name"]: {"max_bytes": -1} | each for each in [*stream_configs(), table_config("control")]

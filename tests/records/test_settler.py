@@ -1,21 +1,30 @@
 """When a request gets its verdict, and that usage counts it exactly once."""
 
 import asyncio
+import zlib
 from collections import Counter
 from contextlib import suppress
 from random import Random
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.node import Member
-from lanternfall.records.facts import Resumes
+from lanternfall.records.facts import Resumes, pack
 from lanternfall.records.log import PARTITIONS, Entry, Kind, Pages, partition_of
 from lanternfall.records.settling import Pace, Progress, partitions_of, settle_own_share
 from lanternfall.records.tasks import map_concurrently
 from lanternfall.records.verdicts import MAX_DOUBT_MS, Verdict, append_verdicts
-from lanternfall.records.waivers import CHUNK_BYTES, FIRST_CREDIT_TOKENS, KEY_BYTES, Calls
+from lanternfall.records.waivers import (
+    CHUNK_BYTES,
+    FIRST_CREDIT_TOKENS,
+    KEY_BYTES,
+    MAX_CREDITS,
+    Calls,
+    Credits,
+)
 from lanternfall.runtime.store import StoreAway
 from tests.records.rig import DEADLINE_MS, NOON_MS, Rig, ended, opened, request
 
@@ -144,9 +153,57 @@ async def test_a_fact_that_is_shipped_again_days_later_is_not_billed_again(rig):
 
 async def test_a_fact_whose_verdict_may_have_been_dropped_is_not_billed(rig):
     rig.store.whole_since_ms = NOON_MS + 1
+    rig.store.partitions[0].append(Entry(1000, Kind.GAP, 0, b""))  # As a reader sees what was dropped.
     await rig.ship(ended(REF))
     await rig.settle()
     assert not rig.verdicts()
+
+
+async def test_a_fact_whose_counted_verdict_was_dropped_is_not_billed_again(rig):
+    await rig.ship(ended(REF))
+    await rig.settle()
+    rig.store.pages.clear()
+    later = request(1, arrived_ms=NOON_MS + 1)
+    await rig.ship(opened(later))
+    await rig.settle()
+    rig.store.whole_since_ms = NOON_MS + 2
+    await rig.ship(ended(REF), ended(later))
+    await rig.settle()
+    assert [row.requests for row in await rig.usage()] == [2]
+
+
+async def test_a_page_that_was_begun_unread_is_read_for_an_earlier_request(rig):
+    await rig.ship(ended(REF))
+    await rig.settle()
+    await rig.ship(ended(request(1, arrived_ms=NOON_MS + 1)), ended(REF), ended(request(2)))
+    await rig.settle()
+    assert [row.requests for row in await rig.usage()] == [3]
+
+
+async def test_an_idle_page_is_read_again_only_for_a_request_that_it_has_forgotten(rig):
+    runner = rig.runner()
+    await rig.ship(ended(REF), ended(request(1), ending="cancelled"), opened(request(2)))
+    await pass_time(rig, runner, NOON_MS, NOON_MS)
+    await pass_time(rig, runner, NOON_MS, DEADLINE_MS - 1)
+    rig.log.read_page = None
+    await pass_time(rig, runner, DEADLINE_MS, DEADLINE_MS)
+    del rig.log.read_page
+    await rig.ship(ended(REF), ended(request(2)))
+    await rig.settle(runner)
+    assert [row.requests for row in await rig.usage()] == [3]
+
+
+async def test_a_checkpoint_of_an_earlier_release_vouches_for_no_page(rig):
+    await rig.ship(ended(REF))
+    await rig.settle()
+    fields = msgspec.msgpack.decode(zlib.decompress(rig.store.table["checkpoint.0"].value))
+    del fields["last_arrival_ms"]
+    await rig.table.put("checkpoint.0", zlib.compress(pack(fields)))
+    runner = rig.runner()
+    await pass_time(rig, runner, NOON_MS, NOON_MS - 60_000)
+    await rig.ship(ended(REF))
+    await rig.settle(runner)
+    assert [row.requests for row in await rig.usage()] == [1]
 
 
 async def test_a_pending_request_is_not_taken_for_dropped(rig):
@@ -177,6 +234,31 @@ async def test_memory_is_bounded_and_nothing_pending_is_forgotten(rig):
     assert 0 < runner._settler.pending_requests <= 20
     await pass_time(rig, runner, NOON_MS, DEADLINE_MS)
     assert [row.requests for row in await rig.usage()] == [1000]
+
+
+async def test_pages_are_read_again_though_the_link_carries_only_one_at_a_time(rig):
+    await rig.ship(*(opened(request(page=4 * n)) for n in range(40)))
+    await rig.settle()
+    await rig.ship(*(ended(request(page=4 * n)) for n in range(40)))
+    read_page, reading = rig.log.read_page, []
+
+    async def read_slowly(kind, page, through):
+        reading.append(page)
+        try:
+            await asyncio.sleep(0)
+            is_crowded = len(set(reading)) > 1
+            await asyncio.sleep(0)
+        finally:
+            reading.remove(page)
+        if is_crowded:
+            raise StoreAway
+        return await read_page(kind, page, through=through)
+
+    rig.log.read_page, runner = read_slowly, rig.runner()
+    for _ in range(10):
+        with suppress(StoreAway):
+            await runner.run_round()
+    assert [row.requests for row in await rig.usage()] == [40]
 
 
 async def test_a_repeated_call_is_billed_once(rig):
@@ -215,6 +297,15 @@ def test_the_oldest_calls_are_forgotten():
     for key in keys:
         calls.add(key)
     assert [key in calls for key in keys] == [False] * per_chunk + [True] * 2 * per_chunk
+
+
+def test_credits_are_kept_for_the_tenants_that_were_billed_last():
+    credits = Credits({f"tenant-{n}": 0 for n in range(MAX_CREDITS)})
+    for tenant in ("tenant-0", "new"):
+        credits.earn(tenant, 10)
+    restored = Credits(msgspec.msgpack.decode(pack(dict(credits.shares))))
+    assert list(restored.shares)[-2:] == ["tenant-0", "new"] and len(restored.shares) == MAX_CREDITS
+    assert [restored.tokens(f"tenant-{n}") for n in range(3)] == [1, FIRST_CREDIT_TOKENS, 0]
 
 
 def test_tries_of_one_call_share_a_partition():

@@ -29,7 +29,7 @@ from msgspec.structs import replace
 from lanternfall.cluster.local.layout import FreePorts, read_secret
 from lanternfall.records.facts import Fact, LosingPlan, Plan, RequestRef, Resumes, pack
 from lanternfall.records.jetstream import StoreLog, UsageTable
-from lanternfall.records.log import PARTITIONS, Kind, Pages
+from lanternfall.records.log import PARTITIONS, Kind, Pages, Table
 from lanternfall.records.marks import Mark, encode_mark
 from lanternfall.records.settling import Progress, keep_settling
 from lanternfall.records.tasks import map_concurrently
@@ -46,11 +46,14 @@ START_MS = 1_799_366_400_000  # A midnight.
 
 
 class Traffic:
-    def __init__(self, resumes: Resumes) -> None:
+    def __init__(
+        self, resumes: Resumes, seed: int = 1, schedulers: int = SCHEDULERS, partition: int | None = None
+    ) -> None:
         self.tokens = Counter[str]()  # By tenant.
         self._resumes = resumes
-        self._rng = Random(1)
-        self._pages = [Pages(self._rng.randbytes) for _ in range(SCHEDULERS)]
+        self._call_prefix = b"" if partition is None else bytes([partition])
+        self._rng = Random(seed)
+        self._pages = [Pages(self._rng.randbytes) for _ in range(schedulers)]
         self._tenants = [f"tenant-{n}" for n in range(TENANTS)]
         self._weights = list(accumulate((n + 1) ** -1.35 for n in range(TENANTS)))
 
@@ -75,7 +78,8 @@ class Traffic:
 
     def _open(self, tenant: str, now_s: float, at_ms: int) -> Fact:
         rng = self._rng
-        scheduler, call, prompt_tokens = rng.randrange(SCHEDULERS), rng.randbytes(16), 1 + rng.getrandbits(13)
+        scheduler = rng.randrange(len(self._pages))
+        call, prompt_tokens = (self._call_prefix + rng.randbytes(16))[:16], 1 + rng.getrandbits(13)
         pods = [f"us-east-pod-{rng.getrandbits(10)}" for _ in range(4)]
         losers = tuple(LosingPlan(pod, pods[1], "ship", rng.random(), rng.random()) for pod in pods[2:])
         why = "cheapest of 3 plans: it has the prefix"
@@ -144,7 +148,7 @@ async def feed(log: StoreLog, traffic: Traffic, options: argparse.Namespace) -> 
     print(f"Shipped at {options.requests / (time.monotonic() - began_s - REPLY_S):,.0f} requests/s")
 
 
-async def exported_tokens(table: UsageTable) -> Counter[str]:
+async def exported_tokens(table: Table) -> Counter[str]:
     tokens, query = Counter[str](), Query()
     while True:
         page = await export_usage(table, query)

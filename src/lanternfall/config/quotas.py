@@ -1,7 +1,7 @@
 """Divides each link's reserved share among the nodes that may send on it."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from lanternfall.config.fleet import (
     Fleet,
@@ -21,6 +21,10 @@ _MAX_MINIMUM_FRACTION = 0.5
 _MINIMUMS_PER_CELL = 32
 _CELL_QUOTA_PODS = 288
 _BURST_FRACTION = 0.1  # Of whatever part of a quota is not sized by the largest message.
+# A large region's minimums leave the store and the records too little for its requests. So each counts as several
+# senders, whose quotas it adds up. They grow by a step for each cell, if every link has this much for each step.
+_MAX_STEPS, _STEP_BYTES_PER_S = 5, 500e6
+_SENDERS_PER_STEP = {"store": 3, "records": 20}
 
 
 @dataclass(frozen=True)
@@ -59,13 +63,14 @@ class SenderQuota:
 def senders_in(fleet: Fleet, name: str) -> dict[str, int]:
     """How many of each kind could ever send from that region."""
     region = fleet.region_named[name]
+    narrowest = min((link.reserved_bytes_per_s for link in fleet.links if link.source == name), default=0)
+    steps = min(region.quota_pods // _CELL_QUOTA_PODS, int(narrowest // _STEP_BYTES_PER_S), _MAX_STEPS)
     return {
         "scheduler": region.schedulers,
         "pod": region.quota_pods,
         "control": region.gates + fleet.controllers + 1,
         "guest": region.guests,
-        "store": 1,
-        "records": 1,
+        **{kind: 1 + steps * senders for kind, senders in _SENDERS_PER_STEP.items()},
     }
 
 
@@ -111,12 +116,18 @@ class LinkQuotas:
         self._squeeze = min(1.0, self.fixed_bytes_per_s / minimum)  # Below 1 only while counts change.
         weights = sum(_KINDS[kind].weight for kind, senders in self._senders.items() if senders)
         self._spare_per_weight = max(0.0, self.fixed_bytes_per_s - minimum) / weights
-        spare_quota = max(self._quota_of(kind).bytes_per_s for kind in self._senders if kind != "guest")
+        spare_quota = max(self._whole_quota_of(kind).bytes_per_s for kind in self._senders if kind != "guest")
         self.leased_bytes_per_s = max(share - self.fixed_bytes_per_s - spare_quota, 0.0)
 
     def sender_quota(self, role: str) -> SenderQuota:
         """What one node of that role may send without a lease. Nothing, if the fleet file has none there."""
-        return self._quota_of(_KIND_OF_ROLE.get(role, "control"))
+        return self._whole_quota_of(_KIND_OF_ROLE.get(role, "control"))
+
+    def _whole_quota_of(self, name: str) -> SenderQuota:
+        quota = self._quota_of(name)
+        if name not in _SENDERS_PER_STEP:
+            return quota
+        return replace(quota, bytes_per_s=quota.bytes_per_s * self._senders[name])
 
     def _quota_of(self, name: str) -> SenderQuota:
         kind, senders = _KINDS[name], self._senders[name]

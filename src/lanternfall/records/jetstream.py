@@ -95,13 +95,17 @@ class WritePace:
 
 class StoreLog:
     def __init__(
-        self, connection: StoreConnection, size_bytes: int = MIN_LIVE_BYTES, bytes_per_s: float = math.inf
+        self,
+        connection: StoreConnection,
+        size_bytes: int = MIN_LIVE_BYTES,
+        bytes_per_s: float = math.inf,
+        read_bytes: int = BATCH_BYTES,
     ) -> None:
         """Appends are paced to `bytes_per_s`, as compressed."""
         self.pace = WritePace(bytes_per_s)
         self._connection = connection
         self._partition_bytes = size_bytes // PARTITIONS
-        self._readers = [LogReader(connection, stream_name(each)) for each in range(PARTITIONS)]
+        self._readers = [LogReader(connection, stream_name(each), read_bytes) for each in range(PARTITIONS)]
         self._sized_on = [
             0
         ] * PARTITIONS  # The number of the connection on which each one's size was checked.
@@ -140,7 +144,8 @@ class StoreLog:
         reader = self._readers[partition_of(page)]
         batch = await reader.read_all(_subject(kind, page), after, NO_LIMIT if through is None else through)
         entries = [each for each in _entries_in(batch, page) if kind in (each.kind, Kind.MARKS)]
-        return History(entries, batch.kept_since_ms + _CLOCK_SLACK_MS if batch.dropped else 0)
+        whole_since_ms = batch.kept_since_ms + _CLOCK_SLACK_MS if batch.dropped else 0
+        return History(entries, whole_since_ms, tuple(first for first, _ in batch.lost))
 
     async def peek_page(self, kind: Kind, page: int, after: int = 0) -> list[Entry]:
         live = LiveLog(self._connection, stream_name(partition_of(page)))

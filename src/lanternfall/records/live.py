@@ -21,6 +21,7 @@ from lanternfall.records.service import Records
 from lanternfall.records.settling import SETTLING_ROLES, Progress, SettlerStatus, settle_own_share
 from lanternfall.records.shipping import ENTRY_BYTES
 from lanternfall.records.trios import planned_trios
+from lanternfall.runtime.archive import BATCH_BYTES
 from lanternfall.runtime.store import RelayedConnection, StoreConnection
 
 FOLDER = "recorder"
@@ -28,6 +29,8 @@ _DRAIN_S = 2.0
 # The parts of a region's link quota for records. The rest is for the entry by which a pacer may overshoot.
 _RECORDERS_PART, _SETTLERS_PART, _WRITERS_PART = 0.4, 0.45, 0.05
 _ENTRY_S = 0.1  # No entry takes longer than this to send, even if it does not compress.
+# Any replica may answer a settler's read, however far, so reads are large. But Raft's messages queue behind them.
+_READ_S, _MAX_READ_BYTES = 0.15, 4 * 2**20
 
 
 class RecordsStatus(Struct, frozen=True):
@@ -77,7 +80,8 @@ async def recording(
     if node.io.me.role in SETTLING_ROLES:
         fleet = node.config.fleet
         bytes_per_s = _SETTLERS_PART / PARTITIONS * _quota_bytes_per_s(node)
-        log = StoreLog(connection, live_bytes(fleet), bytes_per_s)
+        read_bytes = int(min(max(_READ_S * _quota_bytes_per_s(node), BATCH_BYTES), _MAX_READ_BYTES))
+        log = StoreLog(connection, live_bytes(fleet), bytes_per_s, read_bytes)
         jobs.append(settle_own_share(node, log, UsageTable(connection, log.pace), progress))
         REGISTRY.register(SettlerMetrics(progress))
     async with connection.kept(), asyncio.TaskGroup() as group:

@@ -44,6 +44,7 @@ class History(NamedTuple):
     entries: list[Entry]
     # Entries that were appended before this time may have been dropped to make room. 0 if none has been.
     whole_since_ms: int = 0
+    lost_from: tuple[int, ...] = ()  # The first number of each stretch of the partition that has been lost.
 
 
 class Log(Protocol):

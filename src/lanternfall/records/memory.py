@@ -26,6 +26,7 @@ class MemoryStore:
         self.table: dict[str, StoreEntry] = {}
         self.released = [0] * PARTITIONS
         self.whole_since_ms = 0
+        self.lost_from: tuple[int, ...] = ()
 
     def end(self, partition: int) -> int:
         entries = self.partitions[partition]
@@ -58,7 +59,7 @@ class MemoryLog:
         last = self._store.end(partition_of(page)) if through is None else through
         entries = [each for each in self._store.pages.get((kind, page), ()) if after < each.sequence <= last]
         await self._trip()
-        return History(entries, self._store.whole_since_ms)
+        return History(entries, self._store.whole_since_ms, self._store.lost_from)
 
     async def peek_page(self, kind: Kind, page: int, after: int = 0) -> list[Entry]:
         return (await self.read_page(kind, page, after)).entries

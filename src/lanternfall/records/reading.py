@@ -97,7 +97,7 @@ class PageCache:
 
         async def read_on() -> None:
             after = _last_of(page.entries)
-            entries, whole_since_ms = await self._log.read_page(kind, number, after)
+            entries, whole_since_ms, _ = await self._log.read_page(kind, number, after)
             page.whole_since_ms = whole_since_ms if not after else page.whole_since_ms
             self._extend(key, page, entries)
 

@@ -6,7 +6,8 @@ and those are ignored.
 
 Whether a request is pending or settled can be read from its page. So memory holds only the pages in use, and for
 each other page with a pending request, the time at which to read it again. A fact that is shipped again days later
-finds its verdict in the same way.
+finds its verdict in the same way. A request that arrived after all those outside memory can have no entry there, so
+a new page is begun without reading it.
 """
 
 from collections import Counter, OrderedDict
@@ -17,7 +18,7 @@ import msgspec
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from lanternfall.records.facts import Fact, pack
+from lanternfall.records.facts import Fact, RequestRef, pack
 from lanternfall.records.log import Entry, Kind
 from lanternfall.records.marks import FOREVER_MS, Coverage, CoverageState, decode_mark
 from lanternfall.records.outcome import Outcome, outcome
@@ -28,14 +29,27 @@ MAX_HELD = (
     2_000_000  # A settled id counts as one, and a pending fact as `_FACT_SIZE`. Each takes about 150 bytes.
 )
 _FACT_SIZE = 3
-_IDLE_MS = 120_000  # A page with nothing pending is dropped from memory after this long without an entry.
+_IDLE_MS = 120_000  # After this long without an entry, a page's settled requests are dropped from memory.
 _MARKS_LAG_MS = 15_000  # More than one trio's marks trail another's, when nothing is wrong.
 _MIN_RETRY_MS = 2000
 # After the marks have stood still for an hour, recorders get ten minutes to ship before any request is given up.
 _LONG_OUTAGE_MS = 3600_000
 _CATCH_UP_MS = 600_000
+_UNSEEN_LEAD_MS = 3600_000  # Far more than a request in the log can have arrived after the next mark's time.
 _KEEP_RUNS_MS = 8 * 24 * 3600 * 1000 + MAX_DOUBT_MS  # Longer than a request with no new fact stays pending.
 
+
+class _FactHead(Struct, array_like=True, gc=False, tag=1):
+    request: RequestRef
+
+
+class _VerdictHead(Struct, array_like=True, gc=False, tag=1):
+    id: str
+    arrived_ms: int
+
+
+_fact_heads = msgspec.msgpack.Decoder(list[_FactHead]).decode
+_verdict_heads = msgspec.msgpack.Decoder(list[_VerdictHead]).decode
 _split = msgspec.msgpack.Decoder(list[Raw]).decode
 _decode_fact = msgspec.msgpack.Decoder(Fact).decode
 
@@ -47,6 +61,8 @@ class OpenPage(Struct, array_like=True, gc=False):
     whole_since_ms: int  # A request that arrived earlier may have had a verdict that is no longer kept.
     covered_ms: int = 0  # Look again when the marks cover this time,
     latest_ms: int = 0  # or when the newest mark passes this one.
+    written_through: int = 0  # The last entry that a settler is known to have appended for it.
+    begun_ms: int = 0  # If it was begun unread. A request that arrived earlier may precede `first_sequence`.
 
 
 class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
@@ -60,12 +76,16 @@ class Checkpoint(Struct, frozen=True, kw_only=True, tag=1):
     repeats: set[str] = set()
     call_chunks: tuple[int, int] = (0, 0)  # The range of their numbers. They are stored apart.
     calls: bytes = b""  # Those after the last chunk.
+    last_arrival_ms: int = FOREVER_MS  # Of all requests up to `through`. Earlier releases did not note it.
+    skipped: list[tuple[int, int]] = []  # The first and last numbers of what was lost before it was read.
 
 
 @dataclass(slots=True)
 class _Pending:
     facts: list[bytes] = field(default_factory=list)  # Packed, since they then take a quarter of the memory.
     has_completion: bool = False
+    may_be_counted: bool = False  # Entries that followed its first fact were read, and then lost.
+    is_lone_open: bool = False  # Its only fact is of the first leg, which has not ended.
     covered_ms: int = 0  # As in `OpenPage`.
     latest_ms: int = 0
 
@@ -75,9 +95,26 @@ class _Page:
     first_sequence: int
     whole_since_ms: int
     used_ms: int
+    begun_ms: int = 0
+    listed_from_ms: int = 0  # A request that arrived earlier may be settled, though `settled` lacks it.
+    last_arrival_ms: int = 0
+    undecidable_before: int = 0  # Until that entry, any of its requests may have a verdict further on.
     size: int = 0
     settled: set[str] = field(default_factory=set)
     pending: dict[str, _Pending] = field(default_factory=dict)
+    # The requests whose verdicts have yet to be read back, and whether each has a completion.
+    decided: dict[str, bool] = field(default_factory=dict)
+
+    def knows_requests_in(self, entry: Entry) -> bool:
+        """Whether it can tell which of them are settled."""
+        if not self.listed_from_ms:
+            return True
+        is_facts = entry.kind is Kind.FACTS
+        requests: Iterable[RequestRef | _VerdictHead] = (
+            [each.request for each in _fact_heads(entry.body)] if is_facts else _verdict_heads(entry.body)
+        )
+        earlier = [each.id for each in requests if each.arrived_ms < self.listed_from_ms]
+        return all(each in self.pending or each in self.decided or each in self.settled for each in earlier)
 
 
 class Settler:
@@ -93,19 +130,24 @@ class Settler:
         ] = []  # First verdicts, with their entries' sequence numbers.
         self.expired_facts = 0
         self._patient_until_ms = start.patient_until_ms
-        self._credits = Credits(start.credits.copy())
+        self._skipped = start.skipped.copy()
+        self._credits = Credits(start.credits)
         self._repeats = start.repeats.copy()  # The pending requests whose completions are to be waived.
         self._pages: OrderedDict[int, _Page] = OrderedDict()  # The least recently used is first.
         self._held = 0
         self._max_held = max_held
-        # These two last for one round.
+        self._unheld_until_ms = (
+            start.last_arrival_ms if start.through else 0
+        )  # The last arrival outside memory.
+        # Waivers that have not been read back, and so not paid for: by request, and their sums by tenant.
+        self._promises: dict[str, tuple[str, int]] = {}
         self._promised_tokens = Counter[str]()
-        self._covered_from: dict[int, int] = {}
+        self._covered_from: dict[int, int] = {}  # It lasts for one round.
 
     @property
     def pending_requests(self) -> int:
         """Counts those in memory."""
-        return sum(len(page.pending) for page in self._pages.values())
+        return sum(len(page.pending) + len(page.decided) for page in self._pages.values())
 
     @property
     def needed_from(self) -> int:
@@ -123,37 +165,73 @@ class Settler:
             coverage=self.coverage.state(),
             open_pages={number: replace(page) for number, page in self.open_pages.items()},
             patient_until_ms=self._patient_until_ms,
-            credits=self._credits.shares.copy(),
+            credits=dict(self._credits.shares),
             repeats=self._repeats.copy(),
             call_chunks=(self.calls.first_chunk, self.calls.end_chunk),
             calls=bytes(self.calls.tail),
+            skipped=self._skipped.copy(),
+            last_arrival_ms=max(
+                [self._unheld_until_ms, *(each.last_arrival_ms for each in self._pages.values())]
+            ),
         )
 
     def lacks(self, page: int) -> bool:
-        """Whether that page must be loaded before it is applied to or decided."""
+        """Whether that page must be loaded before it is decided."""
         return page not in self._pages
 
-    def load(self, number: int, entries: Iterable[Entry], whole_since_ms: int) -> None:
+    def pages_to_load(self, entries: Iterable[Entry]) -> list[int]:
+        """Returns the pages that must be loaded before those entries are applied, and begins the new ones."""
+        needed: dict[int, None] = {}
+        for entry in entries:
+            number, page = entry.page, self._pages.get(entry.page)
+            if entry.kind is Kind.GAP:
+                self._unheld_until_ms = FOREVER_MS
+            if entry.kind not in (Kind.FACTS, Kind.VERDICTS) or number in needed:
+                continue
+            if not page and number not in self.open_pages:
+                from_ms = self._unheld_until_ms + 1
+                page = _Page(self.through + 1, 0, self.now_ms, begun_ms=from_ms, listed_from_ms=from_ms)
+            if page and page.knows_requests_in(entry):
+                self._pages[number] = page
+            else:
+                needed[number] = None
+        return list(needed)
+
+    def load(
+        self, number: int, entries: Iterable[Entry], whole_since_ms: int, lost_from: Iterable[int]
+    ) -> None:
         """Takes a page's facts and verdicts up to `through`, in order."""
-        known = self.open_pages.get(number)
-        page = _Page(self.through + 1, known.whole_since_ms if known else whole_since_ms, self.now_ms)
-        self._pages[number] = page
+        if number in self._pages:
+            self._drop(number)
+        page = self._pages[number] = _Page(self.through + 1, whole_since_ms, self.now_ms)
+        if known := self.open_pages.get(number):
+            page.whole_since_ms = max(known.whole_since_ms, min(whole_since_ms, known.begun_ms))
+            page.undecidable_before = known.written_through
+        unskipped = (n for n in lost_from if not any(first <= n <= last for first, last in self._skipped))
+        doubted_before = max((n for n in unskipped if n <= self.through), default=0)
         for entry in entries:
             page.first_sequence = min(page.first_sequence, entry.sequence)
             if entry.kind is Kind.FACTS:
                 self._file_facts(page, entry.body)
             elif entry.kind is Kind.VERDICTS:
                 self._file_verdicts(page, entry.body)
+            if entry.sequence < doubted_before:
+                for pending in page.pending.values():
+                    pending.may_be_counted = True
         self._note_change(number, page)
 
     def apply(self, entry: Entry) -> None:
         if entry.kind is Kind.GAP:
             self.coverage.void()
+            self._skipped.append((self.through + 1, entry.sequence))
+            self._unheld_until_ms = FOREVER_MS
         elif entry.kind is Kind.MARKS:
             mark = decode_mark(entry.body)
             self.coverage.add(mark)
             if mark.through_ms > self.now_ms + _LONG_OUTAGE_MS:
                 self._patient_until_ms = mark.through_ms + _CATCH_UP_MS
+            if self._unheld_until_ms == FOREVER_MS and mark.through_ms > self.now_ms:
+                self._unheld_until_ms = mark.through_ms + _UNSEEN_LEAD_MS
             self.now_ms = max(self.now_ms, mark.through_ms)
         else:
             page = self._use(entry.page)
@@ -168,36 +246,66 @@ class Settler:
 
     def begin_round(self) -> list[int]:
         """Returns the pages that may have a request to settle."""
-        self._promised_tokens.clear()
         self._covered_from.clear()
         for from_ms in (self.covered_ms, self.now_ms - _MARKS_LAG_MS):
             if (reached_ms := self.coverage.covered_through_ms(from_ms)) >= from_ms:
                 self.covered_ms = max(self.covered_ms, reached_ms)
         if self.covered_ms >= FOREVER_MS:  # Every trio has closed, but one may yet start again.
             self.covered_ms = self.now_ms
-        return [number for number, page in self.open_pages.items() if self._is_due(page)]
+        return [
+            number
+            for number, opened in self.open_pages.items()
+            if self._is_due(opened) and self._undecidable_before(number) <= self.through
+        ]
 
     def decide(self, number: int) -> list[Verdict]:
-        """Returns the page's verdicts that are due. It does so in each round until they are read back."""
+        """Returns the page's verdicts that are due. It returns each once, so the caller must see it appended."""
         if not (opened := self.open_pages.get(number)):
             return []
-        page = self._use(number)
+        page = self._pages[number]
         requests = page.pending.values()
         verdicts = [
             verdict for each in requests if self._is_due(each) and (verdict := self._judge(page, each))
         ]
-        opened.covered_ms = min(each.covered_ms for each in requests)
-        opened.latest_ms = min(each.latest_ms for each in requests)
+        for verdict in verdicts:
+            pending = page.pending.pop(verdict.id)
+            page.decided[verdict.id] = pending.has_completion
+            self._resize(page, 1 - _FACT_SIZE * len(pending.facts))
+        if not page.decided:  # Otherwise it stays due, since a successor may have to write those verdicts.
+            opened.covered_ms = min(each.covered_ms for each in requests)
+            opened.latest_ms = min(each.latest_ms for each in requests)
         return verdicts
+
+    def note_written(self, number: int, sequence: int) -> None:
+        if opened := self.open_pages.get(number):
+            opened.written_through = max(opened.written_through, sequence)
 
     def trim(self) -> None:
         """Drops pages from memory, until it is within its bound."""
         for number, page in list(self._pages.items()):
             is_idle = page.used_ms < self.now_ms - _IDLE_MS
-            if self._held > self._max_held or (is_idle and not page.pending):
-                self._held -= self._pages.pop(number).size
+            if self._held > self._max_held or (is_idle and number not in self.open_pages):
+                self._drop(number)
             elif not is_idle:
                 return
+            elif page.settled:  # Nearly every page has a request or two that wait for their deadlines.
+                self._resize(page, -len(page.settled))
+                page.settled.clear()
+                page.pending, page.decided = (
+                    dict(page.pending.items()),
+                    dict(page.decided.items()),
+                )  # Frees slots.
+                page.listed_from_ms = max(page.listed_from_ms, page.last_arrival_ms + 1)
+
+    def _drop(self, number: int) -> None:
+        page = self._pages.pop(number)
+        self._held -= page.size
+        self._unheld_until_ms = max(self._unheld_until_ms, page.last_arrival_ms)
+
+    def _undecidable_before(self, number: int) -> int:
+        """Only a page that has stayed in memory knows which of its requests were decided."""
+        page = self._pages.get(number)
+        return page.undecidable_before if page else self.open_pages[number].written_through
 
     def _use(self, number: int) -> _Page:
         self._pages.move_to_end(number)
@@ -206,8 +314,11 @@ class Settler:
         return page
 
     def _note_change(self, number: int, page: _Page) -> None:
-        if page.pending:
-            self.open_pages[number] = OpenPage(page.first_sequence, page.whole_since_ms)
+        if page.pending or page.decided:
+            written_through = self.open_pages[number].written_through if number in self.open_pages else 0
+            self.open_pages[number] = OpenPage(
+                page.first_sequence, page.whole_since_ms, 0, 0, written_through, page.begun_ms
+            )
         else:
             self.open_pages.pop(number, None)
 
@@ -218,16 +329,28 @@ class Settler:
         for packed in _split(body):
             fact = _decode_fact(packed)
             request = fact.request
+            if request.arrived_ms > page.last_arrival_ms:
+                page.last_arrival_ms = request.arrived_ms
             if request.id in page.settled:
+                continue
+            if request.id in page.decided:  # Who claims a call must follow from the log's order alone.
+                if fact.ending == "completed" and not page.decided[request.id]:
+                    page.decided[request.id] = True
+                    completions.append(fact)
                 continue
             if request.arrived_ms < page.whole_since_ms:
                 self.expired_facts += 1
                 continue
             if pending := page.pending.get(request.id):
+                if pending.is_lone_open and fact.ending and not fact.leg:  # A leg's end stands alone.
+                    pending.facts.pop()
+                    filed -= 1
+                pending.is_lone_open = False
                 pending.covered_ms = 0
             else:
                 pending = page.pending[request.id] = _Pending()
                 if not fact.ending:  # Nothing can come of a lone open before its deadline.
+                    pending.is_lone_open = not fact.leg
                     pending.covered_ms = request.deadline_ms
                     pending.latest_ms = request.arrived_ms + MAX_DOUBT_MS
             pending.facts.append(bytes(packed))
@@ -241,14 +364,18 @@ class Settler:
     def _file_verdicts(self, page: _Page, body: bytes) -> list[Verdict]:
         """Returns the verdicts that are the first of their requests."""
         firsts: list[Verdict] = []
-        dropped = 0
+        freed = 0
         for verdict in decode_verdicts(body):
             if verdict.id not in page.settled:
                 page.settled.add(verdict.id)
                 firsts.append(verdict)
-                if pending := page.pending.pop(verdict.id, None):
-                    dropped += len(pending.facts)
-        self._resize(page, len(firsts) - _FACT_SIZE * dropped)
+                if page.decided.pop(verdict.id, None) is not None:
+                    freed += 1
+                elif pending := page.pending.pop(verdict.id, None):
+                    freed += _FACT_SIZE * len(pending.facts)
+                else:
+                    page.last_arrival_ms = max(page.last_arrival_ms, verdict.arrived_ms)
+        self._resize(page, len(firsts) - freed)
         return firsts
 
     def _resize(self, page: _Page, change: int) -> None:
@@ -268,6 +395,11 @@ class Settler:
     def _count(self, sequence: int, verdict: Verdict) -> None:
         self.uncounted.append((sequence, verdict))
         tokens = verdict.prompt_tokens + verdict.completion_tokens
+        if promise := self._promises.pop(verdict.id, None):
+            tenant, promised_tokens = promise
+            self._promised_tokens[tenant] -= promised_tokens
+            if not self._promised_tokens[tenant]:
+                del self._promised_tokens[tenant]
         if verdict.id in self._repeats:
             self._repeats.remove(verdict.id)
         elif verdict.is_waived:
@@ -287,7 +419,8 @@ class Settler:
         covered_ms, pending.latest_ms = due_of(found)
         is_sure = covered_ms == 0 or (found.ends_sent_by_ms is not None and self._covers(found, covered_ms))
         if is_sure or self._is_past(pending.latest_ms) or self._is_lost(found, covered_ms):
-            return verdict_of(found, is_sure=is_sure, is_waived=self._waives(pending, found))
+            verdict = verdict_of(found, is_sure=is_sure, is_waived=self._waives(pending, found))
+            return replace(verdict, is_in_doubt=True) if pending.may_be_counted else verdict
         self._resize(page, _FACT_SIZE * (len(found.legs) - len(pending.facts)))
         pending.facts = [pack(leg) for leg in found.legs]  # A leg's last fact stands alone.
         if covered_ms > self.covered_ms:
@@ -318,8 +451,11 @@ class Settler:
         leg = found.deciding
         if pending.has_completion or not leg.call:
             return leg.request.id in self._repeats
-        tokens = self._promised_tokens[leg.tenant] + leg.prompt_tokens + found.completion_tokens
-        if leg.call not in self.calls or tokens > self._credits.tokens(leg.tenant):
-            return False
-        self._promised_tokens[leg.tenant] = tokens
+        tokens = leg.prompt_tokens + found.completion_tokens
+        if leg.request.id not in self._promises:
+            unpromised_tokens = self._credits.tokens(leg.tenant) - self._promised_tokens[leg.tenant]
+            if leg.call not in self.calls or tokens > unpromised_tokens:
+                return False
+            self._promises[leg.request.id] = leg.tenant, tokens
+            self._promised_tokens[leg.tenant] += tokens
         return True

@@ -6,9 +6,10 @@ membership which partitions are its own, and a new owner carries on from the las
 
 import asyncio
 import logging
+import math
 import zlib
-from collections import Counter
-from collections.abc import Callable, Collection
+from collections import Counter, deque
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -18,11 +19,11 @@ from msgspec import Struct
 
 from lanternfall.protocol.node import Member, Node, store_regions
 from lanternfall.records.facts import pack
-from lanternfall.records.log import PARTITIONS, Kind, Log, Table
+from lanternfall.records.log import PARTITIONS, Entry, Kind, Log, Table
 from lanternfall.records.settler import MAX_HELD, Checkpoint, Settler
-from lanternfall.records.tasks import map_concurrently
+from lanternfall.records.tasks import finish_all, map_concurrently
 from lanternfall.records.usage import add_usage
-from lanternfall.records.verdicts import append_verdicts
+from lanternfall.records.verdicts import Verdict, append_verdicts
 from lanternfall.records.waivers import MAX_CHUNKS, Calls
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway
@@ -32,9 +33,16 @@ log = logging.getLogger(__name__)
 SETTLING_ROLES = ("controller", "link", "scheduler")
 _AFTER_BUG_S = 10.0
 _STAND_IN_IDLE_ROUNDS = 20  # Ten minutes. It then watches again whether the owner is back.
-_MAX_READS = 16  # In one round. Verdicts are then written, even if the end of the log has not been reached.
-_MAX_UNCOUNTED = 50_000
-_PAGES_AT_ONCE = 32
+# A round's writes take seconds in a store that spans the world, so a round must be able to take in more than that.
+# These are about ten seconds of 22,000 requests/s.
+_MAX_READS = 32
+_ROUND_BYTES = 64 * 2**20
+_BUSY_BYTES = 4 * 2**20  # A smaller round writes its verdicts at once, which makes answers final sooner.
+_MAX_VERDICTS = 200_000  # Waiting to be appended, and as many waiting to be counted.
+_LOADS_AT_ONCE = 32
+_MAX_LOADS = 4 * _LOADS_AT_ONCE  # Before the entries or the verdicts that they were for are dealt with.
+_APPENDS_AT_ONCE = 64
+_TURN_BYTES = 128 * 1024  # Applied in one turn of the event loop, which takes about a millisecond.
 
 _decode_checkpoint = msgspec.msgpack.Decoder(Checkpoint).decode
 _decode_chunk = msgspec.msgpack.Decoder(tuple[int, bytes]).decode
@@ -165,8 +173,25 @@ async def keep_settling(
             await rest(pace.choose_s)
 
 
+def _bytes_in(entries: list[Entry]) -> int:
+    return sum(len(each.body) for each in entries)
+
+
+def _in_turns(entries: list[Entry]) -> Iterator[list[Entry]]:
+    first = size_bytes = 0
+    for count, entry in enumerate(entries, 1):
+        size_bytes += len(entry.body)
+        if size_bytes >= _TURN_BYTES or count == len(entries):
+            yield entries[first:count]
+            first, size_bytes = count, 0
+
+
 class PartitionRunner:
-    """Reads one partition into a `Settler`, appends its verdicts, and saves its usage and checkpoints."""
+    """Reads one partition into a `Settler`, appends its verdicts, and saves its usage and checkpoints.
+
+    Most of its time goes in waiting for the store. So while it is busy or behind, each round also reads the next
+    round's entries and writes the last round's results.
+    """
 
     def __init__(self, records: Log, table: Table, partition: int, progress: Progress, pace: Pace) -> None:
         self._log = records
@@ -175,10 +200,15 @@ class PartitionRunner:
         self._progress = progress
         self._pace = pace
         self._settler: Settler | None = None
-        self._written_through = 0
+        self._unapplied: list[Entry] = []
+        self._has_more = False  # After those.
+        self._unwritten: dict[int, list[Verdict]] = {}  # By page.
+        self._has_undecided = False  # The last round left due pages for the next.
         self._pages_written = 0  # In this round.
         self._saved_through = 0
         self._saved_chunks = 0
+        self._counted_through = 0
+        self._loads_at_once = _LOADS_AT_ONCE
         self._gaps: set[int] = set()
 
     async def run(self) -> None:
@@ -216,46 +246,68 @@ class PartitionRunner:
             return False
 
     async def _advance(self, settler: Settler) -> bool:
-        if len(settler.uncounted) > _MAX_UNCOUNTED:
+        if len(settler.uncounted) > _MAX_VERDICTS:
             await self._save(settler)
-        is_at_end = False
-        for _ in range(_MAX_READS):
-            if is_at_end := not await self._read(settler):
-                break
-            if len(settler.uncounted) > _MAX_UNCOUNTED:
-                return False
-        now_s = asyncio.get_running_loop().time()
+        if not self._unapplied:
+            await self._read(settler.through)
+        entries = self._unapplied.copy()
+        if (entries and self._has_more) or _bytes_in(entries) > _BUSY_BYTES:
+            jobs = asyncio.create_task(self._catch_up(settler, entries))
+            await finish_all(jobs, self._read(entries[-1].sequence, during=jobs))
+            return False
+        await self._apply(settler, entries)
         every_s = self._pace.usage_s if settler.uncounted else self._pace.idle_s
+        await finish_all(self._save_if_due(settler, every_s), self._decide_and_append(settler))
+        return not self._has_undecided
+
+    async def _catch_up(self, settler: Settler, entries: list[Entry]) -> None:
+        async def apply_and_decide() -> None:
+            await self._apply(settler, entries)
+            await self._decide(settler)
+
+        await finish_all(
+            self._append(settler), self._save_if_due(settler, self._pace.usage_s), apply_and_decide()
+        )
+
+    async def _decide_and_append(self, settler: Settler) -> None:
+        with suppress(StoreAway):  # A page that cannot be read stays due, and must not hold back the others.
+            await self._decide(settler)
+        await self._append(settler)
+
+    async def _save_if_due(self, settler: Settler, every_s: float) -> None:
+        now_s = asyncio.get_running_loop().time()
         if now_s >= self._progress.saved_s.setdefault(self._partition, now_s) + every_s:
             await self._save(settler)
-        if settler.through >= self._written_through:  # Otherwise it would write the same verdicts again.
-            await self._decide(settler)
-        return is_at_end
 
     async def _save(self, settler: Settler) -> None:
-        """Writes the checkpoint last, since a successor reads the log only from there."""
+        """Saves the settler as it is now. The checkpoint goes last, since a successor reads only from there."""
+        checkpoint, needed_from = settler.checkpoint(), settler.needed_from
+        verdicts = settler.uncounted.copy()
+        chunks = list(enumerate(settler.calls.chunks, settler.calls.first_chunk))
+
+        async def save_chunk(chunk: tuple[int, bytes]) -> None:
+            await self._table.put(self._chunk_key(chunk[0]), pack(chunk))
+
         stored, revision = await read_checkpoint(self._table, self._partition)
         if stored.through < self._saved_through:
             raise _Restored
-        await add_usage(self._table, self._partition, settler.uncounted, settler.through)
-        for _, verdict in settler.uncounted:
+        await add_usage(self._table, self._partition, verdicts, checkpoint.through)
+        for _, verdict in verdicts:
             self._progress.verdicts[verdict.status, verdict.is_in_doubt] += 1
             self._progress.waived += verdict.is_waived
-        settler.uncounted.clear()
+        del settler.uncounted[: len(verdicts)]
         self._progress.expired_facts += settler.expired_facts
         settler.expired_facts = 0
-        calls = settler.calls
-        for number in range(max(self._saved_chunks, calls.first_chunk), calls.end_chunk):
-            await self._table.put(
-                self._chunk_key(number), pack((number, calls.chunks[number - calls.first_chunk]))
-            )
-            self._saved_chunks = number + 1
-        if stored.through < settler.through:
-            value = zlib.compress(pack(settler.checkpoint()), 1)
+        await map_concurrently(save_chunk, [each for each in chunks if each[0] >= self._saved_chunks])
+        self._saved_chunks = checkpoint.call_chunks[1]
+        if stored.through <= checkpoint.through:  # Even the same one tells its neighbour not to stand in.
+            value = zlib.compress(pack(checkpoint), 1)
             if await self._table.put(checkpoint_key(self._partition), value, revision=revision):
-                self._saved_through = settler.through
-                await self._log.release(self._partition, settler.needed_from)
-        self._progress.saved_s[self._partition] = asyncio.get_running_loop().time()
+                self._saved_through = checkpoint.through
+                await self._log.release(self._partition, needed_from)
+        if checkpoint.through > self._counted_through or not self._unapplied:  # Otherwise it may be stuck.
+            self._progress.saved_s[self._partition] = asyncio.get_running_loop().time()
+        self._counted_through = checkpoint.through
 
     async def _restore(self) -> Settler:
         start, _ = await read_checkpoint(self._table, self._partition)
@@ -270,43 +322,97 @@ class PartitionRunner:
                 calls = Calls(number + 1)
             await rest(0)
         calls.add_all(start.calls)
-        self._written_through = 0
-        self._saved_through = start.through
+        self._unapplied.clear()
+        self._unwritten.clear()
+        self._saved_through = self._counted_through = start.through
         self._saved_chunks = numbers.stop
         self._settler = self._progress.settlers[self._partition] = Settler(start, calls, self._pace.max_held)
         return self._settler
 
-    async def _read(self, settler: Settler) -> bool:
-        """Returns whether more is waiting."""
-        entries, has_more = await self._log.read(self._partition, settler.through)
+    async def _read(self, after: int, during: asyncio.Task[None] | None = None) -> None:
+        """Reads to the end of the log, and follows it `during` that task, unless a round's worth comes first."""
+        size_bytes = 0
+        for _ in range(_MAX_READS):
+            entries, self._has_more = await self._log.read(self._partition, after)
+            self._unapplied += entries
+            after = entries[-1].sequence if entries else after
+            if (size_bytes := size_bytes + _bytes_in(entries)) >= _ROUND_BYTES:
+                return
+            if during and not self._has_more:
+                await asyncio.wait([during], timeout=self._pace.round_s)
+            if not self._has_more and (not during or during.done()):
+                return
+
+    async def _apply(self, settler: Settler, entries: list[Entry]) -> None:
         if gaps := {each.sequence for each in entries if each.kind is Kind.GAP} - self._gaps:
             self._gaps |= gaps
             raise _Restored
-        pages = dict.fromkeys(each.page for each in entries if each.kind in (Kind.FACTS, Kind.VERDICTS))
-        await map_concurrently(partial(self._load, settler), filter(settler.lacks, pages))
-        for entry in entries:
-            settler.apply(entry)
-            await rest(0)  # Its node has other work.
-        settler.trim()
-        return has_more
+        turns = deque(_in_turns(entries))
+        while turns:
+            settler.trim()
+            some: list[list[Entry]] = []
+            needed: set[int] = set()
+            while turns and len(needed) < _MAX_LOADS:
+                some.append(turns.popleft())
+                needed.update(settler.pages_to_load(some[-1]))
+                await rest(0)  # Its node has other work.
+            await self._for_pages(partial(self._load, settler), sorted(needed))
+            for turn in some:
+                for entry in turn:
+                    settler.apply(entry)
+                del self._unapplied[: len(turn)]
+                await rest(0)
+
+    async def _for_pages(self, load: Callable[[int], Awaitable[None]], pages: list[int]) -> None:
+        """Loads fewer at once after a failure. On a slow link, each could wait too long behind the others."""
+        try:
+            await map_concurrently(load, pages, self._loads_at_once)
+        except StoreAway:
+            self._loads_at_once = max(self._loads_at_once // 2, 1)
+            raise
+        self._loads_at_once = min(self._loads_at_once + math.ceil(len(pages) / 16), _LOADS_AT_ONCE)
 
     async def _load(self, settler: Settler, page: int) -> None:
         read = partial(self._log.read_page, page=page, through=settler.through)
         facts, verdicts = await map_concurrently(read, (Kind.FACTS, Kind.VERDICTS))
         entries = sorted(facts.entries + verdicts.entries)
-        settler.load(page, entries, max(facts.whole_since_ms, verdicts.whole_since_ms))
+        settler.load(page, entries, max(facts.whole_since_ms, verdicts.whole_since_ms), verdicts.lost_from)
 
     async def _decide(self, settler: Settler) -> None:
-        async def settle(page: int) -> None:
-            if settler.lacks(page):
-                await self._load(settler, page)
-            verdicts = settler.decide(page)
-            settler.trim()
-            written = await append_verdicts(self._log, page, verdicts)
-            self._written_through = max(self._written_through, written)
-            self._pages_written += bool(verdicts)
+        def decide(page: int) -> bool:
+            if verdicts := settler.decide(page):
+                self._unwritten.setdefault(page, []).extend(verdicts)
+            return bool(verdicts)
 
-        await map_concurrently(settle, settler.begin_round(), _PAGES_AT_ONCE)
+        async def load_and_decide(page: int) -> None:
+            await self._load(settler, page)
+            decide(page)
+            settler.trim()
+
+        due = settler.begin_round()
+        self._has_undecided = sum(map(len, self._unwritten.values())) > _MAX_VERDICTS
+        if self._has_undecided:
+            settler.trim()
+            return
+        lacking = [page for page in due if settler.lacks(page) and page not in self._unwritten]
+        for page in due:
+            if not settler.lacks(page) and decide(page):
+                await rest(0)
+        settler.trim()
+        await self._for_pages(load_and_decide, lacking[:_MAX_LOADS])
+        self._has_undecided = len(lacking) > _MAX_LOADS
+
+    async def _append(self, settler: Settler) -> None:
+        async def append(page: int) -> None:
+            verdicts = self._unwritten[page]
+            count = len(verdicts)
+            settler.note_written(page, await append_verdicts(self._log, page, verdicts[:count]))
+            self._pages_written += 1
+            del verdicts[:count]
+            if not verdicts:
+                del self._unwritten[page]
+
+        await map_concurrently(append, list(self._unwritten), _APPENDS_AT_ONCE)
 
     def _chunk_key(self, number: int) -> str:
         return f"calls.{self._partition}.{number % MAX_CHUNKS}"

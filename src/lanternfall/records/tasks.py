@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
+from lanternfall.runtime.store import StoreAway
+
 T = TypeVar("T")
 R = TypeVar("R")
 
@@ -25,3 +27,10 @@ async def map_concurrently(
     finally:
         for task in tasks:
             task.cancel()
+
+
+async def finish_all(*jobs: Awaitable[None]) -> None:
+    """Lets the others finish if one raises `StoreAway`, and then raises that. Any other failure goes before it."""
+    results = await asyncio.gather(*jobs, return_exceptions=True)
+    if failures := [each for each in results if each is not None]:
+        raise min(failures, key=lambda each: isinstance(each, StoreAway))

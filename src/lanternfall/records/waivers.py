@@ -7,7 +7,7 @@ Waivers are paid from a tenant's credit, which grows with what it is billed. Oth
 number of samples.
 """
 
-from collections import defaultdict, deque
+from collections import OrderedDict, defaultdict, deque
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 
@@ -17,6 +17,7 @@ MAX_CHUNKS = 512  # Four million calls in each partition: at least 12 minutes of
 FIRST_CREDIT_TOKENS = MAX_CONTEXT_TOKENS  # In each partition. It covers the longest request.
 MAX_CREDIT_TOKENS = 100_000_000
 BILLED_PER_WAIVED = 10
+MAX_CREDITS = 50_000  # Tenants in each partition. A checkpoint holds them all, and must fit in one message.
 _BUCKETS = 4096
 
 
@@ -68,19 +69,26 @@ def _keys_in(keys: bytes) -> list[bytes]:
 
 
 class Credits:
-    """How many tokens may still be waived for each tenant."""
+    """How many tokens may still be waived for each tenant. The one that has been idle longest starts afresh."""
 
     def __init__(self, shares: dict[str, int]) -> None:
-        self.shares = shares  # In billed tokens, of which `BILLED_PER_WAIVED` pay for one that is waived.
+        # In billed tokens, of which `BILLED_PER_WAIVED` pay for one that is waived. The last to change is last.
+        self.shares = OrderedDict(list(shares.items())[-MAX_CREDITS:])
 
     def tokens(self, tenant: str) -> int:
         return self._share(tenant) // BILLED_PER_WAIVED
 
     def earn(self, tenant: str, billed_tokens: int) -> None:
-        self.shares[tenant] = min(self._share(tenant) + billed_tokens, MAX_CREDIT_TOKENS * BILLED_PER_WAIVED)
+        self._set(tenant, min(self._share(tenant) + billed_tokens, MAX_CREDIT_TOKENS * BILLED_PER_WAIVED))
 
     def spend(self, tenant: str, waived_tokens: int) -> None:
-        self.shares[tenant] = self._share(tenant) - waived_tokens * BILLED_PER_WAIVED
+        self._set(tenant, self._share(tenant) - waived_tokens * BILLED_PER_WAIVED)
+
+    def _set(self, tenant: str, share: int) -> None:
+        self.shares[tenant] = share
+        self.shares.move_to_end(tenant)
+        if len(self.shares) > MAX_CREDITS:
+            self.shares.popitem(last=False)
 
     def _share(self, tenant: str) -> int:
         return self.shares.get(tenant, FIRST_CREDIT_TOKENS * BILLED_PER_WAIVED)

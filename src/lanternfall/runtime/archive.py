@@ -135,8 +135,9 @@ async def ask_archiver(
 class LiveLog:
     """One JetStream stream. Any replica may answer a read, since each has a prefix of the leader's messages."""
 
-    def __init__(self, connection: StoreConnection, stream: str) -> None:
+    def __init__(self, connection: StoreConnection, stream: str, batch_bytes: int = BATCH_BYTES) -> None:
         self._connection, self._stream = connection, stream
+        self._limits = {"batch": _BATCH_MESSAGES * batch_bytes // BATCH_BYTES, "max_bytes": batch_bytes}
 
     async def state(self) -> LiveState:
         await self._connection.confirm_leader(self._stream)
@@ -154,11 +155,11 @@ class LiveLog:
 
     async def read(self, after: int, subject: str | None = None) -> tuple[list[Message], int]:
         """Returns one replica's next messages, and how many more it says that it has."""
-        query = {"seq": after + 1, "next_by_subj": subject or ">", "batch": _BATCH_MESSAGES}
+        query = {"seq": after + 1, "next_by_subj": subject or ">"}
         messages: list[Message] = []
         with _errors_as_away():
             async with self._connection.ask_for_batch(
-                f"$JS.API.DIRECT.GET.{self._stream}", query | {"max_bytes": BATCH_BYTES}, TIMEOUT_S
+                f"$JS.API.DIRECT.GET.{self._stream}", query | self._limits, TIMEOUT_S
             ) as next_reply:
                 while "Status" not in (headers := (reply := await next_reply()).headers or {}):
                     if int(headers.get("Nats-Last-Sequence", 0)) > (messages[-1].seq if messages else after):
@@ -198,9 +199,9 @@ class LiveLog:
 class LogReader:
     """Joins a log's archive and its live log. Every method raises `StoreAway` if it cannot be sure."""
 
-    def __init__(self, connection: StoreConnection, stream: str) -> None:
+    def __init__(self, connection: StoreConnection, stream: str, batch_bytes: int = BATCH_BYTES) -> None:
         self._connection, self._stream = connection, stream
-        self._live = LiveLog(connection, stream)
+        self._live = LiveLog(connection, stream, batch_bytes)
         self._state: LiveState | None = None  # The latest that was seen. A live log's start only moves on.
 
     async def read(self, after: int, subject: str | None = None, through: int = NO_LIMIT) -> Batch:

@@ -1,0 +1,102 @@
+"""A settler that is behind, far from its store, in virtual time."""
+
+import asyncio
+from collections import Counter
+from random import Random
+
+import pytest
+
+from lanternfall.protocol.node import Member
+from lanternfall.records.facts import body_of, pack
+from lanternfall.records.log import PARTITIONS, Kind
+from lanternfall.records.settler import MAX_HELD
+from lanternfall.records.verdicts import decode_verdicts
+from lanternfall_lab.fuzz.api.loop import LoopHost
+from lanternfall_lab.native.clock import Clock
+from tests.records.rig import NOON_MS, Rig, ended, opened, request
+
+SCHEDULERS = 240
+REPLY_S, PAGE_S, ROUND_TRIP_S = 17, 60, 0.4
+
+
+class FarSettler(Rig):
+    """Each scheduler ships an entry a second to the partition, as at full size, though with only one request."""
+
+    def __init__(self):
+        super().__init__()
+        self.clock = Clock()
+        self.hosts = []
+        self.outside = self.new_host()
+        self.completed = Counter()
+
+    def new_host(self):
+        self.hosts.append(LoopHost(Member("gate", "link", "far", 1), self.clock, None, Random(0)))
+        return self.hosts[-1]
+
+    def start_settler(self, max_held=MAX_HELD):
+        host = self.new_host()
+        runner = self.runner(
+            trip=lambda: asyncio.sleep(ROUND_TRIP_S / 2), usage_s=5, idle_s=30, max_held=max_held
+        )
+        host.enter(host.loop.create_task, runner.run())
+        return host
+
+    def for_a_second(self, coroutine):
+        task = self.outside.enter(self.outside.loop.create_task, coroutine)
+        self.clock.run_until(self.clock.now_s + 1)
+        return task.result()
+
+    def serve(self, seconds):
+        for second in seconds:
+            self.for_a_second(self._ship(second))
+
+    def billed(self):
+        return Counter({row.tenant: row.requests for row in self.for_a_second(self.usage())})
+
+    async def _ship(self, second):
+        def request_at(at_s, scheduler):
+            page = (at_s + scheduler) // PAGE_S * SCHEDULERS + scheduler
+            return request(at_s, page * PARTITIONS, NOON_MS + 1000 * at_s)
+
+        for scheduler in range(SCHEDULERS):
+            tenant = f"tenant-{scheduler.bit_length()}"
+            facts = [opened(request_at(second, scheduler), tenant=tenant)]
+            if second >= REPLY_S and (second + scheduler) % 100:  # The others never end.
+                facts.append(ended(request_at(second - REPLY_S, scheduler), tenant=tenant))
+                self.completed[tenant] += 1
+            for page in sorted({fact.request.page for fact in facts}):
+                packed = (pack(fact) for fact in facts if fact.request.page == page)
+                await self.log.append(Kind.FACTS, page, body_of(packed))
+        await self.mark(NOON_MS + 1000 * second)
+
+
+@pytest.fixture
+def far():
+    far = FarSettler()
+    yield far
+    for host in far.hosts:
+        host.loop.abandon_tasks()
+
+
+@pytest.mark.parametrize("max_held", [MAX_HELD, 50_000], ids=["in memory", "beyond memory"])
+def test_a_backlog_is_settled_under_load_with_one_verdict_for_each_request(far, max_held):
+    far.serve(range(180))
+    far.start_settler(max_held)
+    far.serve(range(180, 400))
+    assert (far.completed - far.billed()).total() < 30 * SCHEDULERS
+    far.clock.run_until(far.clock.now_s + 30)
+    assert far.billed() == far.completed
+    entries = [each for each in far.store.partitions[0] if each.kind is Kind.VERDICTS]
+    assert sum(len(decode_verdicts(each.body)) for each in entries) == far.completed.total()
+
+
+def test_settlers_that_die_while_they_are_behind_count_each_request_once(far):
+    far.serve(range(120))
+    for second in range(120, 200, 40):
+        host = far.start_settler(30_000)
+        far.serve(range(second, second + 40))
+        host.kill()
+    assert len(far.verdicts()) > far.billed().total()
+    far.start_settler(30_000)
+    far.clock.run_until(far.clock.now_s + 300)
+    assert far.billed() == far.completed
