@@ -13,6 +13,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from traceback import clear_frames
 
 import msgspec
 from msgspec import Struct
@@ -219,8 +220,8 @@ class PartitionRunner:
                 pause_s = self._pace.round_s
                 try:
                     pause_s = self._pause_after_round_s() if await self.run_round() else 0
-                except StoreAway:
-                    pass
+                except StoreAway as away:  # Its frames are a cycle that holds the round's entries.
+                    clear_frames(away.__traceback__)
                 except (
                     Exception
                 ):  # To skip an entry would lose a bill, so this waits for a release that reads it.

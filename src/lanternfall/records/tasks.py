@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
+from traceback import clear_frames
 from typing import TypeVar
 
 from lanternfall.runtime.store import StoreAway
@@ -33,4 +34,6 @@ async def finish_all(*jobs: Awaitable[None]) -> None:
     """Lets the others finish if one raises `StoreAway`, and then raises that. Any other failure goes before it."""
     results = await asyncio.gather(*jobs, return_exceptions=True)
     if failures := [each for each in results if each is not None]:
+        for failure in failures:  # Each may be in a cycle, and our garbage collector seldom runs.
+            clear_frames(failure.__traceback__)
         raise min(failures, key=lambda each: isinstance(each, StoreAway))
