@@ -261,6 +261,24 @@ async def test_pages_are_read_again_though_the_link_carries_only_one_at_a_time(r
     assert [row.requests for row in await rig.usage()] == [40]
 
 
+async def test_a_settler_that_cannot_load_a_page_stops_reading_ahead(rig, monkeypatch):
+    async def refuse(*_, **__):
+        raise StoreAway
+
+    monkeypatch.setattr("lanternfall.records.settling._ROUND_BYTES", 1000)
+    await rig.ship(opened(REF))
+    await rig.settle()
+    await rig.ship(*(ended(request(n)) for n in range(2000)))
+    rig.log.read_page, runner = refuse, rig.runner()
+    for _ in range(8):
+        with pytest.raises(StoreAway):
+            await runner.run_round()
+    assert len(runner._unapplied) < 500
+    del rig.log.read_page
+    await rig.settle(runner)
+    assert [row.requests for row in await rig.usage()] == [2000]
+
+
 async def test_a_repeated_call_is_billed_once(rig):
     first, second, abandoned = (request(n, 4 * n) for n in range(3))
     await rig.ship(ended(abandoned, ending="cancelled", call=b"call"), ended(first, call=b"call"))

@@ -301,7 +301,8 @@ class PartitionRunner:
         settler.expired_facts = 0
         await map_concurrently(save_chunk, [each for each in chunks if each[0] >= self._saved_chunks])
         self._saved_chunks = checkpoint.call_chunks[1]
-        if stored.through <= checkpoint.through:  # Even the same one tells its neighbour not to stand in.
+        # While it loads pages it saves the same checkpoint again, so that its neighbour does not stand in.
+        if stored.through < checkpoint.through or (stored.through == checkpoint.through and self._unapplied):
             value = zlib.compress(pack(checkpoint), 1)
             if await self._table.put(checkpoint_key(self._partition), value, revision=revision):
                 self._saved_through = checkpoint.through
@@ -332,13 +333,14 @@ class PartitionRunner:
 
     async def _read(self, after: int, during: asyncio.Task[None] | None = None) -> None:
         """Reads to the end of the log, and follows it `during` that task, unless a round's worth comes first."""
-        size_bytes = 0
+        room_bytes = min(2 * _ROUND_BYTES - _bytes_in(self._unapplied), _ROUND_BYTES)
         for _ in range(_MAX_READS):
+            if room_bytes <= 0:
+                return
             entries, self._has_more = await self._log.read(self._partition, after)
             self._unapplied += entries
             after = entries[-1].sequence if entries else after
-            if (size_bytes := size_bytes + _bytes_in(entries)) >= _ROUND_BYTES:
-                return
+            room_bytes -= _bytes_in(entries)
             if during and not self._has_more:
                 await asyncio.wait([during], timeout=self._pace.round_s)
             if not self._has_more and (not during or during.done()):
