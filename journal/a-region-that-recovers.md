@@ -65,7 +65,7 @@ while the median was 99.1%. A drill's clients run on the machine that they load,
 
 - **Usage fell far behind.** About 100 s after the last phase, the export had 2,042,483 requests, of about 7.1 million that had completed. It had the same 20 s later, and then our machine time ran out. So we do not know
   whether it would have caught up. Until the flood, recorders held under 0.1 GB, so facts did reach the store, and we suspect the settlers. The largest gate and controller, which run them, had grown to over 1 GB, and a store node to 5.9 GB.
-  A settler that passes `MAX_HELD` drops pages and reads them again, which could feed itself. That is a guess: we kept no logs. Run 3's regions settled 1,700 requests a second, and this run had 7,300.
+  A settler that passes `MAX_HELD` drops pages and reads them again, which could feed itself. That is a guess: we kept no logs. Run 3's regions settled 1,700 requests a second, and this run had 7,300. [It was traced later.](settling-from-afar.md)
 - **At twice the load, 1.9 GB of records waited at recorders.** The store's quota is 15.7 MB/s on each link, and a request takes about 1 KB. So that quota would probably not carry 22,000 a second.
 - **The preemption did not happen.** The emulated cloud asks all 1,440 pods at once which of them decode, and takes silence for no. It picked none. Run 3's preemption did work.
   Many of the rolling restart's events had no effect either: 229 events in all, while that process had a full core. It works out each machine's pods from the whole list, every second.

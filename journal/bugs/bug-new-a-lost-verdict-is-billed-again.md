@@ -14,9 +14,12 @@ its log, but one node's disk has no such order, and a damaged file can take verd
 **What was done.** `store restore` already listed gaps in the middle of a log. It now reads the settlers' checkpoints too, and
 lists a missing end that they prove. Totals are written just before their checkpoint, so a source that ends between the two can still hide one.
 
+A checkpoint now also lists the lost stretches that its settler skipped. Any other lost stretch behind it had been read, so a
+request that has a fact before one, and no verdict, is settled as in doubt. It may still be billed twice, but its look-up and
+`requests_in_doubt` say so. One whose facts were lost too, and are shipped again, is not marked.
+
 **Options that were not built.**
 
 - Name the pending requests in each checkpoint. At the target load that is hundreds of thousands of ids every 5 s.
 - Bill nothing that has a fact before such a gap, as for records that have been dropped. The requests that were truly pending
   would then get no verdict and no bill.
-- Make those verdicts again, flagged as perhaps counted. That needs a new stored field, and still guesses for each request.
