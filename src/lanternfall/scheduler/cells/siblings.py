@@ -8,6 +8,7 @@ its pod. So a pod of another cell costs a small part of what a pod that reports 
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from hashlib import blake2b
 
 import msgspec
 
@@ -283,4 +284,5 @@ def _stamp(load: Load, number: int) -> int:
     """Covers what a follower must know at once. An ejected pod is news each time, until its streams have left."""
     served = load.model and (load.model.identity.id, load.model.identity.rank, *load.model.adapters)
     state = load.open, load.decodes, load.is_waking, load.fault, load.window_tokens
-    return abs(hash((load.incarnation, load.model_name, state, served, load.ejected and number)))
+    news = msgspec.msgpack.encode((load.incarnation, load.model_name, state, served, load.ejected and number))
+    return int.from_bytes(blake2b(news, digest_size=8).digest()) >> 1  # `hash` differs between processes.
