@@ -3,6 +3,7 @@
 import gc
 import logging
 import os
+import random
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -14,10 +15,13 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import load_fleet
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.planning import NEXT_TEST
+from tests.steady_clock import without_stalls
 
 # By default an example fails if it takes 0.2 s, as any may on a busy machine.
-settings.register_profile("patient", deadline=None, suppress_health_check=[HealthCheck.too_slow])
-settings.load_profile("patient")
+settings.register_profile("exploring", deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.register_profile("repeatable", settings.get_profile("exploring"), derandomize=True, database=None)
+_EXPLORES = bool(os.environ.get("THOROUGH"))
+settings.load_profile("exploring" if _EXPLORES else "repeatable")
 os.environ.update(no_proxy="*", NO_PROXY="*")  # Every server here is on this machine.
 
 
@@ -28,6 +32,19 @@ def _process_as_it_was() -> Iterator[None]:
     logging.disable(logging.NOTSET)
     logging.root.setLevel(logging.WARNING)
     gc.enable()
+
+
+@pytest.fixture(autouse=True)
+def _same_draws(request: pytest.FixtureRequest) -> None:
+    """Live tests draw afresh, or two runs on one machine would choose the same ports."""
+    random.seed(None if _EXPLORES or request.node.get_closest_marker("live") else request.node.nodeid)
+
+
+@pytest.fixture
+def steady_clock() -> Iterator[None]:
+    """For a test on real sockets whose timeouts would take a stall of the machine for a fault."""
+    with without_stalls():
+        yield
 
 
 @pytest.fixture(scope="session")

@@ -1,11 +1,11 @@
-"""A monotonic clock that stands still while the machine does not run this process.
+"""A clock that stands still while the machine does not run this process.
 
-A test with servers and clients in one process, on real sockets, cannot run in virtual time. If the machine takes the
-CPU away for half a second, all its timeouts expire at once, though nothing that it tests was slow.
+A test with servers and clients in one process, on real sockets, cannot run in virtual time. If the machine takes
+the CPU away for half a second, all its timeouts expire at once, though nothing that it tests was slow.
 
 A *witness* thread wakes every few milliseconds. Between two of its wakings, the clock moves on by at most the CPU
 time that the process has used, and a little slack. So work, sleeps and blocking calls all take their true time, and
-a bound on elapsed time is as strict as on an idle machine. The wall clock and the kernel's timers are left alone.
+a bound on elapsed time is as strict as on an idle machine. Files' times and the kernel's timers are left alone.
 """
 
 import asyncio
@@ -88,17 +88,23 @@ class _UvloopTimer:
 
 @contextmanager
 def without_stalls() -> Iterator[None]:
-    """Replaces `time.monotonic` for event loops and for this project's code."""
+    """Replaces `time.monotonic` and `time.time`, for event loops and for this project's code."""
     clock, thresholds = _Clock(), gc.get_threshold()
     witness = threading.Thread(target=clock.watch, name="witness", daemon=True)
-    ours = [module for name, module in sys.modules.copy().items() if name.startswith(("lanternfall", "tests"))]
+    ours = [
+        module for name, module in sys.modules.copy().items() if name.startswith(("lanternfall", "tests"))
+    ]
     with pytest.MonkeyPatch.context() as patch:
         for module in time, *ours:
             if "monotonic" in vars(module):
                 patch.setattr(module, "monotonic", clock.now_s)
+        epoch_s = time.time() - true_s()
+        patch.setattr(time, "time", lambda: epoch_s + clock.now_s())
         patch.setattr(uvloop.Loop, "time", lambda _: clock.now_s())
         patch.setattr(uvloop.Loop, "call_later", lambda *args, **options: _UvloopTimer(*args, **options))
-        gc.set_threshold(*thresholds[:2], 2**30)  # A full collection of earlier tests' garbage is a stall too.
+        gc.set_threshold(
+            *thresholds[:2], 2**30
+        )  # A full collection of earlier tests' garbage is a stall too.
         witness.start()
         try:
             yield

@@ -546,6 +546,7 @@ async def read_sync(urls, said, timeouts):
 
 
 @pytest.mark.parametrize("read", [read_sync, read_async])
+@pytest.mark.usefixtures("steady_clock")
 async def test_the_client_outlasts_a_kill_a_freeze_and_a_drain(rig, read):
     killed, frozen, drained = [await rig.start(name, stepping=True) for name in "abc"]
     urls = ["http://127.0.0.1:1", killed.url, frozen.url, drained.url, (await rig.start("d")).url]

@@ -128,6 +128,7 @@ def test_a_node_with_no_collector_does_not_load_opentelemetry():
 
 
 @pytest.mark.parametrize("fault", ["dead", "hangs", "babbles"])
+@pytest.mark.usefixtures("steady_clock")
 async def test_a_broken_collector_costs_only_traces(fault, rig, monkeypatch):
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         callers.append(writer)

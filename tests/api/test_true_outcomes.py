@@ -149,6 +149,7 @@ async def test_an_open_connection_is_not_called_running_while_a_resume_may_have_
     assert await outcome(first, sole) == ("running", False, 0)
 
 
+@pytest.mark.usefixtures("steady_clock")
 async def test_a_scheduler_that_is_cut_off_does_not_contradict_a_final_answer(rig):
     near, far = await rig.start("a"), await rig.start("c", stepping=True, region=FAR)
     heard, sole = await begun(far, 5), await far.open(completion(), x_resumable="0")

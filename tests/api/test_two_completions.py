@@ -214,6 +214,7 @@ async def outwaited(rig, east, west):
     return answer, (await west.look_up(first.id)).json()
 
 
+@pytest.mark.usefixtures("steady_clock")
 async def test_no_bill_waits_for_ever_and_one_that_stopped_waiting_says_so(rig, east, west):
     answer, later = await outwaited(rig, east, west)
     assert (answer["status"], answer["usage_in_doubt"]) == ("completed", True)
@@ -221,6 +222,7 @@ async def test_no_bill_waits_for_ever_and_one_that_stopped_waiting_says_so(rig, 
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.usefixtures("steady_clock")
 async def test_a_scheduler_that_is_back_after_a_day_still_corrects_the_usage(rig, east, west):
     _, later = await outwaited(rig, east, west)
     assert later["usage"]["completion_tokens"] == 60

@@ -71,6 +71,7 @@ CASES = {
 
 
 @pytest.mark.parametrize(("scripts", "verdict"), CASES.values(), ids=CASES)
+@pytest.mark.usefixtures("steady_clock")
 async def test_verdict(speech, scripts, verdict):
     call, scripts, last_ids = call_for(speech), list(scripts), []
 
