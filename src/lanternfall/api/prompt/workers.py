@@ -113,9 +113,10 @@ class TaskPool:
         self,
         connection: HttpConnection,
         work: Callable[[], Awaitable[T]],
-        clock: Callable[[], float] = time.thread_time,
+        clock: Callable[[], float] | None = None,
     ) -> T:
         """For work on the event loop that its caller can make costly: one at a time, with a pause after each."""
+        clock = clock or time.thread_time  # Looked up now, since a simulation replaces it.
         quota, give_up_s = connection.quota, time.monotonic() + MAX_WAIT_FOR_CPU_S
         async with self._turns.setdefault(quota, asyncio.Lock()):
             if connection.closing or time.monotonic() > give_up_s:
