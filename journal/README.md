@@ -107,6 +107,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [a-record-for-each-tenant](a-record-for-each-tenant.md): adding tenants by command, and records that merge so that no old copy revives a key.
 - [tokens-a-minute](tokens-a-minute.md): a limit for the whole fleet with no central counter.
 - [floods-by-work](floods-by-work.md): telling a flood from an overload, and one aggregator a region.
+- [naming-a-flood-of-long-replies](naming-a-flood-of-long-replies.md): charging streams for what they will grow to, with twelve models.
 - [giving-way-to-resumes](giving-way-to-resumes.md): which new requests a waiting resume may hold back.
 - [charging-every-caller](charging-every-caller.md): keeping one tenant, or a stranger, from shutting out the rest.
 - [leaving-a-bad-scheduler](leaving-a-bad-scheduler.md): heartbeats, margins and hints that move clients off a frozen, slow or cut-off scheduler.

@@ -90,7 +90,7 @@ A flood fills whatever its model is given, so that model always seemed full, and
 We first shipped the second row, having tried only cold prompts, where it also gave 98.0% on seed 6001. But streams cannot give way, so it took pods from a model whose pods they still filled.
 
 Long replies are still not held off. Such a flood takes about 35 s to name. By then it had drawn up to 23 pods to its model and started streams of five minutes, and then the dark region took a sixth of the fleet.
-Curing that needs it named sooner, or its streams paused.
+Curing that needs it named sooner, or its streams paused. [It was later named sooner](naming-a-flood-of-long-replies.md).
 
 ## The final figures
 
