@@ -177,6 +177,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [simulator-speed](simulator-speed.md): twice the speed in half the memory, and why not more.
 - [the-fault-campaign](the-fault-campaign.md): random faults on small, odd fleets, and what they found.
 - [a-suite-for-two-cores](a-suite-for-two-cores.md): running the live tests side by side, and what made them flaky.
+- [three-flaky-live-tests](three-flaky-live-tests.md): a store with no id, a calibration with one sample, and a `publish` that named the wrong obstacle.
 - [audit-first](audit-first.md): the promises, checked from outside.
 - [audit-second](audit-second.md): what the first left open, and the locks and clocks that it did not check.
 - [audit-third](audit-third.md): the rewritten serving path and its C, and the tests that changed with it.
