@@ -40,10 +40,30 @@ def test_a_region_whose_schedulers_all_restart_learns_the_buckets_levels_from_an
     assert [each.token_buckets.used_s(LIMIT) for each in rig.schedulers()] == pytest.approx([48] * 4, abs=3)
 
 
+def test_it_asks_for_them_until_they_come_and_then_no_more():
+    def lose_three(sender, to, message):
+        if isinstance(message, RegionUsage) and message.used_s and sender.startswith("r0"):
+            sent.append(message)
+            return message if len(sent) > 3 else None
+        return message
+
+    rig, sent = Rig(regions=2, schedulers=2, decode=1), []
+    rig.run_for(5)
+    rig.schedulers()[0].token_buckets.spend(LIMIT, 60_000)
+    rig.run_for(4)
+    rig.tamper = lose_three
+    rig.faults.apply(Kill(role="scheduler", region="r1", count=2, for_s=1))
+    rig.run_for(20)
+    assert [each.token_buckets.used_s(LIMIT) for each in rig.schedulers()] == pytest.approx([36] * 4, abs=3)
+    assert len(sent) <= 6
+
+
 def test_tokens_that_a_new_region_hears_of_as_a_level_and_then_as_spending_count_once():
     rig = Rig(regions=3, decode=1)
     new = rig.schedulers()[0]
-    new.on_message("r1-scheduler-0", RegionUsage("r1", "r1-scheduler-0", {}, {}, {LIMIT: 30.0}))
+    new.on_message(
+        "r1-scheduler-0", RegionUsage("r1", "r1-scheduler-0", {}, {}, {LIMIT: 30.0}, has_levels=True)
+    )
     rig.run_for(1)
     new.on_message("r2-scheduler-0", RegionUsage("r2", "r2-scheduler-0", {}, {LIMIT: 30.0}))
     rig.run_for(4)

@@ -56,8 +56,11 @@ class RegionUsage(Message, tag="RegionUsage"):
     aggregator: str
     by_model: dict[str, Usage]
     spent_s: dict[TokenLimit, Seconds]
-    # Only in the first message to an aggregator, which may know none.
-    used_s: dict[TokenLimit, Seconds] = field(default_factory=dict)
+    used_s: dict[TokenLimit, Seconds] = field(
+        default_factory=dict
+    )  # The buckets' levels, if they were asked for.
+    has_levels: bool = False  # They were, though there may be none.
+    wants_levels: bool = False  # Its aggregator is new, and has not had this region's.
 
 
 class FleetUsage(Message, tag="FleetUsage"):

@@ -29,6 +29,7 @@ class _Report(NamedTuple):
     at_s: float
     sender: str
     usage: ByModel
+    wants_levels: bool = False
 
 
 def summed(reports: Sequence[ByModel]) -> ByModel:
@@ -93,9 +94,7 @@ class UsageExchange:
         self._from_schedulers: dict[str, _Report] = {}
         self._from_regions: dict[str, _Report] = {}
         self._started_s = node.io.now_s()
-        self._briefed: dict[
-            str, tuple[str, int]
-        ] = {}  # By region: the run that was sent the buckets' levels.
+        self._gave_levels: set[str] = set()  # The regions that have told this scheduler the buckets' levels.
         self.handlers: dict[type, Callable[[str, Any], None]] = {
             SchedulerUsage: self._on_scheduler_usage,
             RegionUsage: self._on_region_usage,
@@ -122,14 +121,15 @@ class UsageExchange:
         here = summed([own, *(report.usage for report in self._from_schedulers.values())])
         everywhere = summed([here, *(report.usage for report in self._from_regions.values())])
         to_regions = RegionUsage(me.region, me.name, here, self._buckets.take_unreported_s())
-        for region in self._node.config.fleet.region_named:
-            if report := self._from_regions.get(region):
-                io.send(report.sender, self._with_levels_if_new(region, report.sender, to_regions))
-            elif region != me.region and (names := self._node.names_of("scheduler", region)):
-                io.send(
-                    names[int(io.now_s()) % len(names)], to_regions
-                )  # Each in turn, since some may be dead.
         used_s = self._buckets.emptiest()
+        for region in self._node.config.fleet.region_named:
+            message = replace(to_regions, wants_levels=self._wants_levels_of(region))
+            if report := self._from_regions.get(region):
+                if report.wants_levels:
+                    message = replace(message, used_s=used_s, has_levels=True)
+                io.send(report.sender, message)
+            elif region != me.region and (names := self._node.names_of("scheduler", region)):
+                io.send(names[int(io.now_s()) % len(names)], message)  # Each in turn, since some may be dead.
         for name in self._node.names_of("scheduler", me.region):
             if name != me.name:
                 report = self._from_schedulers.get(name)
@@ -138,13 +138,9 @@ class UsageExchange:
                 )
         return _without(everywhere, own)
 
-    def _with_levels_if_new(self, region: str, aggregator: str, message: RegionUsage) -> RegionUsage:
+    def _wants_levels_of(self, region: str) -> bool:
         """A region whose schedulers all restarted would otherwise give every tenant a whole bucket."""
-        member = self._node.members.get(aggregator)
-        if not member or self._briefed.get(region) == (aggregator, member.incarnation):
-            return message
-        self._briefed[region] = aggregator, member.incarnation
-        return replace(message, used_s=self._buckets.emptiest())
+        return region not in self._gave_levels and self._io.now_s() < self._started_s + _NEW_FOR_S
 
     def _fresh(self, reports: dict[str, _Report]) -> dict[str, _Report]:
         since_s = self._io.now_s() - REPORT_LASTS_S
@@ -158,9 +154,13 @@ class UsageExchange:
         if sender == message.aggregator and (aggregator := self.aggregator()) != self._io.me.name:
             self._io.send(aggregator, message)
             return
-        self._from_regions[message.region] = _Report(self._io.now_s(), message.aggregator, message.by_model)
+        now_s, region = self._io.now_s(), message.region
+        self._from_regions[region] = _Report(
+            now_s, message.aggregator, message.by_model, message.wants_levels
+        )
         self._buckets.add(message.spent_s, is_to_report=False)
-        if message.used_s and (now_s := self._io.now_s()) < self._started_s + _NEW_FOR_S:
+        if message.has_levels and self._wants_levels_of(region):
+            self._gave_levels.add(region)
             # They include what a third region has spent. If its own report came after them, that would count twice.
             later_s = {limit: seconds - REPORT_LASTS_S for limit, seconds in message.used_s.items()}
             self._io.call_at(now_s + REPORT_LASTS_S, self._buckets.catch_up, later_s)
