@@ -12,6 +12,7 @@ import asyncio
 import hmac
 import logging
 import os
+import re
 import socket
 import struct
 import sys
@@ -26,6 +27,7 @@ from lanternfall.runtime.process import write_atomically
 log = logging.getLogger(__name__)
 
 _CREDENTIALS = struct.Struct("iII")  # A pid, a user and a group.
+_INTERIM = re.compile(r"^interim[0-9]+-")
 _POLL_S = 0.01
 _RETRY_S = 1.0
 
@@ -33,6 +35,10 @@ _RETRY_S = 1.0
 def interim_name(name: str, number: int) -> str:
     """The name keeps its ending, which chooses the cell."""
     return f"interim{number}-{name}"
+
+
+def share_a_port(name: str, other: str) -> bool:
+    return _INTERIM.sub("", name) == _INTERIM.sub("", other)
 
 
 def copy_what_is_known(setup: Setup, interim: Spec) -> None:

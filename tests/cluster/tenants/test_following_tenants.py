@@ -7,6 +7,7 @@ from random import Random
 
 import pytest
 
+from lanternfall.cluster.handover import interim_name
 from lanternfall.cluster.tenants.client import NotDone
 from lanternfall.cluster.tenants.copy import DiskCopy
 from lanternfall.config.errors import InputError
@@ -41,6 +42,22 @@ def test_schedulers_that_the_command_cannot_reach_hear_of_a_revocation_within_th
         world.is_store_away = False
         await asyncio.sleep(3)
         assert b"revoked" in world.stored.entries["acme"].value
+
+    TenantWorld(tmp_path).run(story)
+
+
+@pytest.mark.parametrize("reaches_interim", [False, True])
+def test_both_processes_at_one_port_refuse_a_key_though_the_command_reaches_one(reaches_interim, tmp_path):
+    async def story(world):
+        pair = [world.schedulers[1], interim_name(world.schedulers[1], 1)]
+        world.emulation.boot(pair[1], "scheduler", "here")
+        await asyncio.sleep(10)
+        assert await world.takers("bob") == [True] * 4
+        world.is_store_away = True
+        silence_peers(world)
+        world.hidden = {pair[not reaches_interim]}
+        await world.make(edit("revoke", "bob", "bob"))
+        assert await world.takers("bob") == [False] * 4
 
     TenantWorld(tmp_path).run(story)
 

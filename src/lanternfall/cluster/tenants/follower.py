@@ -41,7 +41,7 @@ class TenantFollower:
             saved = list({record for other in copy.neighbours() for record in other.read() or ()})
         directory.merge(map(decode_record, saved))
         self.stored = StoredTenants(table, directory)
-        self._peers = PeerExchange(core, directory, lambda: self._is_current)
+        self.peers = PeerExchange(core, directory, lambda: self._is_current)
         self._unsaved: set[str] = set()
         self._saving = asyncio.Lock()
         directory.watchers.append(self._note_changed)
@@ -51,12 +51,12 @@ class TenantFollower:
         has_read_store = False
         rounds = 0
         while True:
-            answers = rest(self._poll_s / 2 if self._peers.ask() or rounds else 0)
+            answers = rest(self._poll_s / 2 if self.peers.ask() or rounds else 0)
             is_answered, _ = await asyncio.gather(self._catch_up(), answers)
             has_read_store |= is_answered
             is_alone = rounds >= _ROUNDS_BEFORE_SERVING_ALONE
-            has_source = has_read_store or self._peers.has_heard_all or (self._has_copy and is_alone)
-            if has_source and not self._peers.is_learning:
+            has_source = has_read_store or self.peers.has_heard_all or (self._has_copy and is_alone)
+            if has_source and not self.peers.is_learning:
                 break
             rounds += 1
             if rounds == _ROUNDS_BEFORE_WARNING:
@@ -77,7 +77,7 @@ class TenantFollower:
         async def follow_peers() -> None:
             while True:
                 await rest(self._poll_s * self._rng.uniform(0.5, 1))
-                self._peers.ask()
+                self.peers.ask()
 
         async def keep_saved() -> None:
             was_saved = True

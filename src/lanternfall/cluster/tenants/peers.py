@@ -10,6 +10,7 @@ from collections.abc import Callable, Collection, Iterator
 from hashlib import blake2s
 from itertools import islice
 
+from lanternfall.cluster.handover import share_a_port
 from lanternfall.config.directory import TenantDirectory
 from lanternfall.config.tenant_records import decode_record
 from lanternfall.protocol.node import Node
@@ -69,6 +70,14 @@ class PeerExchange:
         self.is_learning = False
         core.io.broadcast(sorted(asked), AskTenants(self._buckets.checksums()))
         return bool(asked)
+
+    def tell_those_at_this_port(self, names: Collection[str]) -> None:
+        """An operator's call reaches one process, but another may be about to take the port, or just have."""
+        me, encoded = self._core.io.me, self._directory.encoded
+        near = self._core.names_of("scheduler", me.region)
+        others = [name for name in near if name != me.name and share_a_port(name, me.name)]
+        for piece in _in_pieces([{name: encoded[name] for name in names if name in encoded}]):
+            self._core.io.broadcast(others, TellTenants(piece, has_more=False, is_all=False))
 
     def _on_ask(self, sender: str, ask: AskTenants) -> None:
         io = self._core.io

@@ -75,6 +75,7 @@ class TenantService:
     async def take(self, records: list[TenantRecord]) -> bool:
         """Puts records in force that another scheduler made, and returns whether they are on this one's disk."""
         self._directory.merge(records)
+        self._follower.peers.tell_those_at_this_port([record.name for record in records])
         return await self._follower.save()
 
     def page(self, query: ListQuery) -> list[Listed]:
