@@ -45,7 +45,9 @@ def note(counters: ScoreCounters, client: Client, verdict: Verdict, model: str) 
     keys = (f"{kind}/{column}/{PREFIX}{arrival.tenant}/{model}" for column in _COLUMNS)
     amounts = 1, call.prompt_tokens, cached_tokens, len(call.reply)
     add_counts(counters.receipts, zip(keys, amounts, strict=True))
-    if kind == _RECEIVED and client.transcript.cached_tokens is None:  # A resume may be told "not known".
+    # A resume may not learn a hit that is billed. One connection reports what it records, even if its reply moved.
+    was_resumed = any(attempt.resumed_after is not None for attempt in attempts)
+    if kind == _RECEIVED and was_resumed and client.transcript.cached_tokens is None:
         key = f"{_UNFINISHED}/cached_tokens/{PREFIX}{arrival.tenant}/{model}"
         add_counts(counters.receipts, [(key, call.prompt_tokens)])
 

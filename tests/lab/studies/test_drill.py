@@ -1,15 +1,20 @@
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.config.errors import InputError
 from lanternfall.protocol.node import starting_nodes
 from lanternfall.records.usage import Row
 from lanternfall_lab.emulation.events import candidates
 from lanternfall_lab.emulation.live_cluster import ClusterError
-from lanternfall_lab.loadgen.ledger import Entry, compare_usage
+from lanternfall_lab.loadgen.connection import ReplyTranscript
+from lanternfall_lab.loadgen.history import Attempt
+from lanternfall_lab.loadgen.ledger import Entry, compare_usage, note
+from lanternfall_lab.loadgen.tenants import PREFIX
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.score import ScoreCounters
 from lanternfall_lab.studies.drill.meeting import Meeting
@@ -66,6 +71,18 @@ def test_a_bill_must_have_what_was_received_and_at_most_what_was_unfinished(bill
     receipts = {"received/requests/a/m": 10, "unfinished/requests/a/m": 2}
     rows = [Row(hour, "a", "m", count, 0, 0, 0, 0, 0, 0) for hour, count in (("1", 4), ("2", billed - 4))]
     assert compare_usage(receipts, rows)["requests"].accounts_that_differ == differing
+
+
+@pytest.mark.parametrize(("resumed_after", "differing"), [([None], 1), ([None, None], 1), ([None, 0], 0)])
+def test_only_a_resume_may_be_billed_for_a_hit_that_it_was_not_told(resumed_after, differing):
+    arrival = SimpleNamespace(at_s=0, region="us-east", tenant="a")
+    client = SimpleNamespace(
+        call=SimpleNamespace(arrival=arrival, prompt_tokens=100, reply=[1]),
+        transcript=ReplyTranscript([Attempt("", 0, after, 200) for after in resumed_after]),
+    )
+    note(counters := ScoreCounters(0), client, "good", "m")
+    row = replace(Row("1", f"{PREFIX}a", "m", 1, 0, 0, 0, 0, 0, 0), cached_tokens=64)
+    assert compare_usage(counters.receipts, [row])["cached_tokens"].accounts_that_differ == differing
 
 
 def test_a_bill_that_goes_to_the_wrong_tenant_differs_for_both():
