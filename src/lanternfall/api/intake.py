@@ -30,7 +30,7 @@ from lanternfall.api.prompt.building import (
     truncated,
 )
 from lanternfall.api.prompt.template import Moment, template_inputs
-from lanternfall.api.resume.ids import IdSigner, ResumeToken, model_tag_in
+from lanternfall.api.resume.ids import IdSigner, ResumeToken, cut_to_tokens_in, model_tag_in
 from lanternfall.api.tenants.accounts import Account
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import (
@@ -74,6 +74,7 @@ class ParsedRequest:
     tries_before: int
     says_latest: bool  # A resume's client has no later event than the one that it resumes from.
     may_be_hedged: bool  # Its proxy will send it elsewhere too, if no status line comes.
+    is_cut_to_fit: bool  # Its prompt's length may depend on the engines' window.
 
     @property
     def streamed(self) -> bool:
@@ -218,7 +219,9 @@ class Preprocessor:
         root = self._hasher.root(account.cache_domain, options.cache_salt, model.adapter, model.spec.salt)
         tokens = rendered.tokens if rendered else tokenize(model, options, chat, first_arrived_s, root)
         refuse_other_routes_fields(options, chat)
-        tokens = truncated(tokens, options, self._models.window_tokens(model))
+        is_cut_to_fit = options.truncate_prompt_tokens == -1
+        cut_to_tokens = cut_to_tokens_in(http.headers.get(b"last-event-id", b"")) if is_cut_to_fit else 0
+        tokens = truncated(tokens, options, self._models.window_tokens(model), cut_to_tokens)
         if options.echo:
             echo = msgspec.json.encode(text_to_echo(model, options, tokens))[1:-1]
         terms = self._terms_of(http, dialect, options, model, tokens, rendered)
@@ -296,6 +299,7 @@ class Preprocessor:
             # See journal/bugs/bug-new-resume-from-an-earlier-event.md.
             says_latest=http.headers.get(b"x-is-latest") == b"1",
             may_be_hedged=options.stream and not resume and b"x-proxy-takes-heartbeats" in http.headers,
+            is_cut_to_fit=is_cut_to_fit,
         )
 
     def _terms_of(

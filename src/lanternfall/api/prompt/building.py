@@ -75,11 +75,13 @@ def refuse_other_routes_fields(options: RequestOptions, chat: bool) -> None:
             raise invalid(field, f"belongs to {route}, and would do nothing here", "unsupported_parameter")
 
 
-def truncated(tokens: bytes, options: RequestOptions, window_tokens: int) -> bytes:
+def truncated(tokens: bytes, options: RequestOptions, window_tokens: int, cut_to_tokens: int = 0) -> bytes:
+    """A resume gives `cut_to_tokens`, which is what fitted the window when its request arrived."""
     if (most := options.truncate_prompt_tokens) is None:
         return tokens
     if most < 0:
-        most = max(window_tokens - (options.max_completion_tokens or options.max_tokens or 1), 1)
+        reply_tokens = options.max_completion_tokens or options.max_tokens or 1
+        most = cut_to_tokens or max(window_tokens - reply_tokens, 1)
     spare_bytes = max(len(tokens) - most * TOKEN_BYTES, 0)
     return tokens[spare_bytes:] if options.truncation_side == "left" else tokens[: len(tokens) - spare_bytes]
 

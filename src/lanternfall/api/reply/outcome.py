@@ -60,6 +60,7 @@ class Outcome:
         self._inherited = self._outline_plans() if token else ()
         self._dating = Dating.WAITING
         self._model_tag = parsed.model.tag
+        self._cut_to_tokens = self.prompt_tokens if parsed.is_cut_to_fit else 0
         self._token_ms = 0
         rank = 0
         if token:
@@ -100,6 +101,7 @@ class Outcome:
             self._token_ms,
             self.outline,
             self._model_tag,
+            self._cut_to_tokens,
         )
 
     # What happens to the leg.

@@ -37,7 +37,7 @@ _EVENT_ID = re.compile(
     r"\.(?P<cached>[0-9]{0,9})\.(?P<identity>[0-9a-f]{1,16})-(?P<model>[0-9a-f]{1,12})"
     r"\.(?P<attempt>(?:[0-9a-f]{1,8}-){2}[0-9a-f]{1,8})?\.(?P<dating>[wsc])(?P<token_ms>[0-9a-f]{1,12})"
     r"\.(?P<source>[A-Za-z0-9_-]*)~(?P<dialect>[A-Za-z0-9_-]*)"
-    r"\.(?P<plan_number>[0-9a-f]{1,4})/(?P<plan>(?:[^/]*/){3}.*)\.)"
+    r"\.(?P<plan_number>[0-9a-f]{1,4})/(?P<plan>(?:[^/]*/){3}.*?)(?:~(?P<cut>[0-9]{1,9}))?\.)"
     r"(?P<mark>(?:[0-9a-f]{1,8}\.){2}[012])\.(?P<sealed>[0-9a-f]{36})(?P<unopened>-)?",
     re.ASCII,
 )
@@ -80,6 +80,8 @@ class Stem(NamedTuple):
     token_ms: int  # From the request's arrival to the last token before this connection.
     plan: Outline
     model_tag: int  # `ApiModel.tag`.
+    # The length of a prompt that was cut to fit the engines' window, since another scheduler may know another.
+    cut_to_tokens: int = 0
 
     def around_marks(self, request_id: str) -> tuple[str, str]:
         """Spells what comes before its marks, and what comes after them."""
@@ -87,6 +89,8 @@ class Stem(NamedTuple):
         attempt = "-".join([f"{number:x}" for number in self.attempt or ()])
         # Clients treat an id as one word.
         plan = "/".join((f"{self.plan.number:x}", *self.plan[:4])).replace(" ", "_")
+        if self.cut_to_tokens:
+            plan += f"~{self.cut_to_tokens}"
         before = (
             f"{request_id}.{_EVENT_ID_VERSION}.{self.rank}.{cached}.{self.identity:x}-{self.model_tag:x}"
             f".{attempt}.{self.dating}{self.token_ms:x}."
@@ -141,7 +145,14 @@ def _read_stem(parts: re.Match[str]) -> Stem:
             prefill_pod, decode_pod, transport, reason.replace("_", " "), int(parts["plan_number"], 16)
         ),
         model_tag=int(parts["model"], 16),
+        cut_to_tokens=int(parts["cut"] or 0),
     )
+
+
+def cut_to_tokens_in(event_id: bytes) -> int:
+    """What an event id claims, or 0. Its signature can be checked only against the prompt as it was cut."""
+    parts = _EVENT_ID.fullmatch(event_id.decode(errors="replace").strip())
+    return _read_stem(parts).cut_to_tokens if parts else 0
 
 
 def model_tag_in(event_id: bytes) -> int | None:
