@@ -78,8 +78,9 @@ def test_nor_are_its_pods_if_no_recorder_ever_heard_of_the_other():
 
     without, with_store, pod = world_of(here=4).run(story)
     assert (with_store["status"], with_store["decode_pod"]) == ("completed", pod)
-    assert (without["status"], without["decode_pod"], without["plan"]) == ("completed", None, None)
-    assert without["usage"] == with_store["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
+    assert without.pop("error")["code"] == "ledger_unavailable"
+    usage = with_store["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
+    assert without == {"last_known": {"status": "completed", "error": None, "usage": usage}}
 
 
 @pytest.mark.parametrize("rtt_ms", [20, 60, 150, 250])
@@ -143,3 +144,21 @@ def test_a_hang_up_is_final_soon_after_its_deadline_though_another_region_lost_t
     client, answer = world_of(east=2, west=2).run(story)
     assert (answer["status"], answer["final"], answer["usage_in_doubt"]) == ("unknown", True, True)
     assert answer["usage"]["completion_tokens"] >= len(client.tokens) > 0
+
+
+@pytest.mark.parametrize(("first", "later"), [(300, 350), (350, 300), (300, 128_000), (128_000, 300)])
+def test_a_resume_cuts_its_prompt_as_at_first_whatever_window_its_scheduler_knows(first, later):
+    async def story(world):
+        for name, tokens in ("east-scheduler-0", first), ("west-scheduler-0", later):
+            [pool] = world.nodes[name].pools.values()
+            pool.cluster_state.window_tokens = lambda tokens=tokens: tokens
+        client = client_of(world)
+        client.body |= {"prompt": list(map(int, world.alphabet[:400])), "truncate_prompt_tokens": -1}
+        await read(client, "east-scheduler-0", for_s=0.5)
+        await read(client, "west-scheduler-0", client.events[-1], for_s=0.5)
+        await read(client, "west-scheduler-0", client.events[-1])
+        return client
+
+    client = world_of(east=2, west=2).run(story)
+    assert (client.ending, client.wrongs, len(client.tokens)) == ("completed", [], 100)
+    assert client.usage["prompt_tokens"] == min(first - 100, 400)

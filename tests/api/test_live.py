@@ -98,6 +98,8 @@ async def test_streams_outlast_their_schedulers_and_the_store_and_stay_private(s
         """Once the store is back, recorders hand it their facts, and a read of it can fail as any other can."""
         while (reply := await at(last, http).look_up(request_id, "ada")).status_code == 503:
             assert reply.json()["error"]["code"] == "ledger_unavailable"
+            if known := reply.json().get("last_known"):
+                return known["status"], False, known["usage"]["completion_tokens"]
             assert store_may_return_s < time.monotonic() < store_may_return_s + 60
             await asyncio.sleep(0.2)
         answer = reply.raise_for_status().json()

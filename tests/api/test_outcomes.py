@@ -322,7 +322,8 @@ async def test_records_wait_through_an_outage_of_the_store_and_their_schedulers_
     await hang_up(owner, left := await begun(owner))
     await saved(owner)
     rig.kill(owner)
-    assert await outcome(other, streams[-1]) == ("completed", False, 9)
+    known = (await other.look_up(streams[-1].id)).json()["last_known"]
+    assert (known["status"], known["usage"]["completion_tokens"]) == ("completed", 9)
     assert (await other.look_up(left.id)).json()["error"]["code"] == "ledger_unavailable"
     rig.is_store_away = False
     assert [brief(await rig.final(other, heard.id)) for heard in streams] == [

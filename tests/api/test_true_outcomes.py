@@ -184,10 +184,12 @@ async def test_without_the_store_no_field_of_a_final_answer_is_another(rig, resu
         rig.is_store_away = True
         early = await second.look_up(heard.id)
     if resumable == "1":  # Another connection may have completed it too, on other pods.
-        unknown = ("prefill_pod", "decode_pod", "transport", "reason", "plan")
-        answer |= dict.fromkeys(unknown) | {"earlier_plans": []}
-        answer["usage"]["prompt_tokens_details"]["cached_tokens"] = None
-    assert (is_old and early.status_code == 503) or early.json() | {"final": True} == answer
+        usage = answer["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
+        known = {"status": "completed", "error": None, "usage": usage}
+        assert early.status_code == 503
+        assert early.json().get("last_known") in ([known, None] if is_old else [known])
+    else:
+        assert (is_old and early.status_code == 503) or early.json() | {"final": True} == answer
 
 
 async def test_a_store_that_has_lost_a_resume_does_not_call_its_request_cancelled(rig, hung_up):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lanternfall.records.facts import Plan, Resumes
 from lanternfall.records.log import Kind
-from lanternfall.records.lookups import Expired
+from lanternfall.records.lookups import Expired, PartlyKnown
 from lanternfall.records.memory import MemoryLog
 from lanternfall.records.reading import MarkReader, PageCache
 from lanternfall.records.verdicts import Verdict, append_verdicts
@@ -150,12 +150,13 @@ async def test_a_completion_that_may_have_a_rival_is_in_doubt(rig):
 
 async def test_without_the_store_only_a_completion_is_reported(rig):
     log = MemoryLog(rig.store, away)
-    assert (await rig.look_up(REF, View([opened(REF), ended(REF)], False, False), log=log))[
-        "status"
-    ] == "completed"
+    with pytest.raises(PartlyKnown) as partly:
+        await rig.look_up(REF, View([opened(REF), ended(REF)], False, False), log=log)
+    assert partly.value.last_known["status"] == "completed"
     for fact in (HUNG_UP, resumed(), ended(REF)):  # A leg that was shipped may have decided otherwise.
-        with pytest.raises(StoreAway):
+        with pytest.raises(StoreAway) as unknown:
             await rig.look_up(REF, View([fact], False, False), log=log)
+        assert unknown.type is StoreAway
 
 
 @pytest.mark.parametrize(
@@ -165,9 +166,14 @@ async def test_nor_is_that_once_the_log_has_had_what_another_verdict_would_need(
     """That is a rival's facts, or else marks past its deadline, which settle a lost connection as unknown."""
     ref, log = request(arrived_ms=NOON_MS - 5000, allowed_ms=2000), MemoryLog(rig.store, away)
     view = View([opened(ref, resumes), ended(ref, resumes)], False, False, stored_ms=since_ms - 1)
-    assert (await rig.look_up(ref, view, log=log))["status"] == "completed"
-    with pytest.raises(StoreAway):
+    if resumes is Resumes.NEVER:
+        assert (await rig.look_up(ref, view, log=log))["status"] == "completed"
+    else:
+        with pytest.raises(PartlyKnown):
+            await rig.look_up(ref, view, log=log)
+    with pytest.raises(StoreAway) as unknown:
         await rig.look_up(ref, view._replace(stored_ms=since_ms), log=log)
+    assert unknown.type is StoreAway
 
 
 async def test_a_store_that_comes_back_during_a_look_up_gives_its_verdict(rig):

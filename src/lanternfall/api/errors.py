@@ -6,6 +6,7 @@ import re
 from dataclasses import dataclass, replace
 from functools import cached_property
 from http import HTTPStatus
+from typing import Any
 
 import msgspec
 
@@ -28,6 +29,7 @@ class ApiError(Exception):
     ends_stream_of: str = ""  # The id of an accepted request. Its client takes only an event as an ending.
     retry_after_s: float = 0.0  # If it is known when the same request will be allowed. It may be infinite.
     is_local: bool = False  # Whether it is this scheduler that has no room, so that another might.
+    last_known: dict[str, Any] | None = None  # What a look-up found, though it cannot give the whole answer.
 
     def for_a_resume(self) -> "ApiError":
         """The same error, in words that make no claim about the request.
@@ -47,7 +49,8 @@ class ApiError(Exception):
 
     @cached_property
     def body(self) -> bytes:
-        return msgspec.json.encode({"error": self.details})
+        known = {"last_known": self.last_known} if self.last_known else {}
+        return msgspec.json.encode({"error": self.details, **known})
 
     @property
     def headers(self) -> bytes:
@@ -109,7 +112,7 @@ BUSY = ApiError(429, "overloaded", "No pod can serve this request in time. Try a
 SHED = ApiError(
     429, "shed", "The fleet is full, and this request was among its costliest. Try again shortly."
 )
-NO_PODS = ApiError(503, "no_pods", "No pod is in service. Try again shortly.")
+NO_PODS = ApiError(503, "no_pods", "No pod that could serve this is in reach. Try again shortly.")
 OVER_QUOTA = ApiError(
     429, "overloaded", "This caller is using its whole share of this scheduler. Try again.", is_local=True
 )

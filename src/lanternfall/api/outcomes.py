@@ -14,7 +14,7 @@ from lanternfall.api.reply.stream import ReplyServices
 from lanternfall.api.resume.ids import read_unverified
 from lanternfall.api.running import RunningLegs
 from lanternfall.api.tenants.accounts import Account
-from lanternfall.records.lookups import Expired
+from lanternfall.records.lookups import Expired, PartlyKnown
 from lanternfall.runtime.store import StoreAway
 
 PATH = b"/v1/requests/"
@@ -58,6 +58,8 @@ class OutcomeRoute:
                 answer = await self._services.records.lookups.describe(request, self._running.ask)
             except Expired:
                 raise replace(_EXPIRED) from None
+            except PartlyKnown as known:
+                raise replace(_UNAVAILABLE, last_known=known.last_known) from None
             except StoreAway:
                 raise replace(_UNAVAILABLE) from None
             if not (account or answer["tenant"]):

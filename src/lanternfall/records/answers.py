@@ -62,19 +62,11 @@ def blank_answer(request: RequestRef) -> Answer:
         "created": request.arrived_ms // 1000,
         "deadline": request.deadline_ms / 1000 if has_deadline else None,
         "usage": None,
-        **_no_plans(),
+        **dict.fromkeys(_OUTLINE),
+        "plan": None,
+        "earlier_plans": [],
         "timeline": _timeline(request, ()),
     }
-
-
-def without_plan(answer: Answer) -> Answer:
-    """Leaves out what depends on which of two equal completions counts: the plan and the cache hit."""
-    usage = answer["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
-    return answer | _no_plans() | {"usage": usage}
-
-
-def _no_plans() -> Answer:
-    return {**dict.fromkeys(_OUTLINE), "plan": None, "earlier_plans": []}
 
 
 def _plans(legs: Sequence[Fact], deciding: Fact | None, cached_tokens: int | None) -> Answer:

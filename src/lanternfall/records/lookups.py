@@ -4,14 +4,14 @@ A completion needs only its own fact. Any other status of a resumable request ne
 that is missing from the view may have completed the reply.
 
 Without the store a verdict may exist unseen, made from more facts than the view has or from fewer. So an answer
-has only what every such verdict must agree with.
+is given only if every such verdict must agree with the whole of it.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
-from lanternfall.records.answers import Answer, answer_of, blank_answer, without_plan
+from lanternfall.records.answers import Answer, answer_of, blank_answer
 from lanternfall.records.facts import Fact, RequestRef, Resumes
 from lanternfall.records.interfaces import Clock
 from lanternfall.records.log import Entry, Kind
@@ -33,6 +33,15 @@ AskRunning = Callable[[list[Fact]], Awaitable[list[Fact]]]
 
 class Expired(Exception):
     """The request's records are no longer kept."""
+
+
+class PartlyKnown(StoreAway):
+    """The request completed, but only the store can say which connection's plan and cache hit count."""
+
+    def __init__(self, answer: Answer) -> None:
+        super().__init__()
+        usage = answer["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
+        self.last_known = _last_known(answer) | {"usage": usage}
 
 
 class Lookups:
@@ -88,7 +97,7 @@ class Lookups:
                 return answer
         elif answer and view.stored_ms < request.arrived_ms and _has_first_open(view.facts):
             # Even so, a scheduler that reaches only the store may have completed it too, on other pods.
-            return without_plan(answer)
+            raise PartlyKnown(answer)
         raise StoreAway
 
     async def _read_verdict(self, request: RequestRef) -> tuple[Verdict | None, int | None]:
@@ -188,5 +197,8 @@ def _unsettled(request: RequestRef, found: Outcome) -> Answer:
 def _unknown(request: RequestRef, found: Outcome) -> Answer:
     """The facts that were found are only a lower bound, so they are shown apart."""
     answer = _unsettled(request, found) | (_RUNNING if found.status == "unknown" else {})
-    last_known = {name: answer[name] for name in ("status", "error", "usage")}
-    return answer | {"status": "unknown", "error": None, "usage": None, "last_known": last_known}
+    return answer | {"status": "unknown", "error": None, "usage": None, "last_known": _last_known(answer)}
+
+
+def _last_known(answer: Answer) -> Answer:
+    return {name: answer[name] for name in ("status", "error", "usage", "usage_in_doubt") if name in answer}
