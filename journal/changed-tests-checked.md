@@ -334,4 +334,4 @@ Someone who wrote none of these read them. No test was run, and no bug was plant
 | The ports that a store node passes to its children | No bug was found |
 | The buckets' levels, sent to a restarted region | **Two bugs, open at 5c7880cf,** both shown with `UsageExchange` on a stub network. The levels are sent once, so one lost message leaves a bucket whole (0 s used, against 50). With three regions, spending that is on its way counts twice if another region's levels bring it first (55 s used, against 25) |
 
-The double count has since been fixed, by taking the levels 2.5 s later. They are still sent once, as [the manual](../docs/tenants.md) says.
+The double count has since been fixed, by taking the levels 2.5 s later. A region now [asks for them until they come](tracing-the-last-broken-promises.md).

@@ -107,6 +107,8 @@ again, where a vaguer answer after a final one would only confuse it. It costs o
 
 The campaign had compared final answers only with each other. It now compares every later answer with the first final one.
 
+The answer with no plan was a mistake, and [is now a `503`](tracing-the-last-broken-promises.md).
+
 ## Unfinished requests that stayed unknown
 
 Twenty live runs left 170 of them.
