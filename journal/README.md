@@ -161,7 +161,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [the-new-records-under-faults](the-new-records-under-faults.md): what 16 live scenarios found.
 - [cpu-across-releases](cpu-across-releases.md): what `make bench` cost in earlier releases.
 - [what-a-record-can-know](what-a-record-can-know.md): settling a request whose scheduler died, and the wrong endings that no system can avoid.
-- [Tracing the last broken promises](tracing-the-last-broken-promises.md): what each alarm of a live check was, and why part of an answer is a `503`.
+- [tracing-the-last-broken-promises](tracing-the-last-broken-promises.md): what each alarm of a live check was, and why part of an answer is a `503`.
 - [resolving-a-resume](resolving-a-resume.md): one resolver on the records in place of asking every scheduler, and a reply as a pipeline.
 - [the-campaign-through-the-api](the-campaign-through-the-api.md): real API servers and records in virtual time, and the bugs that it found.
 - [modelling-the-records](modelling-the-records.md): four small models of the records, and the holes that they found in its rules.

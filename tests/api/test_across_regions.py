@@ -154,6 +154,7 @@ def test_a_resume_cuts_its_prompt_as_at_first_whatever_window_its_scheduler_know
             pool.cluster_state.window_tokens = lambda tokens=tokens: tokens
         client = client_of(world)
         client.body |= {"prompt": list(map(int, world.alphabet[:400])), "truncate_prompt_tokens": -1}
+        client.body["stream_options"] = {"include_usage": True}
         await read(client, "east-scheduler-0", for_s=0.5)
         await read(client, "west-scheduler-0", client.events[-1], for_s=0.5)
         await read(client, "west-scheduler-0", client.events[-1])
