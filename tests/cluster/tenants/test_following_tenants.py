@@ -57,6 +57,7 @@ def test_both_processes_at_one_port_refuse_a_key_though_the_command_reaches_one(
         silence_peers(world)
         world.hidden = {pair[not reaches_interim]}
         await world.make(edit("revoke", "bob", "bob"))
+        await asyncio.sleep(0.01)  # The command does not wait for the message between the two.
         assert await world.takers("bob") == [False] * 4
 
     TenantWorld(tmp_path).run(story)
