@@ -357,8 +357,15 @@ class Rig:
         """A settler takes a jump of hours for an outage, and gives the recorders ten more minutes."""
         self.clock.ahead_s += seconds
         if seconds > 3600:
-            await asyncio.sleep(0.5)
+            jumped_to_ms = self.clock.now_ms()
+            await eventually(lambda: self._marked_through_ms() >= jumped_to_ms)
             self.clock.ahead_s += 700
+
+    def _marked_through_ms(self) -> int:
+        """As every settler has read, of all recorders, or of any while one is cut off."""
+        settlers = self._settling.settlers.values()
+        times_ms = [each.now_ms if self.cut_off else each.covered_ms for each in settlers]
+        return min(times_ms) if len(times_ms) == PARTITIONS else 0
 
     def kill(self, site: Site) -> None:
         """Nothing more is said or written. It stays in the member list."""
@@ -392,7 +399,8 @@ class Rig:
         await eventually(lambda: all(records.recorder.is_caught_up for records in hosts))
         self.clock.ahead_s += 5
         log, table = self._reach_store(None)
-        settling = keep_settling(log, table, lambda: set(range(PARTITIONS)), Progress(), Pace(0.05, 0.1))
+        self._settling = Progress()
+        settling = keep_settling(log, table, lambda: set(range(PARTITIONS)), self._settling, Pace(0.05, 0.1))
         self._tasks["settler"] = asyncio.create_task(settling)
 
     def _add(self, node: RigNode) -> Records:
