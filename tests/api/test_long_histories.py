@@ -10,7 +10,7 @@ from lanternfall.api.reply import counting
 from lanternfall.api.reply.delivery import MAX_CONNECTIONS_PER_REQUEST
 from lanternfall.api.resume import resolver
 from tests.api.rig import completion, eventually
-from tests.api.test_outcomes import begun, hang_up, outcome
+from tests.api.test_outcomes import begun, hang_up
 
 RESUMES = 50
 PRICE_S = 100  # So high that no real use of the CPU could be taken for it.
@@ -42,8 +42,10 @@ async def test_a_look_up_is_charged_for_a_long_history_only(rig, monkeypatch, is
     await site.run(completion(), last_event_id=heard.marks[-1][0])
     short = await site.run(completion())
     monkeypatch.setattr(outcomes, "_STEP_CPU_S", PRICE_S)
-    assert (await outcome(site, short))[0] == "completed" and not is_charged(site)
-    assert (await outcome(site, heard))[0] == "completed" and is_charged(site)
+    for request in short, heard:
+        answer = (await site.look_up(request.id)).json()
+        assert (answer["last_known"] if is_store_away else answer)["status"] == "completed"
+        assert is_charged(site) == (request is heard)
 
 
 @pytest.mark.parametrize("is_long", [False, True])
