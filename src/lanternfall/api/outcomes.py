@@ -53,19 +53,22 @@ class OutcomeRoute:
         if request is None:
             raise replace(_OF_A_BATCH if request_id.startswith(BATCH_PREFIX) else _NOT_FOUND)
 
+        def charge_for(steps: int) -> None:
+            connection.quota.cpu.charge(time.monotonic(), max(steps - _FREE_STEPS, 0) * _STEP_CPU_S)
+
         async def look_up() -> None:
             try:
                 answer = await self._services.records.lookups.describe(request, self._running.ask)
             except Expired:
                 raise replace(_EXPIRED) from None
             except PartlyKnown as known:
+                charge_for(known.steps)
                 raise replace(_UNAVAILABLE, last_known=known.last_known) from None
             except StoreAway:
                 raise replace(_UNAVAILABLE) from None
             if not (account or answer["tenant"]):
                 raise replace(_NOT_FOUND)
-            steps = max(len(answer["timeline"]) - _FREE_STEPS, 0)
-            connection.quota.cpu.charge(time.monotonic(), steps * _STEP_CPU_S)
+            charge_for(len(answer["timeline"]))
             connection.respond(200, msgspec.json.encode(answer))
 
         self._task_pool.start(connection, connection.quota.lookups, 1, look_up)

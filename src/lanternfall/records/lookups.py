@@ -42,6 +42,7 @@ class PartlyKnown(StoreAway):
         super().__init__()
         usage = answer["usage"] | {"prompt_tokens_details": {"cached_tokens": None}}
         self.last_known = _last_known(answer) | {"usage": usage}
+        self.steps = len(answer["timeline"])
 
 
 class Lookups:
