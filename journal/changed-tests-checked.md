@@ -335,3 +335,28 @@ Someone who wrote none of these read them. No test was run, and no bug was plant
 | The buckets' levels, sent to a restarted region | **Two bugs, open at 5c7880cf,** both shown with `UsageExchange` on a stub network. The levels are sent once, so one lost message leaves a bucket whole (0 s used, against 50). With three regions, spending that is on its way counts twice if another region's levels bring it first (55 s used, against 25) |
 
 The double count has since been fixed, by taking the levels 2.5 s later. A region now [asks for them until they come](tracing-the-last-broken-promises.md).
+
+## From 96fb75aa to 08c76427
+
+Someone who wrote none of these read them. No bug was planted, and no new way to fail by chance was found.
+
+| Change | Verdict |
+|---|---|
+| `test_calibrate.py`, `test_small_disks.py` and the drill's `ledger.py` | Stricter, or as strict |
+| `test_settler.py`: a dropped verdict comes with a gap in the log | The same assertion. A new test has the case with no gap |
+| Six files expect `503` with `last_known` while the store is away | They follow the changed promise, and still compare the status and tokens where they did |
+| `api/rig.py` waits for marks between two jumps of the clock | As strict. A condition replaces a sleep |
+| A revocation has 10 ms to reach the other process at a port | A new test, in virtual time. The command can return before that process refuses the key |
+| Hypothesis and `random` draw the same on every run | The same assertions, but **new examples now come only with `THOROUGH`** |
+| `steady_clock` in six tests | The same limits. **Looser in one way:** a call that blocks while it holds the GIL is hidden too |
+| `fuzz/api/clients.py`, since 5dd928bc | Stricter. It dates answers for the check of those that follow a final one |
+| `drill/run.py`, since 5dd928bc | As strict. Usage goes unchecked if a machine gives no result, but the drill then fails |
+
+Three changes of the product were also tried with throwaway scripts, and a fourth was read.
+
+| Change | Result |
+|---|---|
+| Reading an engine's events, on 6,542 random streams with cuts, escapes, errors and truncation | The same deltas and kinds of error as at 96fb75aa. Joining grouped 1,141 of them differently, with the same text and tokens |
+| Settling, on 177 seeds with kills, lost replies, repeated facts and settlers of 5dd928bc alongside | The count of requests was always exact. Lost entries were not tried |
+| Three nodes found a store at once, 4 times | Each time, one id on all three disks |
+| Ranking a region in fewer passes | **One bug, now fixed:** the ablation `no-decode-pool` listed no server as a light or next decoder |

@@ -413,7 +413,6 @@ class ClusterState:
     def _assign_roles(self, region: RegionState) -> list[PodState]:
         """Gives each server its role, and lists the decoders. Returns the pods that should prefill."""
         servers = [pod for pod in region.decoders if pod.is_server]
-        both = [pod for pod in region.decoders if not pod.is_server]
         # One that is too slow looks the fullest, and would keep a place in the pool though it takes no stream.
         able = [pod for pod in servers if not pod.is_too_slow] or servers
         heard_s = max([pod.heard_s for pod in able], default=0.0)
@@ -424,7 +423,8 @@ class ClusterState:
         servers = [self.pods[name] for name in role_of]
         for pod, current_role in zip(servers, role_of.values(), strict=True):
             pod.current_role = current_role
-        region.decoders = both + servers
+        region.decoders = [pod for pod in region.decoders if not pod.is_server] + servers
+        both = [pod for pod in region.decoders if pod.current_role is CurrentRole.BOTH]
         # The whole pool, since a server that has just joined would have its fabric swamped by all new streams.
         region.decode_pool = pool = [pod for pod in servers if pod.current_role is CurrentRole.DECODE]
         region.light_decoders = _lightest(both, "decode_usd_per_s") + pool
