@@ -59,13 +59,14 @@ It settles 15,400 requests a CPU-second, or 11,000 on engines that do not repeat
 | Live, on six cores | Billed when the load ended | Exact after | Largest host |
 |---|--:|--:|--:|
 | 7,300/s for 180 s, old | 74% | 60 s | 405 MB |
+| The same, new | 91%, about 15 s behind | 30 s | 283 MB |
 | 14,600/s for 300 s, hosts killed at 60 s, old | 19% | 34% after 120 s | 1,216 MB |
 | The same for 180 s, with the overlap but the old quotas and reads | 40% | 90 s | 714 MB |
 | For 300 s, with the faults below | 82% | 45 s | 2,051 MB |
 | **For 300 s, new** | 89%, a steady 30 s behind | 45 s | 658 MB |
 | 22,000/s for 180 s, new | 59% | 60 s | 821 MB |
 
-Replies take 17 s, and usage was read every 15 s. The last two runs settled 12,700 and 15,200 requests for each CPU-second of their hosts.
+Replies take 17 s, usage was read every 15 s, and the new code ran on new seeds. The last two runs settled 12,700 and 15,200 requests for each CPU-second of their hosts.
 **At 22,000 the live settlers fell behind,** at about two thirds of the load. The six cores were already nearly full at 14,600, so only the model shows that load held.
 
 ## What went wrong on the way
