@@ -596,3 +596,4 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A test's overload could end before anything had to be shed](bugs/bug-new-a-test-shed-nothing.md)
 - [An added scheduler that stopped for a later fleet file did not sign off](bugs/bug-new-an-added-scheduler-did-not-sign-off.md)
 - [A test took a `503` for a wrong outcome as the store returned](bugs/bug-new-a-look-up-as-the-store-returned.md)
+- [A store node was admitted with a copy of a damaged leader's log](bugs/bug-new-a-copy-of-a-damaged-leader.md)

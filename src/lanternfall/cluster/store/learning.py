@@ -35,6 +35,7 @@ class Learner:
         self._me = me
         self._reader = reader
         self._survey = survey
+        self._short_logs: list[str] = []  # Those that began later than their leader's, when it last settled.
 
     async def run(self) -> None:
         """Returns once this disk has all that the store has. Until then, peers do not count on it."""
@@ -55,7 +56,9 @@ class Learner:
         """Returns once this node has all that the store had confirmed."""
         connection = server.connection()
         async with connection.kept():
-            await until_level(connection, self._site.name, self._reader.read, self._me.wait_for)
+            self._short_logs = await until_level(
+                connection, self._site.name, self._reader.read, self._me.wait_for
+            )
             await server.until_caught_up()
 
     def note_what_is_left(self) -> None:
@@ -146,8 +149,11 @@ class Learner:
                 await server.hand_over()
         if ending:
             self.note_what_is_left()
+        elif self._short_logs:  # A damaged node may lead for as long as only it has the latest writes.
+            log.error("this disk was copied from a damaged one; it starts again")
+            self.set_aside("half-learned")
         me.is_learning = False
-        return not ending
+        return not (ending or self._short_logs)
 
     async def _clear_the_way(self, peers: Sequence[PeerStatus]) -> bool:
         """Sets aside any data that NATS could not build on. Returns False if a teacher must be asked again."""

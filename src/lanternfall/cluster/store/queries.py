@@ -97,22 +97,35 @@ async def until_level(
     site_name: str,
     read: Callable[[], Replicas],
     on_waiting: Callable[[str], None],
-) -> None:
-    """Returns once this node's own files have all that was confirmed before the call."""
+) -> list[str]:
+    """Returns once this node's own files reach all that was confirmed before the call.
 
-    async def last_seq_of(name: str) -> int:
+    It returns the logs that still lack their first messages, which NATS never goes back for.
+    """
+
+    async def span_of(name: str) -> tuple[int, int]:
+        """The leader's first and last message, or zeros if it has none for this node."""
         info = await _ask_leader(connection, f"$JS.API.STREAM.INFO.{name}", b"")
         is_ours = site_name in (each.get("name") for each in info["cluster"].get("replicas", ()))
-        return int(info["state"]["last_seq"]) if is_ours and info["state"]["messages"] else 0
+        state = info["state"]
+        return (state["first_seq"], state["last_seq"]) if is_ours and state["messages"] else (0, 0)
+
+    async def begins_late(name: str, replica: Replica) -> bool:
+        expires = replica.limits.is_table or replica.limits.max_age  # By each node's own clock.
+        if expires or not 0 < spans[name][0] < replica.first_seq:
+            return False
+        # After this the leader has dropped whatever this node rightly has.
+        await _ask_leader(connection, f"$JS.API.STREAM.PURGE.{name}", PURGE_NOTHING)
+        return 0 < (await span_of(name))[0] < replica.first_seq
 
     streams = sorted(await commit_to_all(connection, on_waiting))
-    targets = dict(zip(streams, await asyncio.gather(*map(last_seq_of, streams)), strict=True))
+    spans = dict(zip(streams, await asyncio.gather(*map(span_of, streams)), strict=True))
     while True:
         replicas = await asyncio.to_thread(read)
         if not (
-            behind := [name for name in streams if replicas.get(name, Replica()).last_seq < targets[name]]
+            behind := [name for name in streams if replicas.get(name, Replica()).last_seq < spans[name][1]]
         ):
-            return
+            return [name for name in streams if await begins_late(name, replicas.get(name, Replica()))]
         on_waiting(f"its copy of {', '.join(behind)}")
         await rest(_RETRY_S)
 
