@@ -20,3 +20,10 @@ The audit also failed once, since a stream was silent for 1.03 s while 17 cluste
 
 The calibration test showed that a prompt which follows a one-token reply at once usually misses that reply's cache, in a fleet of
 several pods. The pod has probably not yet reported the prefix. We did not change that.
+
+## The tests that are not live
+
+- **One seed gave several histories.** A pod's stamp used Python's `hash()`, and real CPU time reached a simulated usage export. With both fixed, 15 seeds gave identical messages under two hash seeds.
+- **Hypothesis drew new examples on every run.** It now does so only with `THOROUGH=1`, so a usual run explores less.
+- **Five of 1,410 asynchronous tests failed when we paused their workers.** They now use a clock that stops during a stall. We did not trace each failure, so that clock could hide a fault that needs a stall.
+- **Nine workers once died together under those pauses,** with no traceback. We did not find why.
