@@ -132,6 +132,10 @@ class Fact(Struct, frozen=True, array_like=True, gc=False, kw_only=True, tag=1):
     reason: str = ""  # The finish reason, or the error's code.
     keeper: str = ""  # Of a completion: the second scheduler that was given the reply, if any.
     client_request_id: str = ""
+    # The reply is whole, but its ending has not been written. A completion is first saved like this. The next
+    # fact is its *receipt*, which clears the flag, or its *withdrawal*, which keeps it and has another ending.
+    is_unsent: bool = False
+    is_refused: bool = False  # It ended while its open was being saved, so its request was never accepted.
 
     @property
     def is_last_word(self) -> bool:
